@@ -1,0 +1,1 @@
+"""From a bundle of evidence to a verdict, as a pure function."""

@@ -1,0 +1,61 @@
+"""The evidence bundle: every input of one verdict, and nothing else."""
+
+import hashlib
+
+import msgspec
+from msgspec import Struct
+
+from firstfault.evidence.batch import pack, unpack
+from firstfault.evidence.events import Event
+from firstfault.job.spec import Job
+from firstfault.job.view import View
+
+FORMAT = 1
+RULES_VERSION = 1
+MAX_BUNDLE_BYTES = 1 << 30
+FILE_NAME = "bundle.msgpack.zst"  # in an exported folder, beside verdict.json
+
+
+class Silence(Struct, frozen=True, order=True, array_like=True):
+    """A majority of coordinators have not heard a host, each while it was itself running."""
+
+    host: str
+    for_s: float
+    by: tuple[str, ...]
+
+
+class Bundle(Struct, frozen=True, kw_only=True):
+    format: int = FORMAT
+    rules_version: int = RULES_VERSION
+    job: Job
+    views: tuple[View, ...]  # the current view last, after those that ranks may still act in
+    events: tuple[Event, ...]  # in any order; repeats count once
+    silences: tuple[Silence, ...] = ()
+    # True for evidence collected after the job died. No more will come and no probe can be
+    # sent, so every stall counts as past its limit and a host with no snapshot as silent.
+    final: bool = False
+    refines: int | None = None  # the incident whose ambiguous verdict this evidence sharpens
+
+
+class _Header(Struct):
+    format: int
+
+
+def encode(bundle: Bundle) -> bytes:
+    return pack(msgspec.msgpack.encode(bundle))
+
+
+def decode(data: bytes) -> Bundle:
+    """Raises ValueError, with the cause, for anything but a whole bundle in a known format."""
+    raw = unpack(data, MAX_BUNDLE_BYTES)
+    try:
+        found = msgspec.msgpack.decode(raw, type=_Header).format
+        if found != FORMAT:
+            raise ValueError(f"it has bundle format {found}, and this release reads {FORMAT}")
+        return msgspec.msgpack.decode(raw, type=Bundle)
+    except msgspec.DecodeError as error:
+        raise ValueError(f"it is not an evidence bundle ({error})") from error
+
+
+def digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()

@@ -1,0 +1,67 @@
+"""What the rules conclude, in a form that a person can read and a program can check."""
+
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from firstfault.evidence.positions import Op
+
+Outcome = Literal["attributed", "ambiguous", "unattributed"]
+
+
+class Link(Struct, frozen=True, omit_defaults=True):
+    """One line of an evidence chain."""
+
+    # record: the root's own event. absence: what it did not do. probe: what others found.
+    # twin: a rank that got past the same point. waits: `rank` is blocked in `op`, which
+    # `on_rank` has not reached or not finished. symptoms: the totals.
+    kind: Literal["record", "absence", "probe", "twin", "waits", "symptoms"]
+    host: str
+    text: str
+    events: tuple[str, ...] = ()  # ids of the events that show it
+    rank: int | None = None
+    op: Op | None = None
+    on_rank: int | None = None
+    on_host: str | None = None
+
+
+class Finding(Struct, frozen=True):
+    """One place where waiting ends, and what it explains."""
+
+    rule: str
+    outcome: Outcome
+    hosts: tuple[str, ...]
+    ranks: tuple[int, ...]
+    summary: str
+    chain: tuple[Link, ...]
+    sound_hardware: bool = False  # only a process failed, so the host gets a strike
+    may_resume: bool = False  # alive, with no error, and inside the job's own time-out
+    waiting_ranks: int = 0
+    symptoms: dict[str, int] = {}  # by kind, among the bundle's events
+    explains: tuple[str, ...] = ()  # the ids of those events
+    check: str = ""  # unless attributed: what is missing, and what to look at
+
+
+class Cleared(Struct, frozen=True):
+    """An obvious suspect, and why the evidence does not point at it."""
+
+    host: str
+    suspected_as: Literal["earliest", "loudest", "most_named"]
+    because: str
+
+
+class Verdict(Struct, frozen=True):
+    outcome: Outcome
+    hosts: tuple[str, ...]
+    ranks: tuple[int, ...]
+    summary: str
+    findings: tuple[Finding, ...]
+    cleared: tuple[Cleared, ...]
+    rules_version: int
+    refines: int | None = None
+
+
+def to_json(verdict: Verdict) -> bytes:
+    """The one spelling of a verdict, which a replay must match byte for byte."""
+    return msgspec.json.encode(verdict, order="deterministic") + b"\n"

@@ -1,0 +1,1 @@
+"""A coordinator: keeps the evidence, votes in the ledger, and decides."""

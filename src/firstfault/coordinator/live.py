@@ -1,0 +1,24 @@
+"""What one coordinator sees right now, beyond the ledger. For operators; never decided on."""
+
+from msgspec import Struct
+
+
+class Suspect(Struct, frozen=True):
+    """Where waiting ends at the moment. Nobody is blamed yet."""
+
+    hosts: tuple[str, ...]
+    because: str
+
+
+class Live(Struct, frozen=True, kw_only=True):
+    slot: int
+    step: int  # the highest that any host has reported in this lineage
+    waiting_for: str  # why the decider is doing nothing, in one sentence; "" if all is well
+    suspects: tuple[Suspect, ...]
+    stalled: tuple[str, ...]  # hosts with a rank that holds still
+    unheard_s: dict[str, float]  # hosts whose heartbeats are overdue here
+    ready_spares: tuple[str, ...]
+    phases: dict[str, str]  # host -> its least advanced phase, where that is not "training"
+    refused: int  # acts of fenced ranks refused by ranks, agents and this coordinator
+    # incident -> seconds spent in "commit", "deliver" and "regroup", as measured here
+    spent_s: dict[int, dict[str, float]]

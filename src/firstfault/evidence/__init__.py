@@ -1,0 +1,1 @@
+"""What hosts report: events, positions, and the batches that carry them."""

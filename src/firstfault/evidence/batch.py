@@ -1,0 +1,69 @@
+"""Batches: the unit that is spooled, sent, stored and acknowledged."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+import msgspec
+import zstandard
+from msgspec import Struct
+
+from firstfault.evidence.events import Event, Lane
+
+MAX_UNPACKED_BYTES = 16 << 20
+
+_decoder = msgspec.msgpack.Decoder(list[Event])
+
+
+class BadBatch(ValueError):
+    """A payload that is malformed, too large, or not what its header says."""
+
+
+class Batch(Struct, frozen=True, array_like=True, gc=False, tag="batch"):
+    """Consecutive events of one stream. It never changes once sealed, so a resend counts once."""
+
+    host: str
+    incarnation: int
+    lane: Lane
+    first: int  # the seq of its first event
+    count: int
+    epoch: int  # of its first event; agents seal a batch when the epoch changes
+    kinds: dict[str, int]  # "role/kind" -> events, so that a storm is counted without unpacking
+    payload: bytes
+
+
+def seal(events: Sequence[Event]) -> Batch:
+    head = events[0]
+    counts = Counter([(event.role, event.kind) for event in events])
+    kinds = {f"{role}/{kind}": count for (role, kind), count in counts.items()}
+    payload = pack(msgspec.msgpack.encode(events))
+    return Batch(
+        head.host, head.incarnation, head.lane, head.seq, len(events), head.epoch, kinds, payload
+    )
+
+
+def unseal(batch: Batch) -> list[Event]:
+    try:
+        events = _decoder.decode(unpack(batch.payload, MAX_UNPACKED_BYTES))
+    except (ValueError, RecursionError, msgspec.DecodeError) as error:
+        raise BadBatch(f"batch {batch.first} from {batch.host}: {error}") from error
+    stream = (batch.host, batch.incarnation, batch.lane)
+    if len(events) != batch.count or any(
+        (event.host, event.incarnation, event.lane) != stream or event.seq != seq
+        for seq, event in enumerate(events, batch.first)
+    ):
+        raise BadBatch(f"batch {batch.first} from {batch.host}: events do not match the header")
+    return events
+
+
+def pack(data: bytes) -> bytes:
+    return zstandard.compress(data, 1)
+
+
+def unpack(payload: bytes, limit_bytes: int) -> bytes:
+    """Raises ValueError for a damaged payload, or one that unpacks to more than the limit."""
+    try:
+        if not 0 <= zstandard.frame_content_size(payload) <= limit_bytes:
+            raise ValueError(f"its unpacked size is unstated or over {limit_bytes} bytes")
+        return zstandard.decompress(payload)
+    except zstandard.ZstdError as error:
+        raise ValueError(f"it is not valid zstd data ({error})") from error

@@ -1,0 +1,53 @@
+"""The event: one thing that one host saw."""
+
+from __future__ import annotations
+
+from typing import Literal
+
+from msgspec import Struct
+
+from firstfault.evidence.positions import Snapshot
+
+Lane = Literal["urgent", "bulk"]
+
+# The first five are how a log line is read. A report is the agent's own: kind "stall",
+# "moving" or "probe". A metric is a rank's figure for a step.
+Role = Literal["hardware", "software", "link", "symptom", "benign", "report", "metric"]
+
+Cause = Literal[
+    "device",  # a fatal hardware record
+    "killed",  # a rank was ended by its own host: the OOM killer, a segfault, SIGKILL
+    "exception",  # a rank exited by its own error
+    "lost",  # ranks that had started are gone, and no exit was seen: the host rebooted
+]
+
+
+class Fault(Struct, frozen=True, array_like=True, gc=False):
+    """Marks an event as a first-hand record of a failure that began on its host."""
+
+    cause: Cause
+    ranks: tuple[int, ...] = ()  # where known
+    signature: str = ""  # equal for two ranks that fail in the same way
+
+
+class Event(Struct, frozen=True, array_like=True, gc=False):
+    host: str
+    incarnation: int  # of the agent: random, and never reused
+    lane: Lane
+    seq: int  # from 1 in each lane of an incarnation
+    order: int  # its place among both lanes, in the order that the agent read them
+    hlc: int
+    wall_ns: int  # by the host's own clock, for display
+    epoch: int  # in which it arose
+    slot: int  # how many ledger records the agent knew of
+    role: Role
+    kind: str
+    text: str
+    rank: int = -1  # that printed it, if one did
+    fault: Fault | None = None
+    snapshot: Snapshot | None = None  # on faults, reports, and a host's first symptom in a view
+    relayed: tuple[Event, ...] = ()  # a probed host's answer: its faults and latest snapshot
+
+    @property
+    def id(self) -> str:
+        return f"{self.host}/{self.incarnation:x}/{self.lane[0]}{self.seq}"

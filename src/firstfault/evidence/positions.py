@@ -1,0 +1,61 @@
+"""Where a host's ranks are. Positions are the job's own clock: a sparse vector of counts."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+RankState = Literal[
+    "loading",  # starting up, loading a checkpoint, or copying state from a donor
+    "ready",  # a healing rank that has caught up, and waits to be admitted
+    "running",  # computing, or waiting in its oldest pending operation
+    "failed",  # gave up on an operation (a time-out, a peer's error); alive or not, a victim
+    "crashed",  # the process ended by a cause on this host; a fault event says which
+    "terminated",  # ended by a SIGTERM that the agent did not send
+    "finished",  # exited with status 0
+]
+
+
+class Op(Struct, frozen=True, array_like=True, gc=False):
+    channel: str  # see firstfault.job.channels
+    seq: int  # counts from 1 in each channel, alike for all members that act in one view
+    name: str  # "all_reduce"; compared between members, except on a send-and-receive channel
+
+
+class Position(Struct, frozen=True, array_like=True, gc=False):
+    rank: int
+    generation: int
+    view: int  # the number of the view that it acts in (a healing rank: the latest it knows)
+    step: int  # steps applied; 0 where steps are not known
+    enqueued: int  # operations enqueued since that step; twins compare (view, step, enqueued)
+    state: RankState
+    pending: tuple[Op, ...]  # enqueued and not completed, oldest first; kept after a failure
+    done: dict[str, int]  # channel -> the last seq completed
+    still_s: float  # since it last moved, less any time that the agent itself was paused
+    allowed_s: float = 0.0  # stillness declared in advance: start-up, or a long section
+    noticed: bool = False  # it has seen a peer's error or a time-out in this view
+
+
+class Probe(Struct, frozen=True, array_like=True, gc=False):
+    """How another host responds on the training network."""
+
+    host: str
+    result: Literal["answered", "refused", "silent"]  # refused: the host is up, its agent is not
+    for_s: float  # how long it has given this result without a break
+
+
+class Outage(Struct, frozen=True, array_like=True, gc=False):
+    """A disturbance of this host that outlasted the stall limit, and then ended."""
+
+    kind: Literal["paused", "port_down", "hang"]
+    lasted_s: float
+
+
+class Snapshot(Struct, frozen=True, array_like=True, gc=False):
+    """One host at one moment. It is complete in itself, so only a host's latest one matters."""
+
+    view: int  # the highest view number known to the agent or to any of its ranks
+    view_age_s: float  # since the host learned of the latest view that took effect at once
+    positions: tuple[Position, ...]
+    port_down_s: float | None = None  # how long a training port has been down, if one is
+    probes: tuple[Probe, ...] = ()
+    outage: Outage | None = None  # forgotten when a step is applied or the generation changes

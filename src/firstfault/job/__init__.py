@@ -1,0 +1,1 @@
+"""The job: its shape, its groups, and the view of who is training."""

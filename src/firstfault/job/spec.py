@@ -1,0 +1,68 @@
+"""All that the system is told about a job."""
+
+from typing import Literal
+
+from msgspec import Struct, field
+
+Layout = Literal["replica_major", "stage_major"]
+
+MAX_STALL_LIMIT_S = 50.0  # leaves room for a verdict within a minute
+
+
+class Timing(Struct, frozen=True):
+    step_s: float = 0.5
+    collective_timeout_s: float = 3.0  # the job rides out anything shorter
+    resync_s: float = 1.0  # a replacement's time from start to ready
+
+    @property
+    def stall_limit_s(self) -> float:
+        """How long a stall lasts before someone is blamed for it."""
+        return min(self.collective_timeout_s, MAX_STALL_LIMIT_S)
+
+    @property
+    def settle_s(self) -> float:
+        """How long a rank holds still before it is reported, and its position trusted."""
+        return min(self.stall_limit_s / 2, max(1.0, min(1.25 * self.step_s, 2.5)))
+
+    @property
+    def heartbeat_s(self) -> float:
+        """Short enough that a pause of 90% of the stall limit never looks like all of it."""
+        return min(self.stall_limit_s / 12, self.settle_s / 3, 0.5)
+
+    @property
+    def probe_timeout_s(self) -> float:
+        return self.settle_s / 2
+
+
+class Policy(Struct, frozen=True):
+    swap: Literal["replica", "root"] = "replica"  # what moves to spares when there are enough
+    sit_out: bool = False  # drop a stalled replica from the view before anyone is blamed
+    observe_only: bool = False  # record the plans, but carry none out
+    max_strikes: int = 3  # a host is quarantined at this many process failures
+    max_full_restarts: int = 3  # with no new checkpoint between them; then plans are held
+    join_timeout_s: float = 120.0  # the job begins without hosts that take longer to appear
+
+
+class Job(Struct, frozen=True, kw_only=True):
+    name: str = "job"
+    tp: int = 1
+    pp: int = 1
+    dp: int = 1
+    cp: int = 1  # context parallelism widens a stage, as tp does
+    ep: int = 1  # expert groups tie this many neighbouring replicas together
+    shard: int = 1  # so does an optimizer that is sharded over this many replicas
+    groups: tuple[tuple[int, ...], ...] = ()  # further rigid groups, as lists of ranks
+    layout: Layout = "replica_major"
+    ranks_per_host: int = 8
+    hosts: tuple[str, ...]  # hosts[p] starts in place p, which runs ranks p * ranks_per_host...
+    spares: tuple[str, ...] = ()
+    hosts_per_rack: int = 16
+    min_replicas: int = 1
+    elastic: bool = True  # False for a script that cannot regroup: every plan is a full restart
+    code: str = ""  # if set, only hosts whose agents report this digest may run ranks
+    timing: Timing = field(default_factory=Timing)
+    policy: Policy = field(default_factory=Policy)
+
+    @property
+    def ranks(self) -> int:
+        return self.tp * self.cp * self.pp * self.dp

@@ -1,0 +1,99 @@
+"""Where each rank sits, and which ranks depend on which."""
+
+from collections.abc import Iterable
+from functools import cached_property
+from math import lcm
+
+from firstfault.job.spec import Job
+
+
+class Topology:
+    """Arithmetic on a job's shape. Making one costs nothing, so every rank can have its own.
+
+    A *shard* numbers the ranks of one replica: stage * width + position in the stage.
+    """
+
+    def __init__(self, job: Job) -> None:
+        self.job = job
+        self.width = job.tp * job.cp
+        self.shards = self.width * job.pp
+        self._replica_major = job.layout == "replica_major"
+
+    def rank(self, replica: int, shard: int) -> int:
+        if self._replica_major:
+            return replica * self.shards + shard
+        stage, offset = divmod(shard, self.width)
+        return (stage * self.job.dp + replica) * self.width + offset
+
+    def replica(self, rank: int) -> int:
+        return rank // self.shards if self._replica_major else rank // self.width % self.job.dp
+
+    def stage(self, rank: int) -> int:
+        block = rank // self.width
+        return block % self.job.pp if self._replica_major else block // self.job.dp
+
+    def shard(self, rank: int) -> int:
+        return self.stage(rank) * self.width + rank % self.width
+
+    def place(self, rank: int) -> int:
+        return rank // self.job.ranks_per_host
+
+    def rack(self, place: int) -> int:
+        """The rack of the host that started in this place."""
+        return place // self.job.hosts_per_rack
+
+    def ranks_at(self, place: int) -> range:
+        first = place * self.job.ranks_per_host
+        return range(first, min(first + self.job.ranks_per_host, self.job.ranks))
+
+    def ranks_of(self, replica: int) -> list[int]:
+        return [self.rank(replica, shard) for shard in range(self.shards)]
+
+    def replicas_at(self, place: int) -> set[int]:
+        return {self.replica(rank) for rank in self.ranks_at(place)}
+
+    def places_of(self, replica: int) -> list[int]:
+        return sorted({self.place(rank) for rank in self.ranks_of(replica)})
+
+    def tensor_group(self, rank: int) -> range:
+        first = rank - rank % self.job.tp
+        return range(first, first + self.job.tp)
+
+    def data_group(self, rank: int) -> range:
+        """The ranks with this rank's shard, one in each replica, this rank included."""
+        stride = self.shards if self._replica_major else self.width
+        first = self.rank(0, self.shard(rank))
+        return range(first, first + stride * self.job.dp, stride)
+
+    def twins(self, rank: int) -> list[int]:
+        """The ranks of other replicas that hold the same state as this one."""
+        tie = lcm(self.job.ep, self.job.shard)
+        same_state = self.data_group(rank)[self.replica(rank) % tie :: tie]
+        return [twin for twin in same_state if twin != rank]
+
+    def closure(self, replicas: Iterable[int]) -> set[int]:
+        """Every replica that rigid groups tie to these.
+
+        Tensor, context and pipeline groups connect a whole replica and never leave it, so the
+        closure over ranks is a closure over replicas.
+        """
+        reached = set(replicas)
+        frontier = list(reached)
+        while frontier:
+            for tied in self._ties.get(frontier.pop(), ()):
+                frontier.extend(tied - reached)
+                reached |= tied
+        return reached
+
+    @cached_property
+    def _ties(self) -> dict[int, list[frozenset[int]]]:
+        job = self.job
+        groups = {frozenset(map(self.replica, group)) for group in job.groups}
+        for size in {job.ep, job.shard} - {1}:
+            starts = range(0, job.dp, size)
+            groups.update(frozenset(range(first, min(first + size, job.dp))) for first in starts)
+        ties: dict[int, list[frozenset[int]]] = {}
+        for group in groups:
+            for replica in group:
+                ties.setdefault(replica, []).append(group)
+        return ties

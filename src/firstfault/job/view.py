@@ -1,0 +1,50 @@
+"""The desired state of the running job, small enough to hand to every rank."""
+
+from msgspec import Struct
+
+from firstfault.job.spec import Job
+
+
+class Checkpoint(Struct, frozen=True, order=True, array_like=True):
+    """Names an immutable checkpoint. A rollback repeats step numbers, so a step is not enough."""
+
+    lineage: int
+    step: int  # the state after this many steps
+
+
+class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Who trains, where, and under which fencing tokens. A higher `number` supersedes a lower.
+
+    A view whose `regroup` is above the number of the view that a rank acts in takes effect at
+    once. Any other (an admission, a refill, a stop) takes effect at a step boundary that the
+    ranks agree on in their vote.
+    """
+
+    number: int = 0
+    epoch: int = 0
+    regroup: int = 0  # the number of the latest view that took effect at once
+    lineage: int = 0  # the epoch that last started every rank
+    restore: Checkpoint | None = None  # what ranks of generation `lineage` load; None is step 0
+    healing: tuple[int, ...] = ()  # replicas that run, and catch up, but do not train yet
+    parked: tuple[int, ...] = ()  # replicas with no processes, for want of a host
+    generations: dict[int, int] = {}  # replica -> generation, where that is not `lineage`
+    moved: dict[int, str] = {}  # place -> holder ("" if vacant), where that is not the first
+    stopping: bool = False  # checkpoint at the next step boundary, then exit
+
+    def trains(self, replica: int) -> bool:
+        return replica not in self.healing and replica not in self.parked
+
+    def members(self, job: Job) -> list[int]:
+        out = {*self.healing, *self.parked}
+        return [replica for replica in range(job.dp) if replica not in out]
+
+    def generation(self, replica: int) -> int:
+        return self.generations.get(replica, self.lineage)
+
+    def holder(self, job: Job, place: int) -> str:
+        return self.moved.get(place, job.hosts[place])
+
+    def places(self, job: Job) -> dict[str, int]:
+        """Each holder's place."""
+        holders = (self.moved.get(place, host) for place, host in enumerate(job.hosts))
+        return {host: place for place, host in enumerate(holders) if host}

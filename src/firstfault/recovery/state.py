@@ -1,0 +1,244 @@
+"""The job's state: a fold over the ledger's records, the same on every coordinator."""
+
+from typing import Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from firstfault.attribution.verdict import Verdict
+from firstfault.job.spec import Job
+from firstfault.job.topology import Topology
+from firstfault.job.view import Checkpoint, View
+from firstfault.recovery import records
+from firstfault.recovery.records import Entry, Plan
+
+
+class Aside(Struct, frozen=True):
+    """Why a host may not hold a place until an operator releases it."""
+
+    standing: Literal["quarantined", "suspect", "evicted"]
+    reason: str
+    incident: int | None = None
+
+
+class Incident(Struct):
+    number: int
+    slot: int  # the index of the entry that holds its bundle
+    wall_ns: int
+    epoch: int  # that its plan opened; until then, the epoch in which it was decided
+    verdict: Verdict
+    # held: a plan is needed, and waits. recorded: none is needed, or the mode is observe-only.
+    status: Literal["held", "healing", "parked", "recovered", "dismissed", "recorded"]
+    plan: Plan | None = None
+    held: str = ""
+    would_plan: Plan | None = None
+    spent_s: dict[str, float] = {}
+    recovered_wall_ns: int | None = None
+
+
+class JobState:
+    def __init__(self) -> None:
+        self.slot = 0  # records applied
+        self.begun = 0  # `slot` when the current job began; 0 before any
+        self.job = Job(hosts=())
+        self.topology = Topology(self.job)
+        self.running = False
+        self.ended = ""  # why, once it has
+        self.paused = False
+        self.views = [View()]  # since the last regroup, oldest first
+        self.places: dict[str, int] = {}  # holder -> place
+        self.known: dict[str, None] = {}  # the job's hosts and spares, in order of arrival
+        self.aside: dict[str, Aside] = {}
+        self.strikes: dict[str, int] = {}
+        self.released: dict[str, int] = {}
+        self.unproven: set[int] = set()  # replicas that have not trained since they last joined
+        self.sitting: set[int] = set()  # healing replicas that kept their processes
+        self.checkpoint: Checkpoint | None = None
+        self.full_restarts = 0  # since the last new checkpoint
+        self.incidents: list[Incident] = []
+        self.plans: list[Plan] = []
+        self.requests: dict[str, int] = {}  # request id -> the index of its entry
+
+    @property
+    def view(self) -> View:
+        return self.views[-1]
+
+    def pool(self) -> list[str]:
+        """Hosts that may be given a place, if they are healthy."""
+        return [host for host in self.known if host not in self.places and host not in self.aside]
+
+    def held(self) -> list[Incident]:
+        return [incident for incident in self.incidents if incident.status == "held"]
+
+    def holders_of_state(self) -> set[int]:
+        """Replicas that can be donors: those that loaded the state, or have trained with it."""
+        view = self.view
+        return {
+            replica
+            for replica in view.members(self.job)
+            if replica not in self.unproven
+            or (view.generation(replica) == view.lineage and replica not in self.sitting)
+        }
+
+    def apply(self, entry: Entry) -> None:
+        if entry.request_id:
+            self.requests[entry.request_id] = self.slot
+        self.slot += 1
+        match record := entry.record:
+            case records.Begin():
+                self._begin(record)
+            case records.Ruling():
+                self._rule(record, entry.wall_ns)
+            case records.Evict():
+                self.aside.update(dict.fromkeys(record.hosts, Aside("evicted", record.reason)))
+            case records.Dismiss():
+                for number in record.incidents:
+                    self.incidents[number - 1].status = "dismissed"
+            case records.SitOut():
+                self.sitting.update(record.replicas)
+                self.unproven.update(record.replicas)
+                self._next_view(True, healing=_with(self.view.healing, record.replicas))
+            case records.Admit():
+                self._next_view(False, healing=_without(self.view.healing, record.replicas))
+            case records.Healed():
+                self.unproven.difference_update(record.replicas)
+                self.sitting.difference_update(record.replicas)
+            case records.Checkpointed():
+                self.checkpoint, self.full_restarts = record.checkpoint, 0
+            case records.AddSpares():
+                self.known.update(dict.fromkeys(record.hosts))
+            case records.Release():
+                self._release(record.hosts)
+            case records.Pause():
+                self.paused = True
+            case records.Resume():
+                self.paused, self.full_restarts = False, 0
+            case records.Stop():
+                self._next_view(False, stopping=True)
+            case records.End():
+                self.running, self.ended = False, record.reason
+                self.checkpoint = record.checkpoint or self.checkpoint
+                self._close_incidents()
+        if plan := records.plan_of(record):
+            self._carry_out(plan)
+        self._track_recovery(entry.wall_ns)
+
+    def _begin(self, record: records.Begin) -> None:
+        epoch, number = (self.view.epoch + 1, self.view.number + 1) if self.begun else (0, 0)
+        self._close_incidents()
+        self.begun, self.running, self.ended = self.slot, True, ""
+        self.job, self.topology = record.job, Topology(record.job)
+        self.checkpoint, self.full_restarts = record.restore, 0
+        self.views = [
+            View(number=number, epoch=epoch, regroup=number, lineage=epoch, restore=record.restore)
+        ]
+        self.places = self.view.places(self.job)
+        self.known = dict.fromkeys(record.job.hosts + record.job.spares)
+        self.unproven, self.sitting = set(range(record.job.dp)), set()
+
+    def _rule(self, record: records.Ruling, wall_ns: int) -> None:
+        incident = Incident(
+            number=len(self.incidents) + 1,
+            slot=self.slot - 1,
+            wall_ns=wall_ns,
+            epoch=self.view.epoch,
+            verdict=record.verdict,
+            status="held" if record.held else "recorded",
+            held=record.held,
+            would_plan=record.would_plan,
+            spent_s=record.spent_s,
+        )
+        self.incidents.append(incident)
+        if not record.held and not record.plan:
+            self._penalise(incident)
+
+    def penalties(self, verdict: Verdict, number: int) -> tuple[dict[str, Aside], list[str]]:
+        """The hosts that a verdict sets aside, and those that it gives a strike."""
+        aside: dict[str, Aside] = {}
+        struck: list[str] = []
+        for finding in verdict.findings:
+            for host in finding.hosts:
+                if finding.outcome == "ambiguous":
+                    aside[host] = Aside("suspect", finding.summary, number)
+                elif not finding.sound_hardware:
+                    aside[host] = Aside("quarantined", finding.summary, number)
+                elif host not in struck:
+                    struck.append(host)
+                    if (strikes := self.strikes.get(host, 0) + 1) >= self.job.policy.max_strikes:
+                        reason = f"strike {strikes}: {finding.summary}"
+                        aside.setdefault(host, Aside("quarantined", reason, number))
+        return aside, struck
+
+    def _penalise(self, incident: Incident) -> None:
+        if self.job.policy.observe_only:
+            return
+        aside, struck = self.penalties(incident.verdict, incident.number)
+        self.aside.update(aside)
+        for host in struck:
+            self.strikes[host] = self.strikes.get(host, 0) + 1
+
+    def _release(self, hosts: tuple[str, ...]) -> None:
+        for host in hosts:
+            self.aside.pop(host, None)
+            self.strikes.pop(host, None)
+            self.released[host] = self.slot
+
+    def _carry_out(self, plan: Plan) -> None:
+        view = self.view
+        if plan.epoch != view.epoch + 1:
+            raise ValueError(f"a plan for epoch {plan.epoch} follows epoch {view.epoch}")
+        self.plans.append(plan)
+        for number in plan.incidents:
+            incident = self.incidents[number - 1]
+            incident.plan, incident.epoch, incident.status = plan, plan.epoch, "healing"
+            self._penalise(incident)
+        started = _without(plan.replicas, plan.parked)
+        self.unproven.update(plan.replicas)
+        self.sitting.difference_update(plan.replicas)
+        changes: dict[str, object] = {
+            "epoch": plan.epoch,
+            "moved": view.moved | plan.moves,
+            "parked": _with(_without(view.parked, started), plan.parked),
+        }
+        if plan.scope == "full":
+            self.full_restarts += 1
+            self.checkpoint = plan.restore
+            changes.update(lineage=plan.epoch, restore=plan.restore, healing=(), generations={})
+        else:
+            changes.update(
+                healing=_with(_without(view.healing, plan.parked), started),
+                generations=view.generations | dict.fromkeys(plan.replicas, plan.epoch),
+            )
+        self._next_view(plan.scope == "full" or any(map(view.trains, plan.replicas)), **changes)
+        self.places = self.view.places(self.job)
+
+    def _next_view(self, at_once: bool, **changes: object) -> None:
+        number = self.view.number + 1
+        view = replace(self.view, number=number, **changes)
+        self.views = [replace(view, regroup=number)] if at_once else [*self.views, view]
+
+    def _track_recovery(self, wall_ns: int) -> None:
+        for incident in self.incidents:
+            if incident.plan and incident.status in ("healing", "parked"):
+                waiting = self.unproven.intersection(incident.plan.replicas)
+                if not waiting:
+                    incident.status, incident.recovered_wall_ns = "recovered", wall_ns
+                else:
+                    incident.status = "parked" if waiting <= set(self.view.parked) else "healing"
+
+    def _close_incidents(self) -> None:
+        for incident in self.incidents:
+            if incident.status == "held":
+                incident.status = "recorded"
+                if not any(finding.may_resume for finding in incident.verdict.findings):
+                    self._penalise(incident)
+            elif incident.status in ("healing", "parked"):
+                incident.status = "recorded"
+
+
+def _with(items: tuple[int, ...], more: tuple[int, ...]) -> tuple[int, ...]:
+    return tuple(sorted({*items, *more}))
+
+
+def _without(items: tuple[int, ...], less: tuple[int, ...]) -> tuple[int, ...]:
+    return tuple(sorted(set(items) - set(less)))

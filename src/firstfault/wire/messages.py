@@ -1,0 +1,81 @@
+"""Messages between agents and coordinators. Batches are in firstfault.evidence.batch.
+
+Bulk batches and their acks have a connection of their own. All else shares the urgent one.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from firstfault.evidence.events import Lane
+from firstfault.job.spec import Job
+from firstfault.job.view import Checkpoint, View
+
+# The least advanced of a replica's ranks on one host. "training" means that each has applied
+# a step with the others since it was last admitted; "down", that one has crashed or is lost.
+Phase = Literal["loading", "ready", "training", "down", "terminated", "finished"]
+
+
+class Duty(Struct, frozen=True, array_like=True, gc=False):
+    """A host's part in one replica."""
+
+    replica: int
+    generation: int
+    phase: Phase
+    view: int  # the lowest that its ranks act in
+    step: int  # the lowest that its ranks have applied
+
+
+class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat"):
+    """Sent to every coordinator each `heartbeat_s`, and at once when a phase changes."""
+
+    incarnation: int
+    slot: int  # of the latest orders; 0 before any
+    begun: int  # `Orders.begun` of the job that it holds; 0 if none
+    reported: int  # a watermark: the seq of its latest event with a snapshot; 0 if none
+    duties: tuple[Duty, ...]  # empty only once every rank process on the host is gone
+    healthy: bool  # no fatal record, ports up, and an idle host's health check has passed
+    spare: bool = False  # asks to join the pool, if the job does not know this host
+    code: str = ""
+    checkpoint: Checkpoint | None = None  # the latest that its ranks know to be complete
+    refused: int = 0  # acts of fenced ranks that this agent and its ranks have refused
+
+
+class Orders(Struct, frozen=True, array_like=True, gc=False, tag="orders"):
+    """What the ledger adds up to, for an agent. A higher `slot` supersedes a lower."""
+
+    slot: int  # how many records that is
+    begun: int  # `slot` when the job began
+    job: Job | None  # left out when the agent is known to hold it
+    view: View
+    running: bool  # False once the job has ended: stop every rank
+    # Replicas that have not trained in their generation yet. Only their ranks may be started;
+    # any other rank that should run here and does not is lost, with its state.
+    unproven: tuple[int, ...]
+    released: dict[str, int]  # host -> `slot` when an operator last cleared its fatal records
+    hlc: int
+
+
+class Ask(Struct, frozen=True, array_like=True, gc=False, tag="ask"):
+    """Asks an agent for evidence. Asking again changes nothing."""
+
+    probe: tuple[str, ...] = ()  # probe these hosts, and report their results and any change
+    relay: tuple[str, ...] = ()  # the same, and also pass on their faults and snapshots
+    report: bool = False  # report now, if a rank has moved since the latest snapshot
+
+
+class Ack(Struct, frozen=True, array_like=True, gc=False, tag="ack"):
+    """These batches are synced on the sender's disk."""
+
+    incarnation: int
+    lane: Lane
+    firsts: tuple[int, ...]
+    # The latest life of each coordinator that the sender knows of, its own included. An ack
+    # from a life that any other ack shows to be over does not count toward a majority.
+    lives: dict[str, int]
+
+
+class Unheard(Struct, frozen=True, array_like=True, gc=False, tag="unheard"):
+    """Between coordinators: the hosts that the sender has missed heartbeats from, and how long."""
+
+    silent_s: dict[str, float]
