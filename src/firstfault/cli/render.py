@@ -1,0 +1,116 @@
+"""Verdicts and plans as plain lines for a terminal.
+
+Much of a verdict quotes logs, which anyone on a host can write to. Everything here returns
+text with no control characters, so a log line cannot move the cursor or forge another line.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+from firstfault.attribution.verdict import Finding, Link, Verdict
+from firstfault.job import hostlist
+from firstfault.recovery.records import Plan
+
+MAX_FINDINGS = 3  # shown unless the whole verdict is asked for
+MAX_WAITS = 3
+MAX_LINE_LENGTH = 240
+
+_SUSPECTED_AS = {"earliest": "earliest", "loudest": "loudest", "most_named": "most named"}
+
+
+def inert(text: str) -> str:
+    """`text` on one line, with escapes and direction overrides spelled out."""
+    if text.isprintable():
+        return text
+    return "".join(char if char.isprintable() else ascii(char)[1:-1] for char in text)
+
+
+def clip(text: str, length: int = MAX_LINE_LENGTH) -> str:
+    return text if len(text) <= length else text[: length - 3] + "..."
+
+
+def hosts(names: Iterable[str]) -> str:
+    return inert(hostlist.brief(names)) or "none"
+
+
+def numbers(values: Iterable[int]) -> str:
+    """Ranks or replicas as ranges: 0-7,16."""
+    return hostlist.brief(map(str, values)).strip("[]") or "none"
+
+
+def count(number: int, noun: str) -> str:
+    return f"{number:,} {noun}{'' if number == 1 else 's'}"
+
+
+def seconds(value: float) -> str:
+    if value < 1:
+        return f"{value * 1000:.0f} ms"
+    if value < 120:
+        return f"{value:.1f} s"
+    return f"{value / 60:.0f} min" if value < 7200 else f"{value / 3600:.1f} h"
+
+
+def by_kind(counts: Mapping[str, int]) -> str:
+    ranked = sorted(counts.items(), key=lambda item: (-item[1], item[0]))
+    return inert(", ".join(f"{number:,} {kind}" for kind, number in ranked))
+
+
+def headline(verdict: Verdict) -> str:
+    named = f" {hosts(verdict.hosts)}" if verdict.hosts else ""
+    return f"{verdict.outcome}{named}: {inert(verdict.summary)}"
+
+
+def verdict_lines(verdict: Verdict, *, full: bool = False) -> list[str]:
+    """The verdict, its chain and the cleared suspects, in about ten lines unless `full`."""
+    lines = [f"Verdict: {headline(verdict)}"]
+    if verdict.refines is not None:
+        lines.append(f"  refines incident {verdict.refines}")
+    findings = verdict.findings if full else verdict.findings[:MAX_FINDINGS]
+    for finding in findings:
+        several = f": {finding.summary}" if len(verdict.findings) > 1 else ""
+        lines.append(f"Evidence (rule {finding.rule}){several}")
+        lines.extend(_finding_lines(finding, full))
+    if hidden := len(verdict.findings) - len(findings):
+        lines.append(f"... and {count(hidden, 'more finding')}")
+    if verdict.cleared:
+        lines.append("Not to blame")
+    for cleared in verdict.cleared:
+        lines.append(f"  {cleared.host} ({_SUSPECTED_AS[cleared.suspected_as]}): {cleared.because}")
+    return [inert(line) if full else clip(inert(line)) for line in lines]
+
+
+def _finding_lines(finding: Finding, full: bool) -> list[str]:
+    lines = []
+    waits = [link for link in finding.chain if link.kind == "waits"]
+    skipped = [] if full or len(waits) <= MAX_WAITS + 1 else waits[MAX_WAITS - 1 : -1]
+    for link in finding.chain:
+        if link not in skipped:
+            lines.append(_link_line(link))
+        elif link is skipped[0]:
+            lines.append(f"  {'waits':<8} ... {count(len(skipped), 'more link')} ...")
+    if finding.check:
+        lines.append(f"  {'check':<8} {finding.check}")
+    return lines
+
+
+def _link_line(link: Link) -> str:
+    where = f"{link.host}: " if link.host and link.host not in link.text else ""
+    return f"  {link.kind:<8} {where}{link.text}"
+
+
+def plan_line(plan: Plan) -> str:
+    """What a plan does, in one sentence."""
+    if plan.scope == "full":
+        start = f"the checkpoint of step {plan.restore.step}" if plan.restore else "step 0"
+        acts = [f"full restart from {start} ({plan.escalation})"]
+    else:
+        started = [replica for replica in plan.replicas if replica not in plan.parked]
+        acts = [f"restart {replicas(started)}"] if started else []
+    if arrivals := [host for host in plan.moves.values() if host]:
+        acts.append(f"bring in {hosts(arrivals)}")
+    if plan.parked:
+        acts.append(f"park {replicas(plan.parked)} until a spare arrives")
+    return f"epoch {plan.epoch}: {', '.join(acts)}"
+
+
+def replicas(values: Sequence[int]) -> str:
+    return f"replica{'' if len(values) == 1 else 's'} {numbers(values)}"
