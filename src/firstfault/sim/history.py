@@ -1,0 +1,206 @@
+"""What a run observed from outside the system, in real or in virtual time.
+
+The checker and outcome.json are functions of a scenario and this history alone. Each `at_s` is on
+the run's own clock, with any origin; `History.zero_s`, the first committed step, is a scenario's
+time 0. Order does not matter, so the histories of several machines merge by concatenation.
+"""
+
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Literal, TypeVar, cast
+
+import msgspec
+from msgspec import Struct
+
+from firstfault.evidence.batch import Batch
+from firstfault.evidence.events import Lane
+
+FORMAT = 1
+FILE_NAME = "history.jsonl"
+
+
+class _Observation(Struct, frozen=True, tag=True, gc=False, omit_defaults=True):
+    at_s: float
+
+
+class Fired(_Observation, frozen=True):
+    """A fault took effect, after any wait for its step phase."""
+
+    fault: str
+    targets: tuple[str, ...]  # the hosts or coordinators that its target resolved to
+
+
+class Lifted(_Observation, frozen=True):
+    fault: str
+
+
+class Noticed(_Observation, frozen=True):
+    """The first symptom that a rank logged in a view."""
+
+    host: str
+    rank: int
+    epoch: int
+
+
+class Started(_Observation, frozen=True):
+    """An agent started these ranks' processes."""
+
+    host: str
+    ranks: tuple[int, ...]
+    generation: int
+
+
+class Exited(_Observation, frozen=True):
+    """These ranks' processes ended, by any cause but the end of the run."""
+
+    host: str
+    ranks: tuple[int, ...]
+    generation: int
+
+
+class Applied(_Observation, frozen=True):
+    """Ranks applied a step that they trained. Catching up from a donor is not recorded."""
+
+    lineage: int
+    view: int  # the tag of the gradients
+    step: int  # how many steps the state now holds, from 1
+    members: tuple[int, ...]  # the replicas whose gradients were summed
+    # Three columns, with one entry for each rank. `at_s` is when the last of them applied it.
+    ranks: tuple[int, ...]
+    generations: tuple[int, ...]
+    states: tuple[int, ...]  # a rank's state afterwards
+
+
+class Offered(_Observation, frozen=True):
+    """Storm, background or flood lines that hosts printed since the last such observation."""
+
+    lines: int
+
+
+class Receipt(Struct, frozen=True, array_like=True, gc=False):
+    """Identifies a batch and its content."""
+
+    host: str
+    incarnation: int
+    lane: Lane
+    first: int
+    count: int
+    crc: int
+
+
+def receipt(batch: Batch) -> Receipt:
+    crc = zlib.crc32(batch.payload)
+    return Receipt(batch.host, batch.incarnation, batch.lane, batch.first, batch.count, crc)
+
+
+class Spooled(_Observation, frozen=True):
+    """Agents made events of what they read, and sealed them into batches."""
+
+    events: int
+
+
+class Acked(_Observation, frozen=True):
+    """Agents were told that a majority holds these batches. Repeats count once."""
+
+    batches: tuple[Receipt, ...]
+
+
+class ReadBack(_Observation, frozen=True):
+    """Batches that a coordinator's store held, intact, at the end of the run."""
+
+    coordinator: str
+    batches: tuple[Receipt, ...]
+
+
+class Chosen(_Observation, frozen=True):
+    """A client learned from this coordinator what a ledger slot holds."""
+
+    coordinator: str
+    slot: int  # from 0
+    value: bytes  # as firstfault.recovery.records.encode gives it
+
+
+class Coordinator(_Observation, frozen=True):
+    """A coordinator's process started, or was killed."""
+
+    name: str
+    change: Literal["up", "down"]
+
+
+class StaleAct(_Observation, frozen=True):
+    """A rank of an older epoch tried something. `accepted` means that a receiver acted on it."""
+
+    host: str
+    action: str
+    accepted: bool = False
+
+
+class Trouble(_Observation, frozen=True):
+    """A failure that no fault explains, such as a traceback or the oracle's objection."""
+
+    text: str
+
+
+class Finished(_Observation, frozen=True):
+    """The run ended. Ranks that have started and not exited are the final holders."""
+
+    mode: Literal["processes", "virtual"]
+    rank_processes: int  # operating-system processes that ran the first ranks; 0 in virtual time
+    packing: str = ""  # says so, if a process stood for several ranks or agents
+
+
+Observation = (
+    Fired | Lifted | Noticed | Started | Exited | Applied | Offered | Spooled | Acked | ReadBack
+    | Chosen | Coordinator | StaleAct | Trouble | Finished
+)  # fmt: skip
+
+_O = TypeVar("_O", bound=_Observation)
+
+
+class _Header(Struct):
+    format: int
+
+
+class History:
+    def __init__(self, observations: Iterable[Observation] = ()) -> None:
+        self._by_type: dict[type, list[Observation]] = defaultdict(list)
+        for observation in observations:
+            self.add(observation)
+
+    def add(self, observation: Observation) -> None:
+        self._by_type[type(observation)].append(observation)
+
+    def of(self, kind: type[_O]) -> list[_O]:
+        """The observations of one type, earliest first."""
+        return cast(list[_O], sorted(self._by_type.get(kind, ()), key=lambda seen: seen.at_s))
+
+    def __iter__(self) -> Iterator[Observation]:
+        everything = (seen for group in self._by_type.values() for seen in group)
+        return iter(sorted(everything, key=lambda seen: seen.at_s))
+
+    @property
+    def zero_s(self) -> float:
+        """When the first step was committed, or else when the run began."""
+        first = self._by_type.get(Applied) or list(self)
+        return min((seen.at_s for seen in first), default=0.0)
+
+    def save(self, path: Path) -> None:
+        encode = msgspec.json.Encoder().encode
+        with path.open("wb") as file:
+            file.write(encode(_Header(FORMAT)) + b"\n")
+            file.writelines(encode(seen) + b"\n" for seen in self)
+
+    @classmethod
+    def load(cls, path: Path) -> "History":
+        """Raises ValueError, with the cause, for anything but a history in a known format."""
+        decode = msgspec.json.Decoder(Observation).decode
+        with path.open("rb") as file:
+            try:
+                found = msgspec.json.decode(file.readline(), type=_Header).format
+                if found != FORMAT:
+                    raise ValueError(f"{path} has format {found}, and this release reads {FORMAT}")
+                return cls(map(decode, file))
+            except msgspec.DecodeError as error:
+                raise ValueError(f"{path} is not a history ({error})") from error
