@@ -1,0 +1,1 @@
+"""How one line of a real host's logs is read."""

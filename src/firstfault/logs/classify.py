@@ -1,0 +1,171 @@
+"""From one log line to its role, kind and fields.
+
+The first pattern that matches decides, a site's own before the built-in ones, and a line that
+none matches is benign. A line's *shape* is its words without their digits. It selects the few
+patterns worth trying, and a storm has few shapes, so that selection is cached.
+"""
+
+import re
+import string
+from collections.abc import Iterable, Sequence
+from functools import cache, lru_cache
+
+from msgspec import Struct
+
+from firstfault.logs import patterns
+from firstfault.logs.patterns import LineRole, Meaning, Pattern
+from firstfault.logs.prefixes import message_start, strip_colour
+
+MAX_LINE_CHARS = 4096  # of a longer line, only the two ends are read
+MAX_CACHED_SHAPES = 1024
+MAX_SIGNATURE_CHARS = 200
+
+Fields = dict[str, int | str | list[int]]
+
+_INTEGERS = frozenset(
+    {"rank", "local_rank", "group_rank", "group_size", "world_size", "pid", "seq", "status"}
+    | {"xid", "sxid", "timeout_ms", "last_enqueued", "last_completed", "exit_code", "signal"}
+)
+# Linux's numbers, whatever machine reads the logs. Shells and Slurm print the descriptions.
+_SIGNALS = {
+    name: number
+    for number, names in {
+        1: ("SIGHUP", "Hangup"),
+        2: ("SIGINT", "Interrupt"),
+        3: ("SIGQUIT", "Quit"),
+        4: ("SIGILL", "Illegal instruction"),
+        6: ("SIGABRT", "Aborted"),
+        7: ("SIGBUS", "Bus error"),
+        8: ("SIGFPE", "Floating point exception", "Floating-point exception"),
+        9: ("SIGKILL", "Killed"),
+        11: ("SIGSEGV", "Segmentation fault"),
+        13: ("SIGPIPE", "Broken pipe"),
+        15: ("SIGTERM", "Terminated"),
+    }.items()
+    for name in names
+}
+_DIGITS = string.digits.encode()
+_TO_WORDS = bytes(byte | 32 if chr(byte) in string.ascii_letters else 32 for byte in range(256))
+_NUMBER = re.compile(r"0x[0-9a-fA-F]+|\d+")
+_LISTED_NUMBER = re.compile(r"[0-9]{1,9}")
+
+
+class Reading(Struct, frozen=True, gc=False):
+    role: LineRole
+    kind: str
+    fields: Fields
+
+
+class _Index:
+    """Finds the patterns that a set of words calls for, in their order of precedence."""
+
+    def __init__(self, listed: Sequence[Pattern]) -> None:
+        self._patterns = listed
+        self._by_word: dict[bytes, list[int]] = {}
+        self._by_ending: dict[bytes, list[int]] = {}
+        for number, pattern in enumerate(listed):
+            for word in pattern.words.encode().split():
+                if word.startswith(b"*"):
+                    self._by_ending.setdefault(word[1:] + b" ", []).append(number)
+                else:
+                    self._by_word.setdefault(word, []).append(number)
+        self._words = frozenset(self._by_word)
+
+    def select(self, shape: bytes, words: list[bytes]) -> list[Pattern]:
+        numbers: set[int] = set()
+        for word in self._words.intersection(words):
+            numbers.update(self._by_word[word])
+        for ending, more in self._by_ending.items():
+            if ending in shape:
+                numbers.update(more)
+        return [self._patterns[number] for number in sorted(numbers)]
+
+
+class Classifier:
+    def __init__(self, extra: Iterable[str] = ()) -> None:
+        """`extra` holds the text of a site's pattern files. Raises PatternError for a bad one."""
+        sources = [*map(patterns.parse, extra), *_built_in()]
+        self._lines = _Index([pattern for source in sources for pattern in source.line])
+        self._fields = _Index([pattern for source in sources for pattern in source.field])
+        self._tables: dict[tuple[str, int], Meaning] = {
+            (field, value): patterns.parse_meaning(meaning)
+            for source in reversed(sources)
+            for field, table in source.table.items()
+            for meaning, values in table.items()
+            for value in values
+        }
+        self._select = lru_cache(MAX_CACHED_SHAPES)(self._select_afresh)
+
+    def classify(self, line: str) -> Reading:
+        if len(line) > MAX_LINE_CHARS:
+            line = f"{line[: MAX_LINE_CHARS // 2]} {line[-MAX_LINE_CHARS // 2 :]}"
+        if "\x1b" in line:
+            line = strip_colour(line)
+        shape = line.encode("ascii", "replace").translate(_TO_WORDS, _DIGITS)
+        candidates, extractors = self._select(shape)
+        fields: Fields = {}
+        for pattern in extractors:
+            if found := _find(pattern, line):
+                _collect(pattern, found, fields)
+        for pattern in candidates:
+            if found := _find(pattern, line):
+                _collect(pattern, found, fields)
+                role, kind = pattern.meaning
+                if pattern.by and isinstance(value := fields.get(pattern.by), int):
+                    role, kind = self._tables.get((pattern.by, value), pattern.meaning)
+                return Reading(role, kind, fields)
+        return Reading("benign", "unknown", fields)
+
+    def _select_afresh(self, shape: bytes) -> tuple[list[Pattern], list[Pattern]]:
+        words, shape = shape.split(), shape + b" "
+        # A later extractor overwrites an earlier one, so the one with precedence runs last.
+        return self._lines.select(shape, words), self._fields.select(shape, words)[::-1]
+
+
+def _find(pattern: Pattern, line: str) -> re.Match[str] | None:
+    if pattern.at_start:
+        return pattern.compiled.match(line, message_start(line))
+    return pattern.compiled.search(line)
+
+
+def _collect(pattern: Pattern, found: re.Match[str], fields: Fields) -> None:
+    if pattern.fields:
+        fields.update(pattern.fields)
+    for name, text in found.groupdict().items():
+        if text is None:
+            continue
+        if name in _INTEGERS:
+            try:
+                fields[name] = number = int(text)
+            except ValueError:
+                fields[name] = _SIGNALS.get(text, text)
+                continue
+            if number < 0 and name == "exit_code":
+                fields["signal"] = -number
+        elif name == "missing_ranks":
+            fields[name] = [int(rank) for rank in _LISTED_NUMBER.findall(text)]
+        else:
+            fields[name] = text
+
+
+def classify(line: str) -> Reading:
+    """Reads a line by the built-in patterns."""
+    return _default().classify(line)
+
+
+def signature(reading: Reading, line: str) -> str:
+    """Equal for two ranks that fail in the same way, whatever their prefixes and numbers."""
+    if reading.kind != "exception":
+        return reading.kind
+    message = strip_colour(line[:MAX_LINE_CHARS])
+    return _NUMBER.sub("", message[message_start(message) :]).strip()[:MAX_SIGNATURE_CHARS]
+
+
+@cache
+def _built_in() -> list[patterns.PatternFile]:
+    return patterns.built_in()
+
+
+@cache
+def _default() -> Classifier:
+    return Classifier()
