@@ -1,0 +1,197 @@
+"""The `[[fault]]` tables of a scenario: one class for each kind, holding its parameters.
+
+What a kind does to the world is in firstfault.sim.physics, and when in firstfault.sim.injector.
+"""
+
+from collections.abc import Iterator
+from typing import Annotated, ClassVar, Literal
+
+from pydantic import Field
+
+from firstfault.config.loading import Table
+
+# "launch" is the moment the first rank starts, so that a fault can precede the first step.
+Moment = Literal[
+    "launch",
+    "injected",
+    "first_symptom",
+    "target_notices",
+    "root_acked",
+    "verdict",
+    "plan",
+    "resync",
+    "recovered",
+]
+StepPhase = Literal["compute", "allreduce", "commit"]
+FatalCode = Literal["xid48", "xid79", "xid119"]
+BenignCode = Literal["xid45", "xid63", "ecc_corrected", "ib_retry_exceeded"]
+ZombieAction = Literal[
+    "join", "send_gradient", "commit_step", "serve_state", "report_done", "resend_fault"
+]
+
+Seconds = Annotated[float, Field(ge=0, allow_inf_nan=False)]
+Share = Annotated[float, Field(ge=0, le=1)]
+Count = Annotated[int, Field(ge=0)]
+
+MAX_LINES_PER_S = 10_000_000
+
+
+class Trigger(Table):
+    on: Moment
+    of: str | None = None
+    delay_s: Seconds = 0.0
+
+
+class _Fault(Table):
+    hits: ClassVar[Literal["hosts", "coordinators", "either"]] = "hosts"
+
+    id: str = ""  # the scenario names an unnamed fault after its kind
+    target: list[str] = Field(min_length=1)
+    at_s: Seconds | None = None
+    on: Moment | None = None
+    of: str | None = None
+    delay_s: Seconds = 0.0
+    step_phase: StepPhase | None = None
+    for_s: Seconds | None = None
+    until: Trigger | None = None
+    storm: bool = False
+
+    def problems(self) -> Iterator[tuple[str, str]]:
+        if (self.at_s is None) == (self.on is None):
+            yield "at_s", "give either at_s, or on and of"
+        if self.on is None and (self.of or self.delay_s):
+            yield "on", "of and delay_s go with on"
+        if self.step_phase and self.hits != "hosts":
+            yield "step_phase", "only a fault of hosts can wait for a step's phase"
+
+
+class RankFault(_Fault):
+    """A fault that hits one rank of each target."""
+
+    gpu: Count = 0
+
+
+class GpuFatal(RankFault):
+    kind: Literal["gpu_fatal"]
+    code: FatalCode = "xid79"
+    report_delay_s: Seconds = 0.0
+
+
+class GpuHang(RankFault):
+    kind: Literal["gpu_hang"]
+
+
+class RankCrash(RankFault):
+    kind: Literal["rank_crash"]
+    cause: Literal["oom_kill", "segfault", "exception"] = "oom_kill"
+
+
+class CollectiveMismatch(RankFault):
+    kind: Literal["collective_mismatch"]
+
+
+class HostCrash(_Fault):
+    kind: Literal["host_crash"]
+
+
+class HostFreeze(_Fault):
+    kind: Literal["host_freeze"]
+
+
+class Straggler(_Fault):
+    kind: Literal["straggler"]
+    factor: float = Field(default=2.0, ge=1, allow_inf_nan=False)
+
+
+class NicDown(_Fault):
+    kind: Literal["nic_down"]
+
+
+class PathBlackhole(_Fault):
+    kind: Literal["path_blackhole"]
+    one_way: bool = False  # only what the first target sends to the second is lost
+
+
+class SwitchDown(_Fault):
+    kind: Literal["switch_down"]
+
+
+class MgmtPartition(_Fault):
+    kind: Literal["mgmt_partition"]
+
+
+class ReporterCrash(_Fault):
+    kind: Literal["reporter_crash"]
+
+
+class TelemetryLag(_Fault):
+    kind: Literal["telemetry_lag"]
+    lag_s: Seconds = 1.0
+    duplicate: Share = 0.0
+    reorder: bool = False
+
+
+class ClockStep(_Fault):
+    hits = "either"
+
+    kind: Literal["clock_step"]
+    by_ms: float = Field(default=1000.0, ge=-1e12, le=1e12)
+
+
+class BenignError(_Fault):
+    kind: Literal["benign_error"]
+    code: BenignCode = "xid63"
+    count: int = Field(default=1, ge=1, le=MAX_LINES_PER_S)
+
+
+class LogFlood(_Fault):
+    kind: Literal["log_flood"]
+    per_s: float = Field(default=1000.0, gt=0, le=MAX_LINES_PER_S)
+
+
+class CommonCause(_Fault):
+    kind: Literal["common_cause"]
+    target: list[str] = Field(default=["all"], min_length=1)
+    mode: Literal["raise", "storage_stall"] = "raise"
+
+
+class StaleRejoin(_Fault):
+    kind: Literal["stale_rejoin"]
+    actions: list[ZombieAction] = Field(
+        default=[
+            "join", "send_gradient", "commit_step", "serve_state", "report_done", "resend_fault",
+        ],
+        min_length=1,
+    )  # fmt: skip
+
+
+class CoordCrash(_Fault):
+    hits = "coordinators"
+
+    kind: Literal["coord_crash"]
+    power_loss: bool = False
+    disk: Literal["intact", "empty", "old", "corrupt"] = "intact"
+
+
+class CoordStall(_Fault):
+    hits = "coordinators"
+
+    kind: Literal["coord_stall"]
+    what: Literal["process", "disk", "disk_full"] = "process"
+
+
+class CoordPartition(_Fault):
+    hits = "coordinators"
+
+    kind: Literal["coord_partition"]
+    target: list[str] = Field(default=[], max_length=0)
+    sides: list[Annotated[list[str], Field(min_length=1)]] = Field(min_length=2)
+
+
+Fault = Annotated[
+    GpuFatal | GpuHang | RankCrash | CollectiveMismatch | HostCrash | HostFreeze | Straggler
+    | NicDown | PathBlackhole | SwitchDown | MgmtPartition | ReporterCrash | TelemetryLag
+    | ClockStep | BenignError | LogFlood | CommonCause | StaleRejoin
+    | CoordCrash | CoordStall | CoordPartition,
+    Field(discriminator="kind"),
+]  # fmt: skip

@@ -1,0 +1,265 @@
+"""Decides when each fault begins and ends, and whom it hits. Both harnesses drive it.
+
+A harness reports what it observes, on its own monotonic clock, and carries out what `due`
+returns. A target is resolved once, when its fault fires. Only the first observation of a
+moment counts, and only one made after the fault that it is about has begun.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import Literal, Protocol
+
+from msgspec import Struct
+
+from firstfault.attribution.verdict import Verdict
+from firstfault.job.topology import Topology
+from firstfault.recovery.records import Plan
+from firstfault.sim import targets
+from firstfault.sim.faults import CoordPartition, Fault, Moment, ReporterCrash, Trigger
+from firstfault.sim.scenario import Scenario
+
+AGENT_RESTART_S = 1.0  # how soon a crashed agent is back, if the scenario does not say
+
+
+class Stage(Protocol):
+    """What only a running harness knows about targets."""
+
+    def donor(self, place: int) -> str:
+        """The host that is sending state to this place, or "" if none is."""
+
+    def live_coordinators(self) -> Sequence[str]:
+        """In the order in which they would propose."""
+
+
+class Change(Struct, frozen=True, tag=True):
+    """A turn in one fault's life. "arm" holds it until a target reaches its step phase."""
+
+    fault: str
+    stage: Literal["arm", "begin", "end", "storm"]
+    targets: tuple[str, ...]
+    sides: tuple[tuple[str, ...], ...] = ()
+    epoch: int = 0  # in which the fault began
+
+
+class Arrival(Struct, frozen=True, tag=True):
+    hosts: tuple[str, ...]
+
+
+class Fired(Struct):
+    targets: tuple[str, ...]
+    at_s: float  # on the harness's clock, as `ended_s` is
+    epoch: int
+    replicas: frozenset[int]  # that its targets served when it began
+    ended_s: float | None = None
+    incident: int | None = None
+    plan: Plan | None = None
+
+
+class Injector:
+    def __init__(self, scenario: Scenario, stage: Stage) -> None:
+        self.scenario = scenario
+        self.origin_s: float | None = None  # the first committed step: the scenario's time 0
+        self.fired: dict[str, Fired] = {}
+        self._stage = stage
+        self._topology = Topology(scenario.spec())
+        self._holders = list(scenario.hosts)
+        self._present = [*scenario.hosts, *scenario.spares]
+        self._arrivals = scenario.arrivals()
+        self._away: set[int] = set()  # replicas that a plan has restarted, until they recover
+        self._epoch = 0
+        self._incidents = 0
+        self._moments: dict[tuple[Moment, str | None], float] = {}
+        self._noticed: dict[tuple[str, str | None], float] = {}  # (fault, of) -> when
+        self._resolved: dict[str, Change] = {}  # faults that are armed, or have begun
+        self._reached: dict[str, float] = {}
+        self._stormed: set[str] = set()
+
+    def launched(self, now_s: float) -> None:
+        self._moments.setdefault(("launch", None), now_s)
+
+    def first_step(self, now_s: float) -> None:
+        if self.origin_s is None:
+            self.origin_s = now_s
+
+    def symptom(self, host: str, now_s: float, epoch: int | None = None) -> None:
+        """A rank logged a symptom. One from an earlier epoch cannot be of a later fault."""
+        for name, fired in self.fired.items():
+            if epoch is None or epoch >= fired.epoch:
+                if host not in fired.targets or len(fired.targets) >= len(self._holders):
+                    self._moments.setdefault(("first_symptom", name), now_s)
+                self._notice(host, name, now_s)
+
+    def told(self, host: str, now_s: float) -> None:
+        """The host was told to stop its ranks, or to regroup."""
+        for name, fired in self.fired.items():
+            if fired.plan or self._epoch == fired.epoch:
+                self._notice(host, name, now_s)
+
+    def acked(self, host: str, now_s: float) -> None:
+        """A hardware record of this host was acknowledged to it."""
+        for name, fired in self.fired.items():
+            if host in fired.targets:
+                self._moments.setdefault(("root_acked", name), now_s)
+
+    def verdict(self, verdict: Verdict, now_s: float) -> None:
+        """Call once for each verdict, in ledger order, and before its plan."""
+        self._incidents += 1
+        for name, fired in self.fired.items():
+            named = not verdict.hosts or not set(verdict.hosts).isdisjoint(fired.targets)
+            if named and fired.incident is None:
+                fired.incident = self._incidents
+                self._moments["verdict", name] = now_s
+
+    def plan(self, plan: Plan, now_s: float) -> None:
+        self._epoch = plan.epoch
+        self._away.update(plan.replicas)
+        for place, host in plan.moves.items():
+            self._holders[place] = host
+        for name, fired in self.fired.items():
+            hit = plan.trigger != "refill" and not fired.replicas.isdisjoint(plan.replicas)
+            if fired.plan is None and (fired.incident in plan.incidents or hit):
+                fired.plan = plan
+                self._moments["plan", name] = now_s
+
+    def resync(self, replica: int, generation: int, now_s: float) -> None:
+        self._recovery("resync", replica, generation, now_s)
+
+    def recovered(self, replica: int, generation: int, now_s: float) -> None:
+        self._away.discard(replica)
+        self._recovery("recovered", replica, generation, now_s)
+
+    def reached(self, fault_id: str, now_s: float) -> None:
+        """A target of this armed fault has reached its step phase."""
+        self._reached.setdefault(fault_id, now_s)
+
+    @property
+    def wake_at(self) -> float:
+        times = (self._next_s(fault) for fault in self.scenario.faults)
+        return min(self._next_arrival_s(), min(times, default=math.inf))
+
+    def due(self, now_s: float) -> list[Change | Arrival]:
+        changes: list[Change | Arrival] = []
+        while (soonest_s := self.wake_at) <= now_s:
+            if self._next_arrival_s() == soonest_s:
+                hosts = self._arrivals.pop(0)[1]
+                self._present.extend(hosts)
+                changes.append(Arrival(hosts))
+            else:
+                changes.append(self._advance(min(self.scenario.faults, key=self._next_s), now_s))
+        return changes
+
+    def unfired(self) -> list[str]:
+        """Faults that never began, and those whose only end is a trigger that never fired."""
+        return [
+            fault.id
+            for fault in self.scenario.faults
+            if fault.id not in self.fired or (fault.until and self._end_s(fault) == math.inf)
+        ]
+
+    def _notice(self, host: str, of: str, now_s: float) -> None:
+        for fault in self.scenario.faults:
+            if (fault.id, of) in self._noticed:
+                continue
+            waits = (fault.on, fault.of) == ("target_notices", of)
+            ends = fault.until and (fault.until.on, fault.until.of) == ("target_notices", of)
+            if (waits or ends) and host in self._resolve(fault).targets:
+                self._noticed[fault.id, of] = now_s
+
+    def _recovery(self, moment: Moment, replica: int, generation: int, now_s: float) -> None:
+        for name, fired in self.fired.items():
+            if fired.plan and generation >= fired.plan.epoch:
+                own = fired.replicas.intersection(fired.plan.replicas) or fired.plan.replicas
+                if replica in own:
+                    self._moments.setdefault((moment, name), now_s)
+
+    def _next_arrival_s(self) -> float:
+        if self.origin_s is None or not self._arrivals:
+            return math.inf
+        return self.origin_s + self._arrivals[0][0]
+
+    def _next_s(self, fault: Fault) -> float:
+        if fired := self.fired.get(fault.id):
+            end_s = self._end_s(fault) if fired.ended_s is None else math.inf
+            return min(self._storm_s(fault), end_s)
+        if fault.id in self._resolved:
+            return self._reached.get(fault.id, math.inf)
+        if fault.at_s is not None:
+            return math.inf if self.origin_s is None else self.origin_s + fault.at_s
+        return self._when(fault, fault.on, fault.of) + fault.delay_s
+
+    def _when(self, fault: Fault, moment: Moment | None, of: str | None) -> float:
+        if moment == "target_notices":
+            return self._noticed.get((fault.id, of), math.inf)
+        return self._moments.get((moment, of), math.inf) if moment else math.inf
+
+    def _storm_s(self, fault: Fault) -> float:
+        if not fault.storm or fault.id in self._stormed:
+            return math.inf
+        return self._when(fault, "first_symptom", fault.id)
+
+    def _end_s(self, fault: Fault) -> float:
+        lasts_s = math.inf if fault.for_s is None else fault.for_s
+        if isinstance(fault, ReporterCrash) and fault.for_s is None and not fault.until:
+            lasts_s = AGENT_RESTART_S
+        until: Trigger | None = fault.until
+        sooner_s = self._when(fault, until.on, until.of) + until.delay_s if until else math.inf
+        return min(self.fired[fault.id].at_s + lasts_s, sooner_s)
+
+    def _advance(self, fault: Fault, now_s: float) -> Change:
+        armed = fault.id in self._resolved
+        change = self._resolved[fault.id] = self._resolve(fault)
+        stage: Literal["arm", "begin", "end", "storm"]
+        if fired := self.fired.get(fault.id):
+            if self._storm_s(fault) <= now_s:
+                self._stormed.add(fault.id)
+                stage = "storm"
+            else:
+                fired.ended_s, stage = now_s, "end"
+            return Change(fault.id, stage, change.targets, change.sides, fired.epoch)
+        stage = "arm" if fault.step_phase and not armed else "begin"
+        if stage == "begin":
+            at_s = self._moments["injected", fault.id] = self._reached.get(fault.id, now_s)
+            served = self._replicas_of(change.targets)
+            self.fired[fault.id] = Fired(change.targets, at_s, self._epoch, served)
+        return Change(fault.id, stage, change.targets, change.sides, self._epoch)
+
+    def _replicas_of(self, hosts: Sequence[str]) -> frozenset[int]:
+        wanted = set(hosts)
+        places = (place for place, host in enumerate(self._holders) if host in wanted)
+        return frozenset().union(*map(self._topology.replicas_at, places))
+
+    def _resolve(self, fault: Fault) -> Change:
+        if fault.id in self._resolved:
+            return self._resolved[fault.id]
+        if isinstance(fault, CoordPartition):
+            sides = self._coordinators(fault.sides)
+            return Change(fault.id, "begin", sum(sides, ()), sides)
+        roles = [word for word in fault.target if targets.names_coordinators(word, fault)]
+        hosts = [host for word in fault.target if word not in roles for host in self._hosts(word)]
+        chosen = dict.fromkeys([*hosts, *self._coordinators([roles])[0]])
+        return Change(fault.id, "begin", tuple(name for name in chosen if name))
+
+    def _coordinators(self, sides: list[list[str]]) -> tuple[tuple[str, ...], ...]:
+        troubled = {
+            name for fired in self.fired.values() if fired.ended_s is None for name in fired.targets
+        }
+        live = self._stage.live_coordinators()
+        return targets.coordinators(sides, self.scenario.coordinators, live, troubled)
+
+    def _hosts(self, word: str) -> list[str]:
+        if word == "all":
+            return self._present
+        role, _, first_holder = word.rpartition(":")
+        hosts = targets.hosts(first_holder, self.scenario.racks)
+        if not role:
+            return [host for host in hosts if host in self._present]
+        place = self.scenario.hosts.index(hosts[0])
+        if role == "holder":
+            return [self._holders[place]]
+        return [self._stage.donor(place) or self._lowest_healthy_twin(place)]
+
+    def _lowest_healthy_twin(self, place: int) -> str:
+        topology = self._topology
+        twins = topology.twins(topology.ranks_at(place)[0])
+        healthy = (twin for twin in twins if topology.replica(twin) not in self._away)
+        return next((self._holders[topology.place(twin)] for twin in healthy), "")

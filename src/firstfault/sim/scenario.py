@@ -1,0 +1,245 @@
+"""The scenario file: a job, the physical world around it, and what is expected to follow.
+
+The system under test is given `Scenario.spec()` and nothing else.
+"""
+
+import random
+import re
+from collections import Counter
+from collections.abc import Iterator
+from functools import cached_property
+from pathlib import Path
+from typing import Annotated, Any
+
+from pydantic import AfterValidator, Field, field_validator, model_validator
+
+from firstfault.config import loading
+from firstfault.config.job import PolicyTable, ShapeTable, TimingTable
+from firstfault.config.loading import Table
+from firstfault.job.spec import Job
+from firstfault.sim import targets
+from firstfault.sim.faults import (
+    CoordPartition,
+    Count,
+    Fault,
+    PathBlackhole,
+    RankFault,
+    Seconds,
+    Share,
+)
+
+STORM_S = 60.0
+MAX_SPARES = 100_000
+MAX_STORM_EVENTS = 1_000_000_000
+
+Problems = Iterator[tuple[str, str]]
+
+_ACCEPT = re.compile(r"unattributed|(root|ambiguous):[^,]+(,[^,]+)*")
+
+
+def _ascending(span: list[int]) -> list[int]:
+    if span[0] > span[1]:
+        raise ValueError("must be [min, max]")
+    return span
+
+
+Span = Annotated[list[Count], Field(min_length=2, max_length=2), AfterValidator(_ascending)]
+Millis = Annotated[float, Field(ge=-1e12, le=1e12)]
+
+
+class SpareArrival(Table):
+    at_s: Seconds
+    count: int = Field(default=1, ge=1, le=MAX_SPARES)
+
+
+class JobTable(ShapeTable):
+    tp: int = Field(default=2, ge=1)
+    pp: int = Field(default=2, ge=1)
+    dp: int = Field(default=4, ge=1)
+    hosts: int | None = Field(default=None, ge=1)  # the shape decides it; given, it is checked
+    coordinators: int = Field(default=3, ge=1, le=9)
+    spares: int = Field(default=2, ge=0, le=MAX_SPARES)
+    spare_arrivals: list[SpareArrival] = []
+
+    @model_validator(mode="before")
+    @classmethod
+    def _one_tensor_group_a_host(cls, table: Any) -> Any:
+        tp = table.get("tp", 2) if isinstance(table, dict) else None
+        return {"ranks_per_host": tp} | table if isinstance(tp, int) and tp > 0 else table
+
+    def problems(self) -> Problems:
+        yield from super().problems()
+        if self.hosts not in (None, self.places):
+            fill = f"{self.ranks} ranks at {self.ranks_per_host} a host fill {self.places} hosts"
+            yield "hosts", f"{fill}, not {self.hosts}"
+
+
+class ClockTable(Table):
+    skew_ms: Annotated[Millis, Field(ge=0)] = 0.0
+    pin: dict[str, Millis] = {}
+    cascade_ms: Annotated[Millis, Field(ge=0)] = 5.0
+
+
+class StormTable(Table):
+    events: int = Field(default=10_000, ge=0, le=MAX_STORM_EVENTS)
+    burst_share: Share = 0.6
+    burst_s: float = Field(default=5.0, gt=0, le=STORM_S)
+    loud_hosts: Count = 2
+    loud_share: Share = 0.5
+    background_per_host_s: float = Field(default=0.0, ge=0, le=1e6)
+
+
+class ExpectedIncident(Table):
+    faults: list[str] = Field(min_length=1)
+    accept: list[str] = Field(min_length=1)
+    must_leave: list[str] = []
+
+    def problems(self) -> Problems:
+        for answer in self.accept:
+            if not _ACCEPT.fullmatch(answer):
+                yield "accept", f"{answer!r} is not like root:h3, ambiguous:h3,h7 or unattributed"
+
+
+class ExpectTable(Table):
+    plans: Span | None = None
+    full_restarts: Span | None = None
+    restarts: dict[Annotated[int, Field(strict=False, ge=0)], Span] | None = None
+    final_replicas: Count | None = None
+    incidents: list[ExpectedIncident] = Field(default=[], alias="incident")
+
+
+class Scenario(Table):
+    name: str = "scenario"
+    about: str = ""
+    seed: int = 0
+    duration_s: float = Field(default=20.0, gt=0, allow_inf_nan=False)
+    job: JobTable = Field(default_factory=JobTable)
+    timing: TimingTable = Field(default_factory=TimingTable)
+    policy: PolicyTable = Field(default_factory=PolicyTable)
+    clock: ClockTable = Field(default_factory=ClockTable)
+    storm: StormTable = Field(default_factory=StormTable)
+    faults: list[Fault] = Field(default=[], alias="fault")
+    expect: ExpectTable = Field(default_factory=ExpectTable)
+
+    @field_validator("faults")
+    @classmethod
+    def _name_the_unnamed(cls, faults: list[Fault]) -> list[Fault]:
+        kinds = Counter(fault.kind for fault in faults)
+        names = (f.kind if kinds[f.kind] == 1 else f"{f.kind}{n}" for n, f in enumerate(faults, 1))
+        return [
+            fault.model_copy(update={"id": fault.id or name})
+            for fault, name in zip(faults, names, strict=True)
+        ]
+
+    @cached_property
+    def hosts(self) -> tuple[str, ...]:
+        return tuple(f"h{place}" for place in range(self.job.places))
+
+    @cached_property
+    def all_spares(self) -> tuple[str, ...]:
+        count = self.job.spares + sum(arrival.count for arrival in self.job.spare_arrivals)
+        return tuple(f"spare{number}" for number in range(count))
+
+    @property
+    def spares(self) -> tuple[str, ...]:
+        """Those that are there from the start."""
+        return self.all_spares[: self.job.spares]
+
+    @property
+    def coordinators(self) -> tuple[str, ...]:
+        return tuple(f"c{number}" for number in range(self.job.coordinators))
+
+    @cached_property
+    def racks(self) -> dict[str, tuple[str, ...]]:
+        size = self.job.hosts_per_rack
+        groups = (self.hosts, self.all_spares)
+        racks = [hosts[at : at + size] for hosts in groups for at in range(0, len(hosts), size)]
+        return {f"rack{number}": hosts for number, hosts in enumerate(racks)}
+
+    def spec(self) -> Job:
+        return self.job.spec(self.hosts, self.spares, self.timing.spec(), self.policy.spec())
+
+    def fault(self, fault_id: str) -> Fault:
+        return self._faults_by_id[fault_id]
+
+    def arrivals(self) -> list[tuple[float, tuple[str, ...]]]:
+        """When later spares arrive, and their names, earliest first."""
+        later, arrivals = self.all_spares[self.job.spares :], []
+        for arrival in sorted(self.job.spare_arrivals, key=lambda arrival: arrival.at_s):
+            arrivals.append((arrival.at_s, later[: arrival.count]))
+            later = later[arrival.count :]
+        return arrivals
+
+    def offsets_ms(self) -> dict[str, float]:
+        """How far each host's and coordinator's wall clock is from the true time."""
+        draw = random.Random(f"{self.seed}/skew").uniform
+        reach_ms = self.clock.skew_ms / 2
+        names = (*self.hosts, *self.all_spares, *self.coordinators)
+        return {name: draw(-reach_ms, reach_ms) for name in names} | self.clock.pin
+
+    @cached_property
+    def _faults_by_id(self) -> dict[str, Fault]:
+        return {fault.id: fault for fault in self.faults}
+
+    def problems(self) -> Problems:
+        known = {*self.hosts, *self.all_spares}
+        for name in self.clock.pin:
+            if name not in known and name not in self.coordinators:
+                yield f"clock.pin.{name}", "there is no such host or coordinator"
+        for index, fault in enumerate(self.faults):
+            found = (*self._timing_problems(fault), *self._target_problems(fault, known))
+            yield from ((f"fault[{index}].{key}", message) for key, message in found)
+        for replica in self.expect.restarts or ():
+            if replica >= self.job.dp:
+                yield f"expect.restarts.{replica}", f"the job has only {self.job.dp} replicas"
+        for index, incident in enumerate(self.expect.incidents):
+            key = f"expect.incident[{index}]"
+            for name in incident.faults:
+                if name not in self._faults_by_id:
+                    yield f"{key}.faults", f"no fault has the id {name!r}"
+            for word in incident.must_leave:
+                if not self._names_hosts(word, known):
+                    yield f"{key}.must_leave", f"{word!r} names no host of this scenario"
+
+    def _timing_problems(self, fault: Fault) -> Problems:
+        if self.fault(fault.id) is not fault:
+            yield "id", f"another fault has the id {fault.id!r}"
+        if fault.at_s is not None and fault.at_s > self.duration_s:
+            yield "at_s", f"is after the run's end (duration_s = {self.duration_s:g})"
+        if fault.of == fault.id:
+            yield "of", "a fault cannot wait for itself"
+        for key, trigger in (("of", fault), ("until.of", fault.until)):
+            if trigger is None or trigger.on is None:
+                continue
+            if trigger.on == "launch":
+                if trigger.of:
+                    yield key, 'does not go with on = "launch"'
+            elif trigger.of not in self._faults_by_id:
+                yield key, f"must be one of the faults' ids: {', '.join(self._faults_by_id)}"
+
+    def _target_problems(self, fault: Fault, known: set[str]) -> Problems:
+        key, words = "target", fault.target
+        if isinstance(fault, CoordPartition):
+            key, words = "sides", [word for side in fault.sides for word in side]
+        for word in words:
+            if targets.names_coordinators(word, fault):
+                if word not in (*self.coordinators, "leader", "follower", "rest", "all"):
+                    yield key, f"{word!r} names none of the {len(self.coordinators)} coordinators"
+            elif not self._names_hosts(word, known):
+                yield key, f"{word!r} names no host (there are h0..{self.hosts[-1]}, and spares)"
+        if isinstance(fault, RankFault) and fault.gpu >= self.job.ranks_per_host:
+            yield "gpu", f"a host has only GPUs 0 to {self.job.ranks_per_host - 1}"
+        if isinstance(fault, PathBlackhole) and len(set(words)) != 2:
+            yield key, "a path has exactly two ends"
+
+    def _names_hosts(self, word: str, known: set[str]) -> bool:
+        role, _, name = word.rpartition(":")
+        if role:
+            return role in ("holder", "donor") and name in self.hosts
+        named = targets.hosts(word, self.racks)
+        return word == "all" or (bool(named) and known.issuperset(named))
+
+
+def load(path: Path) -> Scenario:
+    """Raises ConfigError, which lists every problem with its key."""
+    return loading.load(path, Scenario)
