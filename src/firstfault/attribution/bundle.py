@@ -5,6 +5,7 @@ import hashlib
 import msgspec
 from msgspec import Struct
 
+from firstfault.attribution.verdict import Outcome
 from firstfault.evidence.batch import pack, unpack
 from firstfault.evidence.events import Event
 from firstfault.job.spec import Job
@@ -22,6 +23,16 @@ class Silence(Struct, frozen=True, order=True, array_like=True):
     host: str
     for_s: float
     by: tuple[str, ...]
+    seen_alive: bool = False  # it responded to a probe at some time during this silence
+
+
+class Ruled(Struct, frozen=True, array_like=True):
+    """A finding of an earlier verdict whose plan has not come. It is not found twice."""
+
+    rule: str
+    outcome: Outcome
+    hosts: tuple[str, ...]
+    may_resume: bool
 
 
 class Bundle(Struct, frozen=True, kw_only=True):
@@ -31,6 +42,9 @@ class Bundle(Struct, frozen=True, kw_only=True):
     views: tuple[View, ...]  # the current view last, after those that ranks may still act in
     events: tuple[Event, ...]  # in any order; repeats count once
     silences: tuple[Silence, ...] = ()
+    stalled_s: float = 0.0  # how long the coordinator has seen a stall with all its reports in
+    loudest: tuple[str, int] | None = None  # the host with the most error lines, and how many
+    ruled: tuple[Ruled, ...] = ()
     # True for evidence collected after the job died. No more will come and no probe can be
     # sent, so every stall counts as past its limit and a host with no snapshot as silent.
     final: bool = False

@@ -47,6 +47,7 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
     fault: Fault | None = None
     snapshot: Snapshot | None = None  # on faults, reports, and a host's first symptom in a view
     relayed: tuple[Event, ...] = ()  # a probed host's answer: its faults and latest snapshot
+    peer: str = ""  # the host that the line names, if it names one
 
     @property
     def id(self) -> str:

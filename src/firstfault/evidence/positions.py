@@ -33,6 +33,9 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     still_s: float  # since it last moved, less any time that the agent itself was paused
     allowed_s: float = 0.0  # stillness declared in advance: start-up, or a long section
     noticed: bool = False  # it has seen a peer's error or a time-out in this view
+    # Ranks whose messages its oldest pending operation still lacks, where it can know that.
+    # It only narrows which paths are probed; nobody is blamed on it.
+    awaits: tuple[int, ...] = ()
 
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):

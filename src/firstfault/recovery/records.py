@@ -76,6 +76,13 @@ class SitOut(_Record, frozen=True):
     bundle: bytes
 
 
+class Regroup(_Record, frozen=True):
+    """Ranks gave up on an operation and no cause remains. All redo the step; none restarts."""
+
+    reason: str
+    bundle: bytes
+
+
 class Admit(_Record, frozen=True):
     replicas: tuple[int, ...]
 
@@ -137,7 +144,7 @@ class FullRestart(_Record, frozen=True):
 
 
 Record = (
-    Begin | Ruling | Replan | Dismiss | SitOut | Admit | Healed | Checkpointed
+    Begin | Ruling | Replan | Dismiss | SitOut | Regroup | Admit | Healed | Checkpointed
     | AddSpares | Release | Pause | Resume | Stop | End | Note | Evict
 )  # fmt: skip
 Request = Begin | AddSpares | Release | Pause | Resume | Stop | Note | Evict | FullRestart

@@ -98,6 +98,8 @@ class JobState:
                 self.sitting.update(record.replicas)
                 self.unproven.update(record.replicas)
                 self._next_view(True, healing=_with(self.view.healing, record.replicas))
+            case records.Regroup():
+                self._next_view(True)
             case records.Admit():
                 self._next_view(False, healing=_without(self.view.healing, record.replicas))
             case records.Healed():

@@ -39,6 +39,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     code: str = ""
     checkpoint: Checkpoint | None = None  # the latest that its ranks know to be complete
     refused: int = 0  # acts of fenced ranks that this agent and its ranks have refused
+    errors: int = 0  # hardware, software, link and symptom lines read since the epoch changed
 
 
 class Orders(Struct, frozen=True, array_like=True, gc=False, tag="orders"):
