@@ -1,0 +1,87 @@
+"""The working state of one run of the rules: what is claimed, suspected and still wanted."""
+
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+
+from firstfault.attribution.bundle import Bundle
+from firstfault.attribution.facts import Facts
+from firstfault.attribution.graph import Node, WaitGraph
+from firstfault.attribution.verdict import Link, Outcome
+from firstfault.evidence.positions import Op
+from firstfault.job import channels
+from firstfault.job.hostlist import compress
+
+
+@dataclass(frozen=True, kw_only=True)
+class Claim:
+    """A rule's conclusion, before the symptoms behind it are traced."""
+
+    rule: str
+    summary: str
+    outcome: Outcome = "attributed"
+    hosts: tuple[str, ...] = ()
+    ranks: tuple[int, ...] = ()
+    links: Sequence[Link] = ()
+    ends: Sequence[int] = ()  # it explains what waits on these ranks
+    sinks: Sequence[Node] = ()  # and what waits in or behind these operations
+    sound_hardware: bool = False
+    may_resume: bool = False
+    check: str = ""
+
+
+@dataclass(frozen=True)
+class Lead:
+    """A place where waiting ends, which may yet clear up or become a claim."""
+
+    hosts: tuple[str, ...]
+    because: str
+    local: bool = False  # known to be these hosts' trouble alone, so others can train on
+
+
+class Case:
+    def __init__(self, bundle: Bundle) -> None:
+        self.facts = Facts(bundle)
+        self.graph = WaitGraph(self.facts)
+        self.claims: list[Claim] = []
+        self.leads: list[Lead] = []
+        self.blamed: set[str] = set()
+        self.want_report: set[str] = set()  # hosts whose fresh positions would help
+        self.want_probe: dict[str, set[str]] = {}  # prober -> targets
+        self.want_witnesses: set[str] = set()  # hosts for third parties to probe
+
+    def claim(self, claim: Claim) -> None:
+        self.claims.append(claim)
+        if claim.outcome == "attributed":
+            self.blamed.update(claim.hosts)
+
+    @property
+    def unexplained(self) -> bool:
+        """Whether the rules of last resort apply: nothing else is, or may be, the cause."""
+        return not self.claims and not self.leads
+
+    def sinks_with(self, hosts: Iterable[str]) -> list[Node]:
+        """The sinks that have a member on every one of these hosts."""
+        return [sink for sink in self.graph.sinks if set(hosts) <= set(self.hosts_in(sink))]
+
+    def hosts_in(self, node: Node) -> tuple[str, ...]:
+        return self.facts.hosts(node.members)
+
+
+Rule = Callable[[Case], None]
+
+
+def name_op(op: Op) -> str:
+    return f"{channels.label(op.channel)} {op.name} #{op.seq}"
+
+
+def name_hosts(hosts: Sequence[str]) -> str:
+    listed = compress(hosts)
+    return listed if len(listed) <= 80 else f"{compress(hosts[:3])} and {len(hosts) - 3} more hosts"
+
+
+def name_ranks(ranks: Sequence[int]) -> str:
+    if len(ranks) == 1:
+        return f"rank {ranks[0]}"
+    if len(ranks) <= 3:
+        return f"ranks {', '.join(map(str, ranks))}"
+    return f"rank {ranks[0]} and {len(ranks) - 1:,} more"

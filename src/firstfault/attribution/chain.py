@@ -1,0 +1,117 @@
+"""Turns a claim into a finding with its evidence chain, and clears the obvious suspects."""
+
+from collections import Counter
+from typing import Literal
+
+from firstfault.attribution.case import Case, Claim, name_op
+from firstfault.attribution.facts import position_in
+from firstfault.attribution.graph import Node
+from firstfault.attribution.verdict import Cleared, Finding, Link
+from firstfault.evidence.events import Event
+from firstfault.job import channels
+
+MAX_WAIT_LINKS = 3  # with the root's links and the totals, a chain stays within ten lines
+MAX_LINK_CHARS = 400
+
+
+def finding(case: Case, claim: Claim) -> Finding:
+    behind = case.graph.behind(claim.ends, claim.sinks) if claim.ends or claim.sinks else []
+    nodes = {node for node, _ in behind}
+    symptoms = [event for event in _symptoms(case) if _arose_in(case, event, nodes)]
+    kinds = dict(sorted(Counter(event.kind for event in symptoms).items()))
+    waiting = sum(len(node.waiters) for node in nodes)
+    chain = [*map(_clipped, claim.links), *_wait_links(case, claim, behind)]
+    if waiting:
+        text = f"{waiting:,} ranks are known to wait on it"
+        if kinds:
+            text += "; hosts first logged " + ", ".join(f"{n:,} {k}" for k, n in kinds.items())
+        chain.append(Link("symptoms", claim.hosts[0], text))
+    return Finding(
+        rule=claim.rule,
+        outcome=claim.outcome,
+        hosts=claim.hosts,
+        ranks=claim.ranks,
+        summary=claim.summary,
+        chain=tuple(chain),
+        sound_hardware=claim.sound_hardware,
+        may_resume=claim.may_resume,
+        waiting_ranks=waiting,
+        symptoms=kinds,
+        explains=tuple(event.id for event in symptoms),
+        check=claim.check,
+    )
+
+
+def _clipped(link: Link) -> Link:
+    if len(link.text) <= MAX_LINK_CHARS:
+        return link
+    return Link(link.kind, link.host, link.text[:MAX_LINK_CHARS] + "...", link.events)
+
+
+def _symptoms(case: Case) -> list[Event]:
+    return [e for e in case.facts.events if e.role in ("symptom", "link") and not e.fault]
+
+
+def _arose_in(case: Case, event: Event, nodes: set[Node]) -> bool:
+    """Whether the rank that logged this was then in the operation that it still waits in."""
+    then = position_in(event, event.rank)
+    node = case.graph.node_of[event.rank] if then and case.facts.positions[event.rank] else None
+    if then is None or node is None or node not in nodes or not then.pending:
+        return False
+    op = then.pending[0]
+    return (then.view, op.channel, op.seq) == (node.view, node.op.channel, node.op.seq)
+
+
+def _wait_links(case: Case, claim: Claim, behind: list[tuple[Node, int | None]]) -> list[Link]:
+    """The nearest operation of each kind, which shows how the stall spread."""
+    facts = case.facts
+    links: dict[str, Link] = {}
+    for node, on_rank in behind:
+        kind = channels.label(node.op.channel)
+        if on_rank is None or kind in links:
+            continue
+        elsewhere = (w for w in node.waiters if facts.host(w.rank) not in claim.hosts)
+        waiter = next(elsewhere, node.waiters[0])
+        host, on_host, op = facts.host(waiter.rank), facts.host(on_rank), waiter.pending[0]
+        others = f" with {len(node.waiters) - 1:,} more" if len(node.waiters) > 1 else ""
+        text = (
+            f"rank {waiter.rank} on {host} waits in {name_op(op)}{others}, "
+            f"for rank {on_rank} on {on_host}"
+        )
+        links[kind] = Link("waits", host, text, facts.cite(host), waiter.rank, op, on_rank, on_host)
+        if len(links) == MAX_WAIT_LINKS:
+            break
+    return list(links.values())
+
+
+def cleared(case: Case) -> tuple[Cleared, ...]:
+    """The hosts that a timestamp, a line count or their peers would blame, if no rule does."""
+    errors = [e for e in case.facts.events if e.fault or e.role in ("symptom", "link")]
+    named = Counter(event.peer for event in errors if event.peer)
+    suspects: list[tuple[str, Literal["earliest", "loudest", "most_named"], str]] = []
+    if errors:
+        earliest = min(errors, key=lambda event: event.wall_ns)
+        suspects.append((earliest.host, "earliest", "its error has the earliest timestamp"))
+    if loudest := case.facts.bundle.loudest:
+        suspects.append((loudest[0], "loudest", f"it logged the most errors ({loudest[1]:,})"))
+    for host, count in named.most_common(1):
+        suspects.append((host, "most_named", f"its peers name it most often ({count:,})"))
+    candidates = {host for claim in case.claims for host in claim.hosts}
+    return tuple(
+        Cleared(host, suspected_as, f"{why}, but {_alibi(case, host)}")
+        for host, suspected_as, why in suspects
+        if host not in candidates
+    )
+
+
+def _alibi(case: Case, host: str) -> str:
+    facts = case.facts
+    if any(event.host == host for event in facts.faults):
+        return "that is not shown to be the host's own doing"
+    for position in facts.positions_on(host):
+        node = case.graph.node_of[position.rank]
+        if node is not None:
+            one = len(node.blockers) == 1
+            whom = f"for {facts.host(node.blockers[0])}" if one else "for its peers"
+            return f"its rank {position.rank} was only waiting in {name_op(node.op)} {whom}"
+    return "it has no fault on record, and no waiting is shown to end there"

@@ -1,0 +1,209 @@
+"""Rules for waiting that ends inside an operation, or nowhere.
+
+All but `mismatch` are rules of last resort. A crash elsewhere can leave a healthy rank stuck
+in an operation that its peers completed, so they apply only when nothing else can be the cause.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from firstfault.attribution.case import Case, Claim, Lead, name_hosts, name_op, name_ranks
+from firstfault.attribution.graph import Node
+from firstfault.attribution.verdict import Link
+from firstfault.evidence.positions import Position
+
+MAX_CYCLE_HOSTS = 8  # a larger cycle says nothing about any one host
+PATIENCE_TIMEOUTS = 3  # how long the job may be stuck before it is given up on without a root
+
+
+def mismatch(case: Case) -> None:
+    """Members that entered different operations will never finish. The odd one out is at fault."""
+    facts = case.facts
+    for node in case.graph.nodes:
+        first = node.op.name
+        if ">" in node.op.channel or all(w.pending[0].name == first for w in node.waiters):
+            continue
+        usual, count = Counter(w.pending[0].name for w in node.waiters).most_common(1)[0]
+        majority = 2 * count > len(node.members)
+        if node.blockers and not majority:
+            case.leads.append(Lead(case.hosts_in(node), "they entered different operations"))
+            continue
+        odd = [w for w in node.waiters if not majority or w.pending[0].name != usual]
+        ranks = [waiter.rank for waiter in odd]
+        hosts = facts.hosts(ranks)
+        if not case.blamed.isdisjoint(hosts):
+            continue
+        decided = majority or len(hosts) == 1
+        case.claim(
+            Claim(
+                rule="mismatch",
+                outcome="attributed" if decided else "ambiguous",
+                summary=f"{name_ranks(ranks)} on {name_hosts(hosts)} entered a different "
+                f"operation from {f'its peers ({usual})' if majority else 'each other'}",
+                hosts=hosts,
+                ranks=tuple(ranks),
+                links=[_entered(case, waiter, "entered") for waiter in odd[:2]],
+                sinks=[node],
+                sound_hardware=True,
+                check="" if decided else "No majority says which is right. Compare their code.",
+            )
+        )
+
+
+def missing_reports(case: Case) -> None:
+    """A rank that others wait on and that has not reported may be the cause of anything."""
+    facts = case.facts
+    ranks = case.graph.unknown_ends()
+    if not ranks or case.claims:
+        return
+    hosts = facts.hosts(ranks)
+    awaiting = [node for node in case.graph.nodes if not set(ranks[:64]).isdisjoint(node.blockers)]
+    overdue = all(facts.overdue(waiter) for node in awaiting for waiter in node.waiters)
+    if overdue:
+        case.want_report.update(hosts)
+    if overdue and case.unexplained and all(_agent_is_down(case, host) for host in hosts):
+        text = f"{hosts[0]} is up, but its agent is down, so its ranks cannot be seen"
+        case.claim(
+            Claim(
+                rule="mute_host",
+                outcome="attributed" if len(hosts) == 1 else "ambiguous",
+                summary=f"all waiting ends at {name_hosts(hosts)}, where no agent runs",
+                hosts=hosts,
+                links=[Link("absence", hosts[0], text)],
+                ends=ranks,
+                check="" if len(hosts) == 1 else "Start their agents, which will report the ranks.",
+            )
+        )
+    elif not case.leads:
+        case.leads.append(Lead((), f"{name_hosts(hosts)} may still be moving"))
+
+
+def stuck_in_operation(case: Case) -> None:
+    """Every member reached the operation, the network is sound, and some did not finish."""
+    facts = case.facts
+    if not case.unexplained:
+        return
+    gave_up = [w for sink in case.graph.sinks for w in sink.waiters if w.state == "failed"]
+    if gave_up and not facts.bundle.final:
+        _gave_up(case, gave_up)
+        return
+    for sink in case.graph.sinks:
+        stuck = facts.hosts(waiter.rank for waiter in sink.waiters)
+        if not case.blamed.isdisjoint(stuck):
+            continue
+        peers = [facts.positions[rank] for rank in sink.finished]
+        peers_held = all(peer and facts.held(peer) for peer in peers)
+        paths_sound = peers_held and all(_paths_answer(case, host) for host in stuck)
+        if paths_sound and all(map(facts.overdue, sink.waiters)):
+            case.claim(_stuck(case, sink, stuck))
+        else:
+            local = paths_sound and len(stuck) == 1
+            case.leads.append(Lead(stuck, f"stuck in {name_op(sink.op)}", local))
+
+
+def wait_cycle(case: Case) -> None:
+    """Ranks wait on each other. One that is alone in its operation took a wrong turn."""
+    facts = case.facts
+    cycle = case.graph.cycles() if case.unexplained else []
+    waiters = [waiter for node in cycle for waiter in node.waiters]
+    if not waiters or not all(map(facts.overdue, waiters)):
+        return
+    outnumbered = [
+        w for node in cycle if len(node.waiters) < len(node.blockers) for w in node.waiters
+    ]
+    decided = len(facts.hosts(waiter.rank for waiter in outnumbered)) == 1
+    named = outnumbered if decided else waiters
+    ranks = sorted(waiter.rank for waiter in named)
+    hosts = facts.hosts(ranks)
+    few = len(hosts) <= MAX_CYCLE_HOSTS
+    case.claim(
+        Claim(
+            rule="wait_cycle",
+            outcome="attributed" if len(hosts) == 1 else "ambiguous" if few else "unattributed",
+            summary=f"{name_ranks(ranks)} on {name_hosts(hosts)} entered operations out of order",
+            hosts=hosts if few else (),
+            ranks=tuple(ranks) if few else (),
+            links=[_entered(case, waiter, "waits in") for waiter in named[:3]],
+            sound_hardware=True,
+            check="" if len(hosts) == 1 else "They wait on each other. Compare their call order.",
+        )
+    )
+
+
+def no_root(case: Case) -> None:
+    """The job has been stuck for several time-outs, and the evidence has not settled."""
+    facts, timing = case.facts, case.facts.timing
+    allowed_s = max((position.allowed_s for position in facts.positions if position), default=0.0)
+    patience_s = PATIENCE_TIMEOUTS * timing.collective_timeout_s + timing.step_s + allowed_s
+    if case.claims or not (facts.bundle.final or facts.bundle.stalled_s >= patience_s):
+        return
+    open_leads = "; ".join(
+        f"{name_hosts(lead.hosts)}: {lead.because}" if lead.hosts else lead.because
+        for lead in case.leads[:3]
+    )
+    case.claim(
+        Claim(
+            rule="no_root",
+            outcome="unattributed",
+            summary="the job is stuck, and the evidence points at no host",
+            check=f"Still open: {open_leads}."
+            if open_leads
+            else "No rank reports what it waits on.",
+        )
+    )
+
+
+def _gave_up(case: Case, failed: Sequence[Position]) -> None:
+    if not any(map(case.facts.overdue, failed)):
+        case.leads.append(Lead((), "ranks gave up on an operation that every member reached"))
+        return
+    case.claim(
+        Claim(
+            rule="gave_up",
+            outcome="unattributed",
+            summary="ranks gave up on an operation, and whatever delayed it has passed",
+            links=[_entered(case, waiter, "gave up on") for waiter in failed[:2]],
+            check="Check for disturbances that together outlasted the job's time-out.",
+        )
+    )
+
+
+def _stuck(case: Case, sink: Node, hosts: tuple[str, ...]) -> Claim:
+    facts = case.facts
+    ranks = [waiter.rank for waiter in sink.waiters]
+    links = [_entered(case, sink.waiters[0], "never finished")]
+    if sink.finished:
+        peer = facts.host(sink.finished[0])
+        text = f"rank {sink.finished[0]} on {peer} completed it"
+        links.append(Link("twin", peer, text, facts.cite(peer), sink.finished[0], sink.op))
+    how = "which its peers completed" if sink.finished else "which every member entered"
+    return Claim(
+        rule="stuck_in_operation",
+        outcome="attributed" if len(hosts) == 1 else "ambiguous",
+        summary=f"{name_ranks(ranks)} on {name_hosts(hosts)} never finished "
+        f"{name_op(sink.op)}, {how}",
+        hosts=hosts,
+        ranks=tuple(ranks),
+        links=links,
+        sinks=[sink],
+        may_resume=facts.may_resume(sink.waiters),
+        check="" if len(hosts) == 1 else "No port or probe singles one out. Test their GPUs.",
+    )
+
+
+def _entered(case: Case, waiter: Position, verb: str) -> Link:
+    host, op = case.facts.host(waiter.rank), waiter.pending[0]
+    text = f"rank {waiter.rank} on {host} {verb} {name_op(op)}"
+    return Link("absence", host, text, case.facts.cite(host), waiter.rank, op)
+
+
+def _paths_answer(case: Case, host: str) -> bool:
+    facts = case.facts
+    results = (facts.probes.get(target, {}).get(host) for target in case.want_probe.get(host, ()))
+    return facts.bundle.final or all(probe and probe.result != "silent" for probe in results)
+
+
+def _agent_is_down(case: Case, host: str) -> bool:
+    silence = case.facts.silences.get(host)
+    results = {probe.result for probe in case.facts.probes.get(host, {}).values()}
+    return silence is not None and case.facts.past_limit(silence.for_s) and results == {"refused"}

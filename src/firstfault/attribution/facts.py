@@ -1,0 +1,147 @@
+"""A bundle's events, reduced to what counts now.
+
+Repeats count once, order does not matter, and only a host's latest snapshot is used. Anything
+from a fenced generation, or from before the last regroup, is left out.
+"""
+
+from collections.abc import Iterable
+
+from firstfault.attribution.bundle import Bundle
+from firstfault.evidence.events import Event
+from firstfault.evidence.positions import Position, Probe, Snapshot
+from firstfault.job.topology import Topology
+from firstfault.job.view import View
+
+STOPPED = frozenset(("failed", "crashed", "terminated", "finished"))
+
+
+def host_order(event: Event) -> tuple[str, int, int, int]:
+    return event.host, event.hlc, event.incarnation, event.order
+
+
+def position_in(event: Event, rank: int) -> Position | None:
+    positions = event.snapshot.positions if event.snapshot else ()
+    return next((position for position in positions if position.rank == rank), None)
+
+
+def is_live_fault(event: Event, topology: Topology, view: View, place: int | None) -> bool:
+    """Whether no plan has handled this fault. Broken hardware outlives any generation."""
+    if event.fault is None or event.fault.cause == "device":
+        return event.fault is not None
+    if place is None:
+        return False
+    here = topology.ranks_at(place)
+    for rank in event.fault.ranks or here:
+        replica = topology.replica(rank)
+        if rank in here and replica not in view.parked:
+            position = position_in(event, rank)
+            arose_in = position.generation if position else event.epoch
+            if arose_in >= view.generation(replica):
+                return True
+    return False
+
+
+class Facts:
+    def __init__(self, bundle: Bundle) -> None:
+        self.bundle = bundle
+        self.job = bundle.job
+        self.timing = bundle.job.timing
+        self.topology = Topology(bundle.job)
+        self.view = bundle.views[-1]
+        self.places = self.view.places(self.job)
+        self.events = _distinct(bundle.events)
+        self.silences = {silence.host: silence for silence in sorted(bundle.silences)}
+        self.faults = [
+            event
+            for event in self.events
+            if is_live_fault(event, self.topology, self.view, self.places.get(event.host))
+        ]
+        self.reports: dict[str, Event] = {}  # each host's latest event with a snapshot
+        self.snapshots: dict[str, Snapshot] = {}
+        self.probes: dict[str, dict[str, Probe]] = {}  # target -> prober -> result
+        self.positions: list[Position | None] = [None] * self.job.ranks
+        self._settle_s = -1.0 if bundle.final else self.timing.settle_s
+        latest = {event.host: event for event in self.events if event.snapshot}
+        for event in latest.values():
+            self._read(event)
+
+    def _read(self, event: Event) -> None:
+        snapshot, view = event.snapshot, self.view
+        if snapshot is None:
+            return
+        self.reports[event.host], self.snapshots[event.host] = event, snapshot
+        if snapshot.port_down_s is None:  # a host with a dead port reaches nobody
+            for probe in snapshot.probes:
+                self.probes.setdefault(probe.host, {})[event.host] = probe
+        place = self.places.get(event.host)
+        if place is None or snapshot.view < view.regroup:
+            return
+        here = self.topology.ranks_at(place)
+        generations = {view.generation(replica) for replica in self.replicas_at(place)}
+        mixed = len(generations) > 1
+        # A rank gets a moment to follow a new view before it counts as left behind.
+        oldest_view = view.regroup if snapshot.view_age_s < self._settle_s / 2 else 0
+        for position in snapshot.positions:
+            if position.rank in here and position.view >= oldest_view:
+                if mixed:
+                    generations = {view.generation(self.topology.replica(position.rank))}
+                if position.generation in generations:
+                    self.positions[position.rank] = position
+
+    def replicas_at(self, place: int) -> set[int]:
+        if self.topology.width % self.job.ranks_per_host == 0:  # spares a look at every rank
+            return {self.topology.replica(place * self.job.ranks_per_host)}
+        return self.topology.replicas_at(place)
+
+    def host(self, rank: int) -> str:
+        return self.view.holder(self.job, self.topology.place(rank))
+
+    def hosts(self, ranks: Iterable[int]) -> tuple[str, ...]:
+        places = sorted({self.topology.place(rank) for rank in ranks})
+        return tuple(self.view.holder(self.job, place) for place in places)
+
+    def ranks_on(self, host: str) -> range:
+        place = self.places.get(host)
+        return range(0) if place is None else self.topology.ranks_at(place)
+
+    def positions_on(self, host: str) -> list[Position]:
+        return [found for rank in self.ranks_on(host) if (found := self.positions[rank])]
+
+    def is_healing(self, host: str) -> bool:
+        place = self.places.get(host)
+        return place is not None and not self.replicas_at(place).isdisjoint(self.view.healing)
+
+    def is_running(self, host: str) -> bool:
+        place = self.places.get(host)
+        return place is not None and not self.replicas_at(place).issubset(self.view.parked)
+
+    def held(self, position: Position) -> bool:
+        """Whether the rank has been still for long enough to trust where it is."""
+        if position.state in STOPPED:
+            return True
+        return position.still_s >= self._settle_s + position.allowed_s and position.state != "ready"
+
+    def past_limit(self, seconds: float) -> bool:
+        return self.bundle.final or seconds >= self.timing.stall_limit_s
+
+    def overdue(self, position: Position) -> bool:
+        return self.past_limit(position.still_s - position.allowed_s)
+
+    def may_resume(self, positions: Iterable[Position]) -> bool:
+        """Whether the job's own time-out has yet to pass for every one of these ranks."""
+        timeout_s = self.timing.collective_timeout_s
+        return not self.bundle.final and all(
+            position.state not in STOPPED and position.still_s - position.allowed_s < timeout_s
+            for position in positions
+        )
+
+    def cite(self, *hosts: str) -> tuple[str, ...]:
+        return tuple(self.reports[host].id for host in hosts if host in self.reports)
+
+
+def _distinct(events: Iterable[Event]) -> list[Event]:
+    distinct: dict[tuple[str, int, str, int], Event] = {}
+    for event in events:
+        for each in (event, *event.relayed):
+            distinct[each.host, each.incarnation, each.lane, each.seq] = each
+    return sorted(distinct.values(), key=host_order)

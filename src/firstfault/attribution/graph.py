@@ -1,0 +1,138 @@
+"""The wait-for graph: a rank waits on its oldest pending operation, which waits on members.
+
+A member has *reached* an operation only if that is its own oldest pending one, or done. Having
+enqueued it is not enough, because the CPU runs ahead of a device that may be dead.
+
+Waiting ends at a rank that waits on nobody, at a rank that has not reported, or at a *sink*:
+an operation that every member has reached and some have not finished.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from firstfault.attribution.facts import Facts
+from firstfault.evidence.positions import Op, Position
+from firstfault.job import channels
+
+
+@dataclass(eq=False, slots=True)
+class Node:
+    """One operation that at least one rank holds still in."""
+
+    view: int
+    op: Op
+    waiters: list[Position] = field(default_factory=list)
+    finished: list[int] = field(default_factory=list)
+    blockers: list[int] = field(default_factory=list)  # not known to have reached it
+
+    @property
+    def members(self) -> list[int]:
+        return sorted([waiter.rank for waiter in self.waiters] + self.finished + self.blockers)
+
+
+class WaitGraph:
+    def __init__(self, facts: Facts) -> None:
+        self._facts = facts
+        self.idle: list[Position] = []  # hold still, and wait on nobody
+        self.node_of: list[Node | None] = [None] * facts.job.ranks  # by waiter
+        self.nodes = self._gather_waiters()
+        views = {view.number: {*view.healing, *view.parked} for view in facts.bundle.views}
+        for node in self.nodes:
+            self._sort_members(node, views.get(node.view, views[facts.view.number]))
+        self.sinks = [node for node in self.nodes if not node.blockers]
+        self.blocking = {rank for node in self.nodes for rank in node.blockers}
+
+    def _gather_waiters(self) -> list[Node]:
+        facts, regroup = self._facts, self._facts.view.regroup
+        nodes: dict[tuple[int, str, int], Node] = {}
+        for position in facts.positions:
+            if position is None or not facts.held(position):
+                continue
+            # A healthy rank leaves an old view at once, whatever it was waiting for.
+            if position.view < regroup or position.state not in ("running", "failed"):
+                self.idle.append(position)
+            elif position.pending:
+                op = position.pending[0]
+                key = (position.view, op.channel, op.seq)
+                node = nodes.get(key)
+                if node is None:
+                    node = nodes[key] = Node(position.view, op)
+                node.waiters.append(position)
+                self.node_of[position.rank] = node
+            elif position.state == "running":
+                self.idle.append(position)
+        return list(nodes.values())
+
+    def _sort_members(self, node: Node, replicas_out: set[int]) -> None:
+        positions, node_of = self._facts.positions, self.node_of
+        channel, seq = node.op.channel, node.op.seq
+        for rank in self._members(channel, replicas_out):
+            if node_of[rank] is node:
+                continue
+            position = positions[rank]
+            if position is not None and (
+                position.done.get(channel, 0) >= seq
+                if position.view == node.view
+                else position.view > node.view and position.state not in ("loading", "ready")
+            ):
+                node.finished.append(rank)
+            else:
+                node.blockers.append(rank)
+
+    def _members(self, channel: str, replicas_out: set[int]) -> Sequence[int]:
+        ranks = channels.members(channel)
+        if not replicas_out:
+            return ranks
+        replica = self._facts.topology.replica
+        return [rank for rank in ranks if replica(rank) not in replicas_out]
+
+    def unknown_ends(self) -> list[int]:
+        """Ranks that others wait on, and that are not known to hold still."""
+        facts = self._facts
+        return sorted(
+            rank
+            for rank in self.blocking
+            if self.node_of[rank] is None
+            and ((position := facts.positions[rank]) is None or not facts.held(position))
+        )
+
+    def behind(self, ranks: Sequence[int], sinks: Sequence[Node]) -> list[tuple[Node, int | None]]:
+        """The operations whose waiting ends only at these ranks and sinks, nearest first.
+
+        Each comes with the member that it waits on most directly, or None if it is one of the
+        sinks. An operation that also waits on anything else is left out: it may have been
+        blocked before these ends were.
+        """
+        waited_on_by: dict[int, list[Node]] = {}
+        for node in self.nodes:
+            for rank in node.blockers:
+                waited_on_by.setdefault(rank, []).append(node)
+        found: list[tuple[Node, int | None]] = [(sink, None) for sink in sinks]
+        queue = list(dict.fromkeys([*ranks, *(w.rank for sink in sinks for w in sink.waiters)]))
+        seen = set(queue)
+        unexplained: dict[Node, int] = {}
+        nearest: dict[Node, int] = {}
+        for rank in queue:
+            for node in waited_on_by.get(rank, ()):
+                nearest.setdefault(node, rank)
+                unexplained[node] = unexplained.get(node, len(node.blockers)) - 1
+                if unexplained[node] == 0:
+                    found.append((node, nearest[node]))
+                    fresh = [waiter.rank for waiter in node.waiters if waiter.rank not in seen]
+                    seen.update(fresh)
+                    queue.extend(fresh)
+        return found
+
+    def cycles(self) -> list[Node]:
+        """The operations that wait on each other, without those that merely wait on them."""
+        edges = {
+            node: {ahead for rank in node.blockers if (ahead := self.node_of[rank])}
+            for node in self.nodes
+        }
+        alive = set(edges)
+        while True:
+            targets = {ahead for node in alive for ahead in edges[node]}
+            kept = {node for node in alive if node in targets and edges[node] & alive}
+            if kept == alive:
+                return [node for node in self.nodes if node in alive]
+            alive = kept

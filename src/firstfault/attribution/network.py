@@ -1,0 +1,161 @@
+"""Rules that rest on probes: silent hosts, unreachable hosts and dead paths."""
+
+from firstfault.attribution.case import Case, Claim, Lead, name_hosts
+from firstfault.attribution.graph import Node
+from firstfault.attribution.verdict import Link
+from firstfault.evidence.positions import Probe
+
+WITNESSES_NEEDED = 2  # one failed probe may be one dead path
+MAX_ALL_PAIRS_HOSTS = 256  # a larger group is probed only where its ranks say they wait
+MIN_HINTED_HOSTS = 16  # a smaller one is cheap to probe in full
+
+
+def silent_host(case: Case) -> None:
+    """Lost heartbeats convict only with failed probes, and only when the job is waiting."""
+    facts, timing = case.facts, case.facts.timing
+    anyone_overdue = any(facts.overdue(w) for node in case.graph.nodes for w in node.waiters)
+    due: dict[str, dict[str, Probe]] = {}
+    nearly_due = False
+    for host, silence in facts.silences.items():
+        if host in case.blamed or not facts.is_running(host) or _responds(case, host):
+            continue
+        failed = _failed_probes(case, host)
+        # Probes start a little after the silence does. A rank that has waited out the whole
+        # limit vouches for that gap, unless the host was seen alive in it.
+        long_enough = any(facts.past_limit(probe.for_s) for probe in failed.values()) or (
+            anyone_overdue and facts.past_limit(silence.for_s) and not silence.seen_alive
+        )
+        if failed and long_enough:
+            due[host] = failed
+            continue
+        local = bool(failed) and silence.for_s >= timing.settle_s and _is_awaited(case, host)
+        case.leads.append(Lead((host,), "it has gone silent", local))
+        almost_s = timing.stall_limit_s - 2 * timing.heartbeat_s
+        nearly_due |= almost_s <= silence.for_s < timing.stall_limit_s + 3 * timing.heartbeat_s
+    if not due:
+        return
+    if nearly_due or not any(_is_awaited(case, host) for host in due):
+        case.leads.append(Lead(tuple(due), "it has gone silent"))  # they share one verdict
+        return
+    hosts, first = tuple(due), next(iter(due))
+    silence = facts.silences[first]
+    unheard = f"{', '.join(silence.by)} have not heard {first} for {silence.for_s:.1f} s"
+    case.claim(
+        Claim(
+            rule="silent_host",
+            summary=f"{name_hosts(hosts)} went silent on both networks",
+            hosts=hosts,
+            links=[Link("absence", first, unheard), _probe_link(case, first, due[first])],
+            ends=[rank for host in hosts for rank in facts.ranks_on(host)],
+        )
+    )
+
+
+def failed_probes(case: Case) -> None:
+    """Tells a host that nobody can reach from one dead path between two healthy hosts."""
+    facts = case.facts
+    for sink in case.graph.sinks:
+        _ask_members_to_probe(case, sink)
+    settled = case.blamed | {host for lead in case.leads for host in lead.hosts}
+    pairs: dict[tuple[str, ...], tuple[str, Probe]] = {}
+    for target, results in sorted(facts.probes.items()):
+        for prober, probe in results.items():
+            ends = tuple(sorted((prober, target)))
+            usable = settled.isdisjoint(ends) and all(map(facts.is_running, ends))
+            longest = ends not in pairs or probe.for_s > pairs[ends][1].for_s
+            if probe.result == "silent" and usable and longest:
+                pairs[ends] = prober, probe
+    for ends, (prober, probe) in pairs.items():
+        if case.blamed.isdisjoint(ends):
+            _judge_path(case, ends, prober, probe)
+
+
+def _judge_path(case: Case, ends: tuple[str, ...], prober: str, probe: Probe) -> None:
+    facts = case.facts
+    sinks = case.sinks_with(ends)
+    case.want_witnesses.update(ends)
+    if not sinks and not (any(map(facts.is_healing, ends)) and _exchange_data(case, ends)):
+        return  # nothing is waiting on this path
+    long_enough = facts.past_limit(probe.for_s) or any(
+        all(map(facts.overdue, sink.waiters)) for sink in sinks
+    )
+    cut_off = [host for host in ends if not _responds(case, host) and _failed_probes(case, host)]
+    heard_of = all(_responds(case, host) for host in ends) or _witnesses(case) <= 1
+    if not long_enough or not (cut_off or heard_of):
+        known = bool(cut_off or heard_of)
+        case.leads.append(Lead(tuple(cut_off) or ends, "probes between them fail", known))
+        return
+    for host in cut_off:
+        case.claim(
+            Claim(
+                rule="unreachable_host",
+                summary=f"no host can reach {host} on the training network",
+                hosts=(host,),
+                links=[_probe_link(case, host, _failed_probes(case, host))],
+                sinks=case.sinks_with([host]),
+            )
+        )
+    if not cut_off:
+        text = f"{prober} cannot reach {probe.host}, though other hosts reach both"
+        case.claim(
+            Claim(
+                rule="dead_path",
+                outcome="ambiguous",
+                summary=f"the path between {ends[0]} and {ends[1]} is dead",
+                hosts=ends,
+                links=[Link("probe", prober, text, facts.cite(prober), on_host=probe.host)],
+                sinks=sinks,
+                check="Neither end reports a fault. Check the cables and switches between them.",
+            )
+        )
+
+
+def _ask_members_to_probe(case: Case, sink: Node) -> None:
+    facts, hosts = case.facts, case.hosts_in(sink)
+    hinted = len(hosts) > MIN_HINTED_HOSTS and any(waiter.awaits for waiter in sink.waiters)
+    if not hinted and len(hosts) > MAX_ALL_PAIRS_HOSTS:
+        return
+    for waiter in sink.waiters:
+        host = facts.host(waiter.rank)
+        if targets := set(facts.hosts(waiter.awaits) if hinted else hosts) - {host}:
+            case.want_probe.setdefault(host, set()).update(targets)
+
+
+def _exchange_data(case: Case, ends: tuple[str, ...]) -> bool:
+    topology = case.facts.topology
+    ours, theirs = (case.facts.ranks_on(host) for host in ends)
+    return any(
+        not set(map(axis, ours)).isdisjoint(map(axis, theirs))
+        for axis in (topology.replica, topology.shard)
+    )
+
+
+def _is_awaited(case: Case, host: str) -> bool:
+    facts = case.facts
+    return facts.is_healing(host) or not case.graph.blocking.isdisjoint(facts.ranks_on(host))
+
+
+def _responds(case: Case, host: str) -> bool:
+    return any(probe.result != "silent" for probe in case.facts.probes.get(host, {}).values())
+
+
+def _witnesses(case: Case) -> int:
+    """How many other hosts could probe one that is heard. A tiny job may have too few."""
+    facts = case.facts
+    return sum(host not in facts.silences for host in facts.places) - 1
+
+
+def _failed_probes(case: Case, host: str) -> dict[str, Probe]:
+    """The probes of this host that failed, if they are enough to go on."""
+    facts = case.facts
+    results = facts.probes.get(host, {})
+    failed = {prober: probe for prober, probe in results.items() if probe.result == "silent"}
+    if len(failed) >= WITNESSES_NEEDED:
+        return failed
+    return failed if host in facts.silences and _witnesses(case) < 1 else {}
+
+
+def _probe_link(case: Case, host: str, failed: dict[str, Probe]) -> Link:
+    probers = list(failed)
+    text = f"{host} answers no probe from {name_hosts(probers)} on the training network"
+    return Link("probe", probers[0], text, case.facts.cite(*probers[:4]), on_host=host)

@@ -1,0 +1,103 @@
+"""Rules for a host's own record of a failure."""
+
+from firstfault.attribution.case import Case, Claim, Lead, name_ranks
+from firstfault.attribution.facts import position_in
+from firstfault.attribution.twins import compare_with_twins
+from firstfault.attribution.verdict import Link
+from firstfault.evidence.events import Event
+
+_SUMMARY = {
+    "device": "{host} logged a fatal hardware error ({kind})",
+    "killed": "{host} killed {ranks} ({kind})",
+    "lost": "{host} came back without its ranks, so it has rebooted",
+    "exception": "{ranks} on {host} failed by its own error, which its twins do not share",
+}
+
+
+def fatal_record(case: Case) -> None:
+    """A dead device, or a rank that its own host ended, convicts that host at once."""
+    for cause in ("device", "lost", "killed"):  # a dead GPU also kills its rank
+        for event in case.facts.faults:
+            if event.fault and event.fault.cause == cause and event.host not in case.blamed:
+                case.claim(_claim(case, "fatal_record", event, []))
+
+
+def own_exception(case: Case) -> None:
+    """An exception convicts its host only if it is not what the job does at that point."""
+    facts = case.facts
+    raised = {
+        rank: event
+        for event in facts.faults
+        if event.fault and event.fault.cause == "exception"
+        for rank in event.fault.ranks
+    }
+    raisers: dict[str, set[int]] = {}
+    for rank, event in raised.items():
+        raisers.setdefault(_signature(event), set()).add(rank)
+    job_wide: set[str] = set()
+    for rank, event in raised.items():
+        if event.host in case.blamed or _signature(event) in job_wide:
+            continue
+        alike = raisers[_signature(event)]
+        twins = compare_with_twins(case, rank, position_in(event, rank), alike)
+        alone = len(alike) <= facts.job.ranks_per_host and len(facts.hosts(alike)) == 1
+        if twins.mostly_alike or (twins.all_held and not twins.ahead and not alone):
+            job_wide.add(_signature(event))
+            case.claim(_job_wide(case, event, sorted(alike)))
+        elif twins.ahead or twins.all_held:
+            case.claim(_claim(case, "own_exception", event, twins.links))
+        else:
+            case.leads.append(Lead((event.host,), f"rank {rank} raised; its twins may too"))
+
+
+def _signature(event: Event) -> str:
+    return event.fault.signature if event.fault else ""
+
+
+def _claim(case: Case, rule: str, event: Event, links: list[Link]) -> Claim:
+    facts, cause = case.facts, event.fault.cause if event.fault else "device"
+    same_host = [each for each in facts.faults if each.host == event.host and each.fault]
+    ranks = sorted({rank for each in same_host if each.fault for rank in each.fault.ranks})
+    ends = _not_victims(case, event)
+    summary = _SUMMARY[cause].format(
+        host=event.host, kind=event.kind, ranks=name_ranks(ranks) if ranks else "a rank"
+    )
+    return Claim(
+        rule=rule,
+        summary=summary,
+        hosts=(event.host,),
+        ranks=tuple(ranks),
+        links=[Link("record", event.host, event.text, (event.id,)), *links],
+        ends=ends,
+        sound_hardware=cause in ("killed", "exception"),
+    )
+
+
+def _not_victims(case: Case, event: Event) -> list[int]:
+    """The host's ranks that nothing else had stopped when the fault was recorded.
+
+    A rank that had already seen a symptom, or was already blocked on someone else, passes that
+    earlier trouble on. What waits on it is not this fault's to explain.
+    """
+    facts, ends = case.facts, []
+    for rank in facts.ranks_on(event.host):
+        position = position_in(event, rank)
+        if position is None:
+            ends.append(rank)
+        elif not position.noticed and position.state != "failed":
+            node = case.graph.node_of[rank]
+            blocked = position.pending and position.still_s >= facts.timing.settle_s
+            if not blocked or (node is not None and not node.blockers):
+                ends.append(rank)
+    return ends
+
+
+def _job_wide(case: Case, event: Event, ranks: list[int]) -> Claim:
+    hosts = case.facts.hosts(ranks)
+    return Claim(
+        rule="shared_exception",
+        outcome="unattributed",
+        summary=f"{len(ranks):,} ranks on {len(hosts):,} hosts failed with the same error",
+        links=[Link("record", event.host, event.text, (event.id,))],
+        check="No host is at fault. Check the job's code, configuration and data at this step.",
+    )

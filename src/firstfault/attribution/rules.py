@@ -1,0 +1,89 @@
+"""The rules, in order, and the verdict that they add up to.
+
+A verdict is a pure function of its bundle: no clock, no randomness, no arrival order. A change
+that alters any verdict's bytes needs a new RULES_VERSION, and the old rules kept for replay.
+"""
+
+from firstfault.attribution import chain, collectives, network, postmortem, records, stalls
+from firstfault.attribution.bundle import RULES_VERSION, Bundle
+from firstfault.attribution.case import Case, Claim, Rule
+from firstfault.attribution.verdict import Verdict
+
+RULES: tuple[Rule, ...] = (
+    records.fatal_record,
+    records.own_exception,
+    stalls.port_down,
+    stalls.ended_outage,
+    network.silent_host,
+    stalls.hang,
+    collectives.mismatch,
+    network.failed_probes,
+    collectives.missing_reports,
+    collectives.stuck_in_operation,
+    collectives.wait_cycle,
+    collectives.no_root,
+)
+
+_STRENGTH = ("attributed", "ambiguous", "unattributed")
+
+
+def attribute(bundle: Bundle) -> Verdict | None:
+    """None if the evidence convicts nobody yet, and may."""
+    return conclude(examine(bundle))
+
+
+def examine(bundle: Bundle) -> Case:
+    if bundle.rules_version != RULES_VERSION:
+        raise ValueError(
+            f"it was decided by rules version {bundle.rules_version}, "
+            f"and this release has version {RULES_VERSION}"
+        )
+    case = Case(bundle)
+    for rule in postmortem.RULES if bundle.final else RULES:
+        rule(case)
+    return case
+
+
+def conclude(case: Case) -> Verdict | None:
+    """A verdict holds the new claims of the strongest outcome. Any others get the next one."""
+    bundle = case.facts.bundle
+    fresh = [claim for claim in case.claims if not _already_ruled(claim, bundle)]
+    if not fresh:
+        return None
+    outcome = min((claim.outcome for claim in fresh), key=_STRENGTH.index)
+    claims = [claim for claim in fresh if claim.outcome == outcome]
+    hosts = tuple(dict.fromkeys(host for claim in claims for host in claim.hosts))
+    return Verdict(
+        outcome=outcome,
+        hosts=hosts,
+        ranks=tuple(sorted({rank for claim in claims for rank in claim.ranks})),
+        summary=_summary(case, claims, hosts),
+        findings=tuple(chain.finding(case, claim) for claim in claims),
+        cleared=chain.cleared(case),
+        rules_version=RULES_VERSION,
+        refines=bundle.refines,
+    )
+
+
+def _already_ruled(claim: Claim, bundle: Bundle) -> bool:
+    """A held verdict stands for its claim, unless harder evidence has come since."""
+    earlier = [
+        ruled
+        for ruled in bundle.ruled
+        if ruled.outcome == claim.outcome
+        and (ruled.rule == claim.rule or claim.may_resume or not ruled.may_resume)
+    ]
+    return bool(earlier) and set(claim.hosts) <= {host for each in earlier for host in each.hosts}
+
+
+def _summary(case: Case, claims: list[Claim], hosts: tuple[str, ...]) -> str:
+    summary = "; ".join(claim.summary for claim in claims[:3])
+    if len(claims) > 3:
+        summary += f"; and {len(claims) - 3} more"
+    facts = case.facts
+    networked = all(claim.rule in ("silent_host", "port_down") for claim in claims)
+    if networked and len(hosts) > 1 and set(hosts) <= set(facts.job.hosts):
+        racks = {facts.topology.rack(facts.job.hosts.index(host)) for host in hosts}
+        if len(racks) == 1 and len(facts.job.hosts) > facts.job.hosts_per_rack:
+            summary += f". All {len(hosts)} are in rack {racks.pop()}: check its switch and power"
+    return summary

@@ -1,0 +1,150 @@
+"""Rules for waiting that ends at one host: it hangs, is cut off, or was."""
+
+from firstfault.attribution.case import Case, Claim, Lead, name_hosts, name_op, name_ranks
+from firstfault.attribution.twins import compare_with_twins, progress
+from firstfault.attribution.verdict import Link
+from firstfault.evidence.positions import Position
+
+_OUTAGE = {"paused": "was paused", "port_down": "had a port down", "hang": "had a rank hang"}
+
+
+def port_down(case: Case) -> None:
+    """A port that stays down past the stall limit, on a host that is stuck, is no flap."""
+    facts = case.facts
+    for host, snapshot in facts.snapshots.items():
+        down_s = snapshot.port_down_s
+        if down_s is None or host in case.blamed or not facts.is_running(host):
+            continue
+        stuck = facts.is_healing(host) or any(map(facts.held, facts.positions_on(host)))
+        if not (stuck or facts.bundle.final):
+            continue
+        if not facts.past_limit(down_s):
+            case.leads.append(Lead((host,), "its training port is down", local=True))
+            continue
+        logged = [e for e in facts.events if e.host == host and e.kind == "port_down"][-1:]
+        links = [Link("record", host, event.text, (event.id,)) for event in logged]
+        lasted = (
+            "did not come back" if facts.bundle.final else f"is still down {down_s:.1f} s later"
+        )
+        case.claim(
+            Claim(
+                rule="port_down",
+                summary=f"{host}'s training port went down and stayed down",
+                hosts=(host,),
+                links=[*links, Link("absence", host, f"the port {lasted}", facts.cite(host))],
+                sinks=case.sinks_with([host]),
+            )
+        )
+
+
+def ended_outage(case: Case) -> None:
+    """A host that was out for longer than the time-out broke the job, even if it is back."""
+    facts = case.facts
+    outages = {
+        host: snapshot.outage
+        for host, snapshot in facts.snapshots.items()
+        if snapshot.outage and snapshot.outage.lasted_s >= facts.timing.collective_timeout_s
+    }
+    if not outages or not any(p and p.state == "failed" for p in facts.positions):
+        return
+    for host, outage in outages.items():
+        if host not in case.blamed and facts.is_running(host):
+            text = f"{host} {_OUTAGE[outage.kind]} for {outage.lasted_s:.1f} s"
+            case.claim(
+                Claim(
+                    rule="ended_outage",
+                    summary=f"{text}, longer than the job's time-out",
+                    hosts=(host,),
+                    links=[Link("record", host, text, facts.cite(host))],
+                )
+            )
+
+
+def hang(case: Case) -> None:
+    """A rank that waits on nobody, where a twin got through, is hung."""
+    facts = case.facts
+    by_host: dict[str, list[Position]] = {}
+    by_point: dict[tuple[object, ...], set[int]] = {}
+    for position in case.graph.idle:
+        if position.state != "finished" or position.rank in case.graph.blocking:
+            by_host.setdefault(facts.host(position.rank), []).append(position)
+        by_point.setdefault(_point(position), set()).add(position.rank)
+    faulted = {event.host for event in facts.faults}
+    alike: list[Position] = []
+    for host, idle in by_host.items():
+        if host in case.blamed or host in faulted:
+            continue
+        first = max(idle, key=lambda position: position.still_s - position.allowed_s)
+        if first.state == "crashed":
+            case.leads.append(Lead((host,), f"rank {first.rank} crashed; its record is on its way"))
+            continue
+        twins = compare_with_twins(case, first.rank, first, by_point[_point(first)])
+        left_behind = first.view < facts.view.regroup and facts.is_healing(host)
+        exited = first.state in ("terminated", "finished")
+        if twins.mostly_alike and not left_behind:
+            alike.append(first)
+        elif not (twins.ahead or left_behind or (twins.all_held and exited)):
+            if twins.all_held:
+                alike.append(first)
+            else:
+                case.leads.append(Lead((host,), f"rank {first.rank} is still; its twins may be"))
+        elif facts.overdue(first):
+            case.claim(_hung(case, host, [p for p in idle if facts.overdue(p)], twins.links))
+        else:
+            case.leads.append(Lead((host,), f"rank {first.rank} waits on nobody", local=True))
+    if alike:
+        _stuck_alike(case, alike)
+
+
+def _point(position: Position) -> tuple[object, ...]:
+    return position.state, *progress(position)
+
+
+def _hung(case: Case, host: str, hung: list[Position], twin_links: list[Link]) -> Claim:
+    facts, first = case.facts, hung[0]
+    ranks = [position.rank for position in hung]
+    missed = next((node.op for node in case.graph.nodes if first.rank in node.blockers), None)
+    exited = first.state in ("terminated", "finished")
+    if exited:
+        what = "was terminated" if first.state == "terminated" else "exited early"
+    elif first.state == "loading":
+        what = "never finished loading"
+    elif missed:
+        what = f"never entered {name_op(missed)}"
+    else:
+        what = "stopped responding"
+    still = "" if facts.bundle.final else f" has not moved for {first.still_s:.1f} s, and"
+    text = f"rank {first.rank}{still} waits on nobody"
+    return Claim(
+        rule="hang",
+        summary=f"{name_ranks(ranks)} on {host} {what}",
+        hosts=(host,),
+        ranks=tuple(ranks),
+        links=[Link("absence", host, text, facts.cite(host), first.rank, missed), *twin_links],
+        ends=ranks,
+        sound_hardware=exited,
+        may_resume=facts.may_resume(hung),
+    )
+
+
+def _stuck_alike(case: Case, stuck: list[Position]) -> None:
+    facts = case.facts
+    hosts = facts.hosts(position.rank for position in stuck)
+    overdue = [p for p in stuck if facts.overdue(p) and p.state not in ("terminated", "finished")]
+    if not overdue or not case.unexplained:
+        case.leads.append(Lead((), f"ranks on {name_hosts(hosts)} are still, as their twins are"))
+        return
+    first, host = overdue[0], facts.host(overdue[0].rank)
+    text = f"rank {first.rank} waits on nobody at step {first.step}, and no twin got further"
+    healing_only = all(map(facts.is_healing, hosts))
+    case.claim(
+        Claim(
+            rule="healing_stalled" if healing_only else "stuck_alike",
+            outcome="unattributed",
+            summary=f"ranks on {len(hosts):,} hosts stopped at the same point, with no error",
+            ranks=tuple(position.rank for position in stuck) if healing_only else (),
+            links=[Link("absence", host, text, facts.cite(host), first.rank)],
+            may_resume=facts.may_resume(overdue),
+            check="No host stands out. Check what they share: storage, the data loader, the code.",
+        )
+    )

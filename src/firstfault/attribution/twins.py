@@ -1,0 +1,60 @@
+"""Tells one rank's trouble from the whole job's, by what its twins did at the same point."""
+
+from collections.abc import Container
+from dataclasses import dataclass, field
+
+from firstfault.attribution.case import Case
+from firstfault.attribution.verdict import Link
+from firstfault.evidence.positions import Position
+
+TWINS_ASKED = 4  # for fresh positions; one that is ahead is enough
+
+
+@dataclass(frozen=True)
+class Twins:
+    ahead: bool  # one got past the point where this rank stopped
+    mostly_alike: bool  # more than half stopped in the same way
+    all_held: bool  # all have stopped, so none will get any further
+    links: list[Link] = field(default_factory=list)
+
+
+def progress(position: Position) -> tuple[int, int, int]:
+    return position.view, position.step, position.enqueued
+
+
+def compare_with_twins(
+    case: Case, rank: int, position: Position | None, alike: Container[int]
+) -> Twins:
+    facts, topology = case.facts, case.facts.topology
+    replica = topology.replica(rank)
+    twins = [twin for twin in topology.twins(rank) if facts.view.trains(topology.replica(twin))]
+    by_peers = not twins or not facts.view.trains(replica)
+    if by_peers:  # it has no twin, or none that runs the same code at the moment
+        twins = [peer for peer in topology.ranks_of(replica) if peer != rank]
+    others = [twin for twin in twins if twin not in alike]
+    mostly_alike = len(twins) > 2 * len(others)
+    if by_peers:  # ranks that share a host may share its trouble, so they prove nothing
+        mostly_alike &= any(t in alike and facts.host(t) != facts.host(rank) for t in twins)
+    all_held = True
+    for twin in others:
+        theirs = facts.positions[twin]
+        if theirs and position and _is_ahead(case, theirs, position, by_peers):
+            host = facts.host(twin)
+            text = f"rank {twin} on {host} got past the same point"
+            link = Link("twin", host, text, facts.cite(host), rank=twin)
+            return Twins(True, mostly_alike, False, [link])
+        # A crashed twin whose record is still on its way may turn out to be alike.
+        all_held &= bool(theirs and facts.held(theirs) and theirs.state != "crashed")
+    if not all_held and not mostly_alike:
+        stride = max(1, len(others) // TWINS_ASKED)
+        case.want_report.update(facts.hosts(others[::stride]))
+    return Twins(False, mostly_alike, all_held)
+
+
+def _is_ahead(case: Case, theirs: Position, ours: Position, by_peers: bool) -> bool:
+    if not by_peers:
+        return progress(theirs) > progress(ours) and theirs.state not in ("loading", "ready")
+    # Peers run other code, so counts do not compare. One is ahead if it waits for this rank.
+    node = case.graph.node_of[theirs.rank]
+    waits_for_ours = node is not None and ours.rank in node.blockers and ours.state != "crashed"
+    return waits_for_ours or theirs.view > ours.view or theirs.state == "ready"
