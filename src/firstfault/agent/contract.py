@@ -1,0 +1,125 @@
+"""What goes into the agent's core, and the effects that come out."""
+
+from collections.abc import Callable
+
+from msgspec import Struct
+
+from firstfault.effects import Broadcast, Send
+from firstfault.evidence.batch import Batch
+from firstfault.evidence.events import Event
+from firstfault.evidence.positions import Op, RankState
+from firstfault.job.spec import Job
+from firstfault.job.view import Checkpoint, View
+
+MEMORY_FORMAT = 1
+METRIC_PREFIX = "firstfault: metric "  # a rank's log line that starts so is a step's figure
+
+
+class Settings(Struct, frozen=True, kw_only=True):
+    host: str
+    coordinators: tuple[str, ...]
+    spare: bool = False  # ask to join the pool, if the job does not know this host
+    code: str = ""  # the digest of what this host would run
+    checks_health: bool = False  # an idle host is unhealthy until `on_health` says otherwise
+    max_spool_bytes: int = 64 << 20  # of unacknowledged bulk batches, compressed
+
+
+class Progress(Struct, frozen=True, array_like=True, gc=False):
+    """What a rank publishes. The first six fields, and any namesake, are as in `Position`."""
+
+    view: int
+    step: int
+    enqueued: int
+    state: RankState  # loading, ready, running or failed; finished just before a clean exit
+    pending: tuple[Op, ...]
+    done: dict[str, int]
+    moved_at_s: float  # on the host's monotonic clock. Giving up on an operation is not a move
+    allowed_s: float = 0.0
+    noticed: bool = False
+    epoch: int = 0  # of the view that it acts in
+    regroup: int = 0  # likewise
+    trained: bool = False  # it has applied a step with the others since it was last admitted
+    checkpoint: Checkpoint | None = None  # the latest that it knows to be complete
+    refused: int = 0  # acts of fenced ranks that it has refused
+
+
+# (rank, generation) -> what that process last published, even if it has since died.
+Board = Callable[[int, int], Progress | None]
+
+
+class Started(Struct, frozen=True, array_like=True):
+    rank: int
+    generation: int
+    ended: RankState | None = None  # how, once its exit has been judged
+
+
+class Memory(Struct, frozen=True, kw_only=True):
+    """What an agent must still know after its own restart."""
+
+    format: int = MEMORY_FORMAT
+    slot: int = 0  # orders older than this are stale
+    job: Job | None = None
+    view: View = View()
+    started: tuple[Started, ...] = ()
+    fatal_slot: int | None = None  # set by a fatal record; a later release clears it
+    ports_down_at_s: dict[str, float] = {}
+
+
+class Ping(Struct, frozen=True, array_like=True, gc=False, tag="ping"):
+    relay: bool
+
+
+class Pong(Struct, frozen=True, array_like=True, gc=False, tag="pong"):
+    hlc: int
+    events: tuple[Event, ...] = ()  # for a relay: the sender's faults and latest snapshot
+
+
+class Datagram(Struct, frozen=True, gc=False):
+    """Send this to another host's agent on the training network. It may be lost."""
+
+    to: str
+    message: Ping | Pong
+
+
+class Spool(Struct, frozen=True, gc=False):
+    """Keep this batch, and hand it to the agent's successor unless it is acknowledged."""
+
+    batch: Batch
+
+
+class Acknowledged(Struct, frozen=True, gc=False):
+    """A majority of coordinators has synced this batch. Comes once for each batch."""
+
+    batch: Batch
+
+
+class Remember(Struct, frozen=True, gc=False):
+    """Replace the stored memory before carrying out any later effect."""
+
+    memory: Memory
+    sync: bool  # whether it must also survive a power loss
+
+
+class Announce(Struct, frozen=True, gc=False):
+    """Hand this view to every rank on the host, those started later included."""
+
+    job: Job
+    view: View
+
+
+class StartRank(Struct, frozen=True, gc=False):
+    rank: int
+    generation: int
+
+
+class StopRank(Struct, frozen=True, gc=False):
+    """Kill this process, and call `on_exit` once it is gone."""
+
+    rank: int
+    generation: int
+
+
+# Send and Broadcast are for coordinators, and carry a Batch or a Heartbeat.
+Effect = (
+    Send | Broadcast | Datagram | Spool | Acknowledged | Remember | Announce | StartRank | StopRank
+)

@@ -1,0 +1,319 @@
+"""The agent's core: inputs and a time in, effects out.
+
+It composes the parts of this package. `triage` reads lines, `reporter` takes snapshots,
+`recorder` turns both into batches, and `roster` carries out the orders. The core itself notices
+its own pauses, records the faults behind exits, and sends heartbeats.
+"""
+
+from collections.abc import Callable, Collection, Iterable, Sequence
+
+from firstfault.agent.contract import (
+    Announce,
+    Board,
+    Datagram,
+    Effect,
+    Memory,
+    Ping,
+    Pong,
+    Remember,
+    Settings,
+    StartRank,
+)
+from firstfault.agent.ports import Ports
+from firstfault.agent.probes import Prober
+from firstfault.agent.process import Process
+from firstfault.agent.recorder import Recorder
+from firstfault.agent.reporter import Reporter
+from firstfault.agent.roster import Roster
+from firstfault.agent.stillness import Pauses
+from firstfault.agent.triage import Triage
+from firstfault.effects import Broadcast, Now
+from firstfault.evidence.batch import Batch
+from firstfault.evidence.events import Event, Fault, Lane
+from firstfault.evidence.positions import Outage
+from firstfault.job.spec import Job, Timing
+from firstfault.logs.classify import Reading, classify
+from firstfault.wire.messages import Ack, Ask, Heartbeat, Orders
+
+UNKNOWN_SLOT = -1  # a fatal record came before any orders, so no release so far can be of it
+
+
+class Agent:
+    def __init__(
+        self,
+        settings: Settings,
+        incarnation: int,
+        board: Board,
+        now: Now,
+        *,
+        memory: Memory | None = None,
+        alive: Collection[tuple[int, int]] = (),
+        spooled: Iterable[Batch] = (),
+        classify: Callable[[str], Reading] = classify,
+    ) -> None:
+        """After a restart, `alive` lists the (rank, generation) of processes that still run."""
+        memory = memory or Memory()
+        self._settings = settings
+        self._incarnation = incarnation
+        self._out: list[Effect] = []
+        self._pauses = Pauses()
+        self._roster = Roster(settings.host, board)
+        self._ports = Ports(memory.ports_down_at_s, now.mono_s)
+        self._prober = Prober(self._pauses, self._out)
+        self._recorder = Recorder(settings, incarnation, self._out)
+        self._reporter = Reporter(
+            self._roster, self._recorder, self._prober, self._ports, self._pauses, now.mono_s
+        )
+        self._triage = Triage(settings.host, classify, self._recorder, self._reporter, self._ports)
+        self._orders: Orders | None = None
+        self._view = memory.view
+        self._fatal_slot = memory.fatal_slot
+        self._triage.fatal = memory.fatal_slot is not None
+        self._passed_check = not settings.checks_health
+        self._refused = 0  # by ranks that are gone
+        self._standing: object = None  # what the latest heartbeat said, less its counters
+        self._beat_at_s = self.wake_at = now.mono_s
+        self._set_job(memory.job)
+        self._recorder.slot = memory.slot
+        self._recorder.inherit(spooled, now)
+        self._roster.adopt(memory, alive, now.mono_s)
+        self._roster.changed = False
+        if memory.job:
+            self._reporter.learn(memory.view, now.mono_s)
+
+    @property
+    def idle(self) -> bool:
+        """No rank process is left on this host."""
+        return all(p.ended or p.missing for p in self._roster.processes.values())
+
+    def tick(self, now: Now) -> list[Effect]:
+        self._enter(now)
+        return self._leave(now)
+
+    def on_progress(self, now: Now) -> list[Effect]:
+        """A rank's state has changed, which should not wait for the next heartbeat."""
+        self._enter(now)
+        return self._leave(now, look=True)
+
+    def on_message(self, coordinator: str, message: Orders | Ask | Ack, now: Now) -> list[Effect]:
+        self._enter(now)
+        if isinstance(message, Ack):
+            self._recorder.on_ack(coordinator, message, now)
+        elif isinstance(message, Ask):
+            for host in (*message.relay, *message.probe):
+                if host != self._settings.host:
+                    self._prober.ask(host, host in message.relay, now.mono_s)
+            if message.report:
+                self._reporter.want_if_moved(now.mono_s)
+        else:
+            return self._leave(now, look=self._on_orders(message, now))
+        return self._leave(now)
+
+    def on_connected(self, coordinator: str, lane: Lane, now: Now) -> list[Effect]:
+        self._enter(now)
+        self._recorder.on_connected(coordinator, lane)
+        if lane == "urgent":
+            self._beat_at_s = now.mono_s
+        return self._leave(now)
+
+    def on_datagram(self, host: str, message: Ping | Pong, now: Now) -> list[Effect]:
+        self._enter(now)
+        if isinstance(message, Ping):
+            events = self._testimony(now) if message.relay else ()
+            self._out.append(Datagram(host, Pong(self._recorder.clock.stamp(now.wall_ns), events)))
+            return self._leave(now)
+        self._recorder.clock.observe(message.hlc)
+        if self._prober.on_response(host, "answered", now.mono_s):
+            self._reporter.want("probe")
+        if not self._recorder.urgent_is_full and (news := self._prober.news(host, message)):
+            self._recorder.urgent("report", "probe", f"{host} answers", now, relayed=news)
+            self._reporter.want("probe")
+        return self._leave(now)
+
+    def on_refused(self, host: str, now: Now) -> list[Effect]:
+        """A ping reached the host, and no agent was listening."""
+        self._enter(now)
+        if self._prober.on_response(host, "refused", now.mono_s):
+            self._reporter.want("probe")
+        return self._leave(now)
+
+    def on_lines(
+        self,
+        lines: Sequence[str],
+        now: Now,
+        source: tuple[int, int] | None = None,
+        epoch: int | None = None,
+    ) -> list[Effect]:
+        """`source` is a (rank, generation), or None for the host's own logs."""
+        self._enter(now)
+        process = self._roster.processes.get(source) if source else None
+        if process and not process.ended:
+            # Not stored: the look that finds a move must be the one that reports it.
+            published = self._roster.peek(process)
+            epoch = published.epoch if epoch is None else epoch
+            if published.view > self._reporter.view:
+                self._reporter.look(now.mono_s)
+        if epoch is None:
+            fallback = source[1] if source else self._recorder.epoch
+            epoch = process.progress.epoch if process else fallback
+        live = process if process and not process.stopping else None
+        self._triage.read(lines, source[0] if source else -1, live, epoch, now)
+        broke = self._triage.fatal and self._fatal_slot is None
+        if broke:
+            self._fatal_slot = self._orders.slot if self._orders else UNKNOWN_SLOT
+            self._remember(sync=True)
+        return self._leave(now, look=broke or self._ports.changed)
+
+    def on_exit(self, rank: int, generation: int, code: int | None, now: Now) -> list[Effect]:
+        """`code` is negative for a signal, and None if unknown. Pass on the last lines first."""
+        self._enter(now)
+        process = self._roster.processes.get((rank, generation))
+        if process and not process.ended:
+            if process.stopping:
+                self._refused += process.progress.refused
+                self._roster.forget(process)
+            else:
+                self._judge(process, code, now)
+            self._obey(now)
+            if self._settings.checks_health and self.idle:
+                self._passed_check = False
+        return self._leave(now, look=True)
+
+    def on_health(self, passed: bool, now: Now) -> list[Effect]:
+        self._enter(now)
+        self._passed_check = passed
+        return self._leave(now, look=True)
+
+    def flush(self, now: Now) -> list[Effect]:
+        """Seals every open batch, as before the agent exits."""
+        self._enter(now)
+        self._recorder.flush(now.mono_s)
+        return self._leave(now)
+
+    def _enter(self, now: Now) -> None:
+        late_s = now.mono_s - self.wake_at
+        if late_s > self._heartbeat_s:
+            self._pauses.add(self.wake_at, now.mono_s)
+            self._reporter.ended(Outage("paused", late_s), now.mono_s)
+
+    def _leave(self, now: Now, look: bool = False) -> list[Effect]:
+        now_s, reporter = now.mono_s, self._reporter
+        if self._prober.wake_at <= now_s and self._prober.tick(now_s):
+            reporter.want("probe")
+        look = look or self._beat_at_s <= now_s or reporter.look_at <= now_s
+        if look:
+            reporter.look(now_s)
+        reporter.send_if_due(now)
+        self._recorder.tick(now_s)
+        if self._roster.changed or self._ports.changed:
+            self._remember(sync=False)
+        if look:
+            self._beat(now_s)
+        self.wake_at = min(
+            self._beat_at_s,
+            reporter.look_at,
+            reporter.report_at,
+            self._prober.wake_at,
+            self._recorder.wake_at,
+        )
+        effects = self._out.copy()
+        self._out.clear()
+        return effects
+
+    def _set_job(self, job: Job | None) -> None:
+        timing = job.timing if job else Timing()
+        self._job, self._timing, self._heartbeat_s = job, timing, timing.heartbeat_s
+        self._reporter.set_timing(timing)
+
+    def _on_orders(self, orders: Orders, now: Now) -> bool:
+        """Whether they were news."""
+        self._recorder.clock.observe(orders.hlc)
+        held = self._orders
+        if orders.slot < self._recorder.slot or (held and orders.slot == held.slot):
+            return False
+        if not held or held.begun != orders.begun:
+            if orders.job is None:
+                return False  # the next heartbeat tells the sender that the job is needed
+            self._set_job(orders.job)
+        self._orders, self._view, self._recorder.slot = orders, orders.view, orders.slot
+        if self._job and (not held or held.view != orders.view or held.begun != orders.begun):
+            self._out.append(Announce(self._job, orders.view))
+        self._reporter.learn(orders.view, now.mono_s)
+        if self._fatal_slot == UNKNOWN_SLOT:
+            self._fatal_slot = orders.slot
+            self._remember(sync=False)
+        released = orders.released.get(self._settings.host, 0)
+        if self._fatal_slot is not None and released > self._fatal_slot:
+            self._fatal_slot, self._triage.fatal, self._triage.fatal_epoch = None, False, None
+            self._remember(sync=False)
+        self._obey(now)
+        return True
+
+    def _obey(self, now: Now) -> None:
+        if not self._job or not self._orders:
+            return
+        may_start = self._job.code in ("", self._settings.code)
+        effects, lost = self._roster.obey(self._job, self._orders, may_start, now.mono_s)
+        if lost:
+            ranks = tuple(process.rank for process in lost)
+            text = f"ranks {', '.join(map(str, ranks))} are gone, and no exit was seen"
+            snapshot = self._reporter.snapshot(now)
+            self._recorder.urgent(
+                "software", "lost", text, now, fault=Fault("lost", ranks), snapshot=snapshot
+            )
+        if any(isinstance(effect, StartRank) for effect in effects):
+            self._remember(sync=True)  # or a reboot could start this generation a second time
+        self._out.extend(effects)
+
+    def _judge(self, process: Process, code: int | None, now: Now) -> None:
+        self._reporter.look(now.mono_s)
+        elastic = bool(self._job and self._job.elastic)
+        ending = process.judge(code, self._triage.recent_kill(now.mono_s), elastic)
+        process.ended, self._roster.changed = ending.state, True
+        # A dead device takes its rank with it. That is one fault, and it is on record.
+        if ending.cause and self._triage.fatal_epoch != self._recorder.epoch:
+            fault = Fault(ending.cause, (process.rank,), ending.signature)
+            snapshot = self._reporter.snapshot(now)
+            self._recorder.urgent(
+                "software", ending.kind, ending.text, now,
+                rank=process.rank, fault=fault, snapshot=snapshot,
+            )  # fmt: skip
+
+    def _testimony(self, now: Now) -> tuple[Event, ...]:
+        """For a host that asks on behalf of coordinators that cannot hear this one."""
+        self._reporter.want_if_moved(now.mono_s, older_than_s=self._timing.settle_s / 2)
+        self._reporter.send_if_due(now)
+        faults, latest = self._recorder.faults, self._recorder.latest
+        return (*faults, latest) if latest and not latest.fault else tuple(faults)
+
+    def _remember(self, sync: bool) -> None:
+        self._roster.changed = self._ports.changed = False
+        memory = Memory(
+            slot=self._recorder.slot,
+            job=self._job,
+            view=self._view,
+            started=self._roster.started(),
+            fatal_slot=self._fatal_slot,
+            ports_down_at_s=dict(self._ports.down_at_s),
+        )
+        self._out.append(Remember(memory, sync))
+
+    def _beat(self, now_s: float) -> None:
+        """Sends a heartbeat if one is due, or if it has news that a decision may wait on."""
+        duties = self._roster.duties()
+        sound = self._fatal_slot is None and not self._ports.down_at_s
+        healthy = sound and (self._passed_check or not self.idle)
+        slot, begun = (self._orders.slot, self._orders.begun) if self._orders else (0, 0)
+        standing = (healthy, begun, [(d.replica, d.generation, d.phase) for d in duties])
+        if now_s < self._beat_at_s and standing == self._standing:
+            return
+        self._standing, self._beat_at_s = standing, now_s + self._heartbeat_s
+        published = [process.progress for process in self._roster.processes.values()]
+        latest, settings = self._recorder.latest, self._settings
+        heartbeat = Heartbeat(
+            self._incarnation, slot, begun, latest.seq if latest else 0, duties, healthy,
+            settings.spare, settings.code,
+            max([at.checkpoint for at in published if at.checkpoint], default=None),
+            self._refused + sum([at.refused for at in published]),
+        )  # fmt: skip
+        self._out.append(Broadcast(settings.coordinators, heartbeat))

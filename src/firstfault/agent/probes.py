@@ -1,0 +1,138 @@
+"""Probing other hosts on the training network, while coordinators ask for it.
+
+- A target is pinged every quarter of `settle_s`. It is *silent* once a ping has gone unanswered
+  for the probe time-out, counted from that ping; *refused* if its host turns the ping away.
+- An ask lasts twice `settle_s`. A silent target is probed on until it answers, or for twice the
+  job's time-out, so that the age of its silence carries across views.
+- A report is due when the results are first all in, when one changes, and when one that is not
+  an answer passes the stall limit or the time-out.
+"""
+
+from bisect import bisect_right
+from math import inf
+from typing import Literal
+
+from firstfault.agent.contract import Datagram, Effect, Ping, Pong
+from firstfault.agent.stillness import PAST_S, Pauses
+from firstfault.evidence.events import Event
+from firstfault.evidence.positions import Probe
+from firstfault.job.spec import Timing
+
+MAX_TARGETS = 256
+
+Result = Literal["answered", "refused", "silent"]
+
+
+class _Target:
+    def __init__(self) -> None:
+        self.asked_at_s = -inf
+        self.relay_asked_at_s = -inf
+        self.ping_at_s = -inf
+        self.unanswered_at_s: float | None = None  # the oldest ping since its last response
+        self.result: Result | None = None
+        self.since_s = 0.0
+        self.crossed = 0
+        self.relayed: list[str] = []  # the ids in its latest answer
+
+
+class Prober:
+    def __init__(self, pauses: Pauses, out: list[Effect]) -> None:
+        self._pauses = pauses
+        self._out = out
+        self._targets: dict[str, _Target] = {}
+        self._first_results_due = False
+        self.timing = Timing()
+        self.wake_at = inf
+
+    def ask(self, host: str, relay: bool, now_s: float) -> None:
+        target = self._targets.get(host)
+        if target is None:
+            if len(self._targets) >= MAX_TARGETS:
+                return
+            target = self._targets[host] = _Target()
+            self._first_results_due = True
+        if relay:
+            if not self._lasts(target.relay_asked_at_s, now_s):
+                target.ping_at_s = -inf
+            target.relay_asked_at_s = now_s
+        target.asked_at_s = now_s
+        self.wake_at = min(self.wake_at, max(now_s, target.ping_at_s))
+
+    def on_response(self, host: str, result: Result, now_s: float) -> bool:
+        """Whether to report."""
+        target = self._targets.get(host)
+        if target is None:
+            return False
+        target.unanswered_at_s = None
+        return self._set(target, result, now_s)
+
+    def news(self, host: str, pong: Pong) -> tuple[Event, ...]:
+        """The host's own events in its answer that were not in its last."""
+        target = self._targets.get(host)
+        if target is None or not pong.events:
+            return ()
+        seen, target.relayed = target.relayed, [event.id for event in pong.events]
+        return tuple(
+            event
+            for event in pong.events
+            if event.host == host and not event.relayed and event.id not in seen
+        )
+
+    def tick(self, now_s: float) -> bool:
+        """Whether to report."""
+        report = False
+        self.wake_at = inf
+        for host, target in list(self._targets.items()):
+            silent = target.result == "silent"
+            lingers = silent and now_s < target.asked_at_s + 2 * self.timing.collective_timeout_s
+            if not lingers and not self._lasts(target.asked_at_s, now_s):
+                del self._targets[host]
+                continue
+            if target.ping_at_s <= now_s:
+                self._out.append(Datagram(host, Ping(self._lasts(target.relay_asked_at_s, now_s))))
+                target.ping_at_s = now_s + self.timing.settle_s / 4
+                if target.unanswered_at_s is None:
+                    target.unanswered_at_s = now_s
+            self.wake_at = min(self.wake_at, target.ping_at_s)
+            report |= self._age(target, now_s)
+        return report
+
+    def results(self, now_s: float) -> tuple[Probe, ...]:
+        return tuple(
+            Probe(host, target.result, self._pauses.awake_s(target.since_s, now_s))
+            for host, target in sorted(self._targets.items())
+            if target.result
+        )
+
+    def _lasts(self, asked_at_s: float, now_s: float) -> bool:
+        return now_s < asked_at_s + 2 * self.timing.settle_s
+
+    def _age(self, target: _Target, now_s: float) -> bool:
+        report = False
+        if target.result != "silent" and target.unanswered_at_s is not None:
+            waited_s = self._pauses.awake_s(target.unanswered_at_s, now_s)
+            if waited_s >= self.timing.probe_timeout_s:
+                report = self._set(target, "silent", target.unanswered_at_s)
+            else:
+                self._wake_in(self.timing.probe_timeout_s - waited_s, now_s)
+        if target.result in ("silent", "refused"):
+            limits_s = (self.timing.stall_limit_s, self.timing.collective_timeout_s)
+            for_s = self._pauses.awake_s(target.since_s, now_s)
+            before, target.crossed = target.crossed, bisect_right(limits_s, for_s)
+            report |= target.crossed > before
+            if target.crossed < len(limits_s):
+                self._wake_in(limits_s[target.crossed] - for_s, now_s)
+        return report
+
+    def _wake_in(self, delay_s: float, now_s: float) -> None:
+        self.wake_at = min(self.wake_at, now_s + delay_s + PAST_S)
+
+    def _set(self, target: _Target, result: Result, since_s: float) -> bool:
+        if target.result == result:
+            return False
+        changed = target.result is not None
+        target.result, target.since_s, target.crossed = result, since_s, 0
+        if self._first_results_due and all(other.result for other in self._targets.values()):
+            self._first_results_due = False
+            return True
+        return changed

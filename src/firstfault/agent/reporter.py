@@ -1,0 +1,131 @@
+"""Snapshots of the host, and when to send one.
+
+A report is wanted by a change: in a rank's stillness, a port, a probe, or the age of the view.
+It goes at once, unless another went within the last 30 ms; then changes share the next one.
+Every snapshot is read afresh and is complete, so it answers all wants before it.
+"""
+
+from math import inf
+
+from firstfault.agent.ports import Ports
+from firstfault.agent.probes import Prober
+from firstfault.agent.recorder import Recorder
+from firstfault.agent.roster import Roster
+from firstfault.agent.stillness import COALESCE_S, PAST_S, Pauses, Stillness
+from firstfault.effects import Now
+from firstfault.evidence.positions import Outage, Snapshot
+from firstfault.job.spec import Timing
+from firstfault.job.view import View
+
+_TEXTS = {
+    "stall": "ranks hold still, or have ended",
+    "moving": "positions",
+    "probe": "probe results",
+}
+
+
+class Reporter:
+    def __init__(
+        self,
+        roster: Roster,
+        recorder: Recorder,
+        prober: Prober,
+        ports: Ports,
+        pauses: Pauses,
+        now_s: float,
+    ) -> None:
+        self._roster = roster
+        self._recorder = recorder
+        self._prober = prober
+        self._ports = ports
+        self._stillness = Stillness(roster, pauses)
+        self._timing = Timing()
+        self.view = 0  # the highest number known here, from orders or from a rank
+        self._regroup = -1
+        self._regroup_at_s = now_s
+        self._settled_at_s = inf  # when the view is old enough for laggards to stand out
+        self._wanted = ""
+        self._reported_at_s = -inf
+        self._reported_spots: list[object] | None = None
+
+    @property
+    def look_at(self) -> float:
+        return min(self._stillness.wake_at, self._ports.wake_at, self._settled_at_s)
+
+    @property
+    def report_at(self) -> float:
+        blocked = not self._wanted or self._recorder.urgent_is_full
+        return inf if blocked else self._reported_at_s + COALESCE_S
+
+    def set_timing(self, timing: Timing) -> None:
+        self._timing = self._prober.timing = timing
+        self._stillness.set_timing(timing)
+
+    def learn(self, view: View, now_s: float) -> None:
+        self._learn(view.number, view.regroup, view.epoch, now_s)
+
+    def look(self, now_s: float) -> None:
+        if kind := self._stillness.look(now_s):
+            self.want(kind)
+        current = self._roster.current
+        for process in current:
+            at = process.progress
+            if at.view > self.view:  # ranks gossip views, so they can be ahead of their agent
+                self._learn(at.view, at.regroup, at.epoch, now_s)
+        step = None
+        if self._ports.down_at_s and all(process.state == "running" for process in current):
+            step = min((process.progress.step for process in current), default=None)
+        if self._ports.look(step, self._timing, now_s):
+            self.want("stall")
+        if self._settled_at_s <= now_s:
+            self._settled_at_s = inf
+            if self._stillness.any_stalled:
+                self.want("stall")
+
+    def want(self, kind: str) -> None:
+        if self._wanted != "stall":
+            self._wanted = kind
+
+    def want_if_moved(self, now_s: float, older_than_s: float = 0.0) -> None:
+        self.look(now_s)
+        stale = now_s - self._reported_at_s >= older_than_s
+        if stale and self._stillness.spots() != self._reported_spots:
+            self.want("stall" if self._stillness.any_stalled else "moving")
+
+    def ended(self, outage: Outage, now_s: float) -> None:
+        """A disturbance is over. It matters only if it outlasted the stall limit."""
+        if outage.lasted_s >= self._timing.stall_limit_s and self._roster.current:
+            self.look(now_s)
+            self._stillness.note(outage)
+            self.want("moving")
+
+    def send_if_due(self, now: Now) -> None:
+        if self._wanted and self.report_at <= now.mono_s:
+            self.look(now.mono_s)
+            kind = self._wanted
+            self._recorder.urgent("report", kind, _TEXTS[kind], now, snapshot=self._take(now))
+
+    def snapshot(self, now: Now) -> Snapshot:
+        """For an urgent event that the caller records next."""
+        self.look(now.mono_s)
+        return self._take(now)
+
+    def _take(self, now: Now) -> Snapshot:
+        now_s = now.mono_s
+        self._wanted, self._reported_at_s = "", now_s
+        self._reported_spots = self._stillness.spots()
+        return Snapshot(
+            view=self.view,
+            view_age_s=now_s - self._regroup_at_s,
+            positions=self._stillness.positions(now_s),
+            port_down_s=self._ports.down_s(now_s),
+            probes=self._prober.results(now_s),
+            outage=self._stillness.outage,
+        )
+
+    def _learn(self, number: int, regroup: int, epoch: int, now_s: float) -> None:
+        self.view = max(self.view, number)
+        self._recorder.epoch = max(self._recorder.epoch, epoch)
+        if regroup > self._regroup:
+            self._regroup, self._regroup_at_s = regroup, now_s
+            self._settled_at_s = now_s + self._timing.settle_s / 2 + PAST_S

@@ -1,0 +1,156 @@
+"""The rank processes that this host runs, kept in line with the orders.
+
+- A rank is stopped once its generation or its place is no longer this host's, or the job ends.
+- A rank is started only for an unproven replica, once in each generation, and only after every
+  fenced process here is gone, since those may hold its device.
+- Any other rank that should run here and does not is lost: its state cannot be had back.
+"""
+
+from collections.abc import Collection
+
+from firstfault.agent.contract import (
+    Board,
+    Effect,
+    Memory,
+    Progress,
+    Started,
+    StartRank,
+    StopRank,
+)
+from firstfault.agent.process import Process
+from firstfault.job.spec import Job
+from firstfault.job.topology import Topology
+from firstfault.job.view import View
+from firstfault.wire.messages import Duty, Orders, Phase
+
+START_ALLOWANCE_S = 10.0  # beyond twice the job's `resync_s`, until a rank first publishes
+
+_LEAST_ADVANCED_FIRST: tuple[Phase, ...] = (
+    "down", "terminated", "loading", "ready", "training", "finished",
+)  # fmt: skip
+
+
+class Roster:
+    def __init__(self, host: str, board: Board) -> None:
+        self._host = host
+        self._board = board
+        self._first_place: int | None = None
+        self._job: Job | None = None
+        self.processes: dict[tuple[int, int], Process] = {}  # by (rank, generation)
+        self.current: list[Process] = []  # those that the orders put here, by rank
+        self.changed = False  # since the core last remembered `started()`
+
+    def adopt(self, memory: Memory, alive: Collection[tuple[int, int]], now_s: float) -> None:
+        if memory.job is None:
+            return
+        for started in memory.started:
+            process = self._add(started.rank, started.generation, memory.job, memory.view, now_s)
+            process.progress = self.peek(process)
+            process.ended = started.ended
+            if not started.ended and (started.rank, started.generation) not in alive:
+                if process.state == "finished":
+                    process.ended = "finished"
+                else:
+                    process.missing = True
+        self._list()
+
+    def peek(self, process: Process) -> Progress:
+        return self._board(process.rank, process.generation) or process.progress
+
+    def obey(
+        self, job: Job, orders: Orders, may_start: bool, now_s: float
+    ) -> tuple[list[Effect], list[Process]]:
+        """Returns what to start and stop, and the ranks that turn out to be lost."""
+        wanted = self._wanted(job, orders.view) if orders.running else {}
+        effects: list[Effect] = []
+        lost = []
+        for key, process in list(self.processes.items()):
+            if key in wanted:
+                if process.missing:
+                    lost.append(process)
+            elif process.ended or process.missing:
+                self.forget(process)
+            elif not process.stopping and not job.policy.observe_only:
+                process.stopping = True
+                effects.append(StopRank(*key))
+        clear = may_start and all(key in wanted for key in self.processes)
+        for key, replica in wanted.items():
+            if key in self.processes:
+                continue
+            if replica not in orders.unproven:
+                lost.append(self._add(*key, job, orders.view, now_s))
+            elif clear:
+                self._add(*key, job, orders.view, now_s)
+                effects.append(StartRank(*key))
+        for process in lost:
+            process.missing, process.ended, self.changed = False, "crashed", True
+        self._list()
+        return effects, lost
+
+    def forget(self, process: Process) -> None:
+        del self.processes[process.rank, process.generation]
+        self.changed = True
+
+    def started(self) -> tuple[Started, ...]:
+        return tuple(Started(p.rank, p.generation, p.ended) for p in self.processes.values())
+
+    def duties(self) -> tuple[Duty, ...]:
+        least: dict[tuple[int, int], tuple[int, int, int]] = {}
+        for process in self.processes.values():
+            key = (process.replica, process.generation)
+            progress = process.progress
+            own = (_LEAST_ADVANCED_FIRST.index(_phase(process)), progress.view, progress.step)
+            other = least.setdefault(key, own)
+            if other != own:
+                least[key] = (min(own[0], other[0]), min(own[1], other[1]), min(own[2], other[2]))
+        return tuple(
+            Duty(replica, generation, _LEAST_ADVANCED_FIRST[phase], view, step)
+            for (replica, generation), (phase, view, step) in least.items()
+        )
+
+    def _wanted(self, job: Job, view: View) -> dict[tuple[int, int], int]:
+        """(rank, generation) -> replica."""
+        place = self._place(job, view)
+        if place is None:
+            return {}
+        topology = Topology(job)
+        replicas = {rank: topology.replica(rank) for rank in topology.ranks_at(place)}
+        return {
+            (rank, view.generation(replica)): replica
+            for rank, replica in replicas.items()
+            if replica not in view.parked
+        }
+
+    def _place(self, job: Job, view: View) -> int | None:
+        if job is not self._job:
+            self._job = job
+            self._first_place = job.hosts.index(self._host) if self._host in job.hosts else None
+        for place, holder in view.moved.items():
+            if holder == self._host:
+                return place
+        return None if self._first_place in view.moved else self._first_place
+
+    def _add(self, rank: int, generation: int, job: Job, view: View, now_s: float) -> Process:
+        allowed_s = 2 * job.timing.resync_s + START_ALLOWANCE_S
+        progress = Progress(
+            view.number, 0, 0, "loading", (), {}, now_s, allowed_s, epoch=view.epoch
+        )
+        process = Process(rank, generation, Topology(job).replica(rank), progress)
+        self.processes[rank, generation] = process
+        self.changed = True
+        return process
+
+    def _list(self) -> None:
+        listed = (self.processes[key] for key in sorted(self.processes))
+        self.current = [p for p in listed if not p.stopping and not p.missing]
+
+
+def _phase(process: Process) -> Phase:
+    state = process.state
+    if state in ("terminated", "finished"):
+        return "terminated" if state == "terminated" else "finished"
+    if process.ended or process.missing or process.stopping:
+        return "down"
+    if state == "ready":
+        return "ready"
+    return "training" if state != "loading" and process.progress.trained else "loading"

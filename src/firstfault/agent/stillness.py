@@ -1,0 +1,119 @@
+"""How long each rank has held still, and when that calls for a report.
+
+A rank is *stalled* after `settle_s`, or as soon as it fails or ends; *overdue* after the stall
+limit; *expired* after the job's time-out. Stillness declared in advance is added to each, and
+time for which the agent itself was paused never counts. A `ready` rank waits on purpose.
+"""
+
+from bisect import bisect_right
+from collections import deque
+from math import inf
+from typing import Literal
+
+from firstfault.agent.contract import Progress
+from firstfault.agent.process import Process
+from firstfault.agent.roster import Roster
+from firstfault.evidence.positions import Outage, Position
+from firstfault.job.spec import Timing
+
+COALESCE_S = 0.03  # ranks that cross a threshold this close together share one report
+MAX_PAUSES = 256
+PAST_S = 1e-6  # timers aim this far past a threshold, so that rounding cannot leave it uncrossed
+OVERDUE = 2
+
+
+class Pauses:
+    """The times at which this agent was not running."""
+
+    def __init__(self) -> None:
+        self._spans: deque[tuple[float, float]] = deque(maxlen=MAX_PAUSES)
+
+    def add(self, from_s: float, to_s: float) -> None:
+        self._spans.append((from_s, to_s))
+
+    def awake_s(self, since_s: float, now_s: float) -> float:
+        awake_s = now_s - since_s
+        for from_s, to_s in reversed(self._spans):
+            if to_s <= since_s:
+                break
+            awake_s -= to_s - max(from_s, since_s)
+        return awake_s if awake_s > 0 else 0.0
+
+
+class Stillness:
+    def __init__(self, roster: Roster, pauses: Pauses) -> None:
+        self._roster = roster
+        self._pauses = pauses
+        self._outage_ends_with: tuple[tuple[int, int, int], ...] = ()
+        self.outage: Outage | None = None
+        self.wake_at = inf
+        self.set_timing(Timing())
+
+    def set_timing(self, timing: Timing) -> None:
+        self._limits_s = (timing.settle_s, timing.stall_limit_s, timing.collective_timeout_s)
+
+    @property
+    def any_stalled(self) -> bool:
+        return any(process.stall for process in self._roster.current)
+
+    def look(self, now_s: float) -> Literal["stall", "moving"] | None:
+        """Reads every rank, and says which kind of report the changes call for."""
+        report: Literal["stall", "moving"] | None = None
+        crossings_s = []
+        hung_s = 0.0
+        for process in self._roster.current:
+            before = process.progress
+            progress = process.progress = before if process.ended else self._roster.peek(process)
+            if process.stall and _spot(progress) != _spot(before):
+                if process.stall >= OVERDUE and before.state == "running" and not before.pending:
+                    hung_s = max(hung_s, progress.moved_at_s - before.moved_at_s)
+                process.stall, report = 0, report or "moving"
+            state = process.ended or progress.state
+            stall = 0
+            if state != "ready":
+                over_s = self._pauses.awake_s(progress.moved_at_s, now_s) - progress.allowed_s
+                stall = bisect_right(self._limits_s, over_s)
+                if stall < len(self._limits_s):
+                    crossings_s.append(now_s + self._limits_s[stall] - over_s)
+                if not stall and state != "running" and state != "loading":
+                    stall = 1
+            if stall > process.stall or (stall and state != process.stalled_as):
+                report = "stall"
+            elif stall < process.stall:
+                report = report or "moving"
+            process.stall, process.stalled_as = stall, state
+        self.wake_at = inf
+        if crossings_s:
+            horizon_s = min(crossings_s) + COALESCE_S
+            self.wake_at = max([at_s for at_s in crossings_s if at_s <= horizon_s]) + PAST_S
+        if self.outage and self._steps() != self._outage_ends_with:
+            self.outage = None
+        if hung_s:
+            self.note(Outage("hang", hung_s))
+        return report
+
+    def note(self, outage: Outage) -> None:
+        """Keeps it until a step is applied or the generation changes."""
+        self.outage, self._outage_ends_with = outage, self._steps()
+
+    def spots(self) -> list[object]:
+        """Differs from an earlier result exactly when some rank has moved or changed state."""
+        return [(p.rank, p.generation, p.state, _spot(p.progress)) for p in self._roster.current]
+
+    def positions(self, now_s: float) -> tuple[Position, ...]:
+        return tuple(self._position(process, now_s) for process in self._roster.current)
+
+    def _position(self, process: Process, now_s: float) -> Position:
+        at = process.progress
+        return Position(
+            process.rank, process.generation, at.view, at.step, at.enqueued, process.state,
+            at.pending, at.done, self._pauses.awake_s(at.moved_at_s, now_s), at.allowed_s,
+            at.noticed or process.ended == "failed",
+        )  # fmt: skip
+
+    def _steps(self) -> tuple[tuple[int, int, int], ...]:
+        return tuple((p.rank, p.generation, p.progress.step) for p in self._roster.current)
+
+
+def _spot(progress: Progress) -> tuple[float, int, int, int]:
+    return progress.moved_at_s, progress.view, progress.step, progress.enqueued
