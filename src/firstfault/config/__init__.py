@@ -1,0 +1,1 @@
+"""The configuration file: a cluster's coordinators, its job, and their settings."""

@@ -1,0 +1,199 @@
+"""A cluster's file. Every coordinator, agent and operator reads the same one."""
+
+import json
+import re
+import zlib
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Annotated, Any
+
+from pydantic import AfterValidator, BeforeValidator, Field
+
+from firstfault.config.agent import AgentTable
+from firstfault.config.hooks import HooksTable
+from firstfault.config.job import JobTable, PolicyTable, TimingTable
+from firstfault.config.loading import FilePath, Name, Table, load
+from firstfault.job import hostlist
+from firstfault.job.spec import Job
+from firstfault.wire.peers import Address, is_ip_address, is_loopback, parse_address
+
+DEFAULT_PORT = 7400
+DEFAULT_GATEWAYS = 4
+MAX_GATEWAYS = 64
+MAX_COORDINATORS = 7
+
+Port = Annotated[int, Field(ge=1, le=65_535)]
+
+
+def _machine(host: str) -> str:
+    if host in ("0.0.0.0", "::") or not (is_ip_address(host) or hostlist.is_host_name(host)):
+        raise ValueError("should be the name or IP address at which others reach it, with no port")
+    return host
+
+
+def _endpoint(text: str) -> str:
+    parse_address(text, DEFAULT_PORT)
+    return text
+
+
+class CoordinatorTable(Table):
+    name: Name
+    host: Annotated[str, AfterValidator(_machine)] = "127.0.0.1"
+    port: Port  # the urgent lane, heartbeats and the other coordinators
+    api_port: Port
+    bulk_ports: tuple[Port, ...] = Field(min_length=1, max_length=MAX_GATEWAYS)
+    data: FilePath
+
+    @property
+    def urgent_address(self) -> Address:
+        return Address(self.host, self.port)
+
+    @property
+    def api_address(self) -> Address:
+        return Address(self.host, self.api_port)
+
+    def shard(self, host: str) -> int:
+        """Which gateway takes a host's bulk events. It is the same at every coordinator."""
+        return zlib.crc32(host.encode()) % len(self.bulk_ports)
+
+    def bulk_address(self, host: str) -> Address:
+        return Address(self.host, self.bulk_ports[self.shard(host)])
+
+
+def _with_defaults(table: Any) -> Any:
+    """Fills in the keys whose defaults follow from other keys."""
+    if not isinstance(table, dict):
+        return table
+    port = table.get("port")
+    base = port if isinstance(port, int) and 0 < port <= 65_535 else DEFAULT_PORT
+    defaults = {
+        "port": base,
+        "api_port": base + 1,
+        "bulk_ports": [base + 2 + shard for shard in range(DEFAULT_GATEWAYS)],
+        "data": f"data/{table.get('name')}",
+    }
+    return defaults | table
+
+
+class RetentionTable(Table):
+    keep_hours: float = Field(default=24.0, gt=0)
+    urgent_gib: float = Field(default=10.0, gt=0)
+    bulk_gib: float = Field(default=100.0, gt=0)
+
+
+class NetworkTable(Table):
+    """Where hosts reach each other on the training network."""
+
+    host_address: str = "{host}"
+    probe_port: Port = 7500
+    addresses: dict[Name, Annotated[str, AfterValidator(_endpoint)]] = Field(default_factory=dict)
+
+    def probe_address(self, host: str) -> Address:
+        text = self.addresses.get(host) or self.host_address.replace("{host}", host)
+        return parse_address(text, self.probe_port)
+
+    def problems(self) -> Iterator[tuple[str, str]]:
+        try:
+            parse_address(self.host_address.replace("{host}", "h0"), self.probe_port)
+        except ValueError as error:
+            yield "host_address", f"{error}; {{host}} stands for a host's name"
+
+
+class Config(Table):
+    credentials: FilePath | None = None
+    coordinators: tuple[Annotated[CoordinatorTable, BeforeValidator(_with_defaults)], ...] = Field(
+        alias="coordinator", min_length=1, max_length=MAX_COORDINATORS
+    )
+    job: JobTable | None = None
+    timing: TimingTable = Field(default_factory=TimingTable)
+    policy: PolicyTable = Field(default_factory=PolicyTable)
+    retention: RetentionTable = Field(default_factory=RetentionTable)
+    network: NetworkTable = Field(default_factory=NetworkTable)
+    agent: AgentTable = Field(default_factory=dict, validate_default=True)
+    hooks: HooksTable = Field(default_factory=dict, validate_default=True)
+
+    @property
+    def names(self) -> tuple[str, ...]:
+        return tuple(coordinator.name for coordinator in self.coordinators)
+
+    def coordinator(self, name: str) -> CoordinatorTable:
+        if name not in self.names:
+            raise ValueError(f"no coordinator is named {name!r}; there are {', '.join(self.names)}")
+        return self.coordinators[self.names.index(name)]
+
+    def job_spec(self) -> Job | None:
+        if self.job is None:
+            return None
+        return self.job.spec(
+            self.job.hosts, self.job.spares, self.timing.spec(), self.policy.spec()
+        )
+
+    def problems(self) -> Iterator[tuple[str, str]]:
+        if len(self.coordinators) % 2 == 0:
+            yield "coordinator", f"there are {len(self.names)}; use 3 or 5, or 1 to try it out"
+        remote = [table.host for table in self.coordinators if not is_loopback(table.host)]
+        if remote and self.credentials is None:
+            reason = f"{remote[0]} is not a loopback address"
+            yield "credentials", f"is required, since {reason}; `firstfault init` writes them"
+        hosts = {*self.job.hosts, *self.job.spares} if self.job else set()
+        gateways = len(self.coordinators[0].bulk_ports)
+        for index, table in enumerate(self.coordinators):
+            if table.name in hosts:
+                yield f"coordinator[{index}].name", f"{table.name} is also the name of a host"
+            if len(table.bulk_ports) != gateways:
+                yield f"coordinator[{index}].bulk_ports", f"should list {gateways}, like the first"
+        yield from self._clashes()
+
+    def _clashes(self) -> Iterator[tuple[str, str]]:
+        taken: dict[object, str] = {}
+        for index, table in enumerate(self.coordinators):
+            machine = "loopback" if is_loopback(table.host) else table.host
+            claims: list[tuple[str, object]] = [
+                ("name", table.name),
+                ("data", (machine, table.data)),
+                ("port", table.urgent_address),
+                ("api_port", table.api_address),
+                *(("bulk_ports", Address(table.host, port)) for port in table.bulk_ports),
+            ]
+            clashes: dict[str, str] = {}
+            for field, claim in claims:
+                key = f"coordinator[{index}].{field}"
+                if claim in taken:
+                    clashes.setdefault(key, f"clashes with {taken[claim]}")
+                taken.setdefault(claim, key)
+            yield from clashes.items()
+
+
+def load_config(path: Path) -> Config:
+    return load(path, Config)
+
+
+def dump_config(data: Mapping[str, Any]) -> str:
+    """TOML for keys, tables and arrays of tables. Anything deeper is written inline."""
+    keys: list[str] = []
+    tables: list[str] = []
+    for key, value in data.items():
+        if isinstance(value, Mapping):
+            tables += ["", f"[{key}]", *_pairs(value)]
+        elif isinstance(value, list | tuple) and value and isinstance(value[0], Mapping):
+            for table in value:
+                tables += ["", f"[[{key}]]", *_pairs(table)]
+        else:
+            keys += _pairs({key: value})
+    return "\n".join(keys + tables).lstrip("\n") + "\n"
+
+
+def _pairs(table: Mapping[str, Any]) -> list[str]:
+    return [
+        f"{key if re.fullmatch(r'[A-Za-z0-9_-]+', key) else _inline(key)} = {_inline(value)}"
+        for key, value in table.items()
+        if value is not None
+    ]
+
+
+def _inline(value: Any) -> str:
+    if isinstance(value, Mapping):
+        return "{" + ", ".join(_pairs(value)) + "}"
+    if isinstance(value, list | tuple):
+        return "[" + ", ".join(map(_inline, value)) + "]"
+    return json.dumps(value, ensure_ascii=False, default=str)

@@ -1,0 +1,123 @@
+"""The [job], [timing] and [policy] tables. Their defaults are those of firstfault.job.spec."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Annotated, Literal
+
+from pydantic import Field
+
+from firstfault.config.loading import Hostlist, Name, Table, read_toml, validate
+from firstfault.job import hostlist
+from firstfault.job.spec import Job, Layout, Policy, Timing
+
+MAX_RANKS = 1 << 21
+
+Count = Annotated[int, Field(ge=1, le=MAX_RANKS)]
+Seconds = Annotated[float, Field(gt=0, le=7 * 86_400)]
+
+_JOB = Job(hosts=())
+
+
+class TimingTable(Table):
+    step_s: Seconds = _JOB.timing.step_s
+    collective_timeout_s: Seconds = _JOB.timing.collective_timeout_s
+    resync_s: Annotated[float, Field(ge=0, le=7 * 86_400)] = _JOB.timing.resync_s
+
+    def spec(self) -> Timing:
+        return Timing(**{key: getattr(self, key) for key in TimingTable.model_fields})
+
+
+class PolicyTable(Table):
+    swap: Literal["replica", "root"] = _JOB.policy.swap
+    sit_out: bool = _JOB.policy.sit_out
+    observe_only: bool = _JOB.policy.observe_only
+    max_strikes: Count = _JOB.policy.max_strikes
+    max_full_restarts: Annotated[int, Field(ge=0, le=1000)] = _JOB.policy.max_full_restarts
+    join_timeout_s: Seconds = _JOB.policy.join_timeout_s
+
+    def spec(self) -> Policy:
+        return Policy(**{key: getattr(self, key) for key in PolicyTable.model_fields})
+
+
+class ShapeTable(Table):
+    """The part of [job] that a cluster's file and a scenario's have in common."""
+
+    tp: Count = _JOB.tp
+    pp: Count = _JOB.pp
+    dp: Count = _JOB.dp
+    cp: Count = _JOB.cp
+    ep: Count = _JOB.ep
+    shard: Count = _JOB.shard
+    groups: tuple[tuple[int, ...], ...] = ()
+    layout: Layout = _JOB.layout
+    ranks_per_host: Count = _JOB.ranks_per_host
+    hosts_per_rack: Count = _JOB.hosts_per_rack
+    min_replicas: Count = _JOB.min_replicas
+
+    @property
+    def ranks(self) -> int:
+        return self.tp * self.cp * self.pp * self.dp
+
+    @property
+    def places(self) -> int:
+        """How many hosts the job needs."""
+        return -(-self.ranks // self.ranks_per_host)
+
+    def problems(self) -> Iterable[tuple[str, str]]:
+        if self.ranks > MAX_RANKS:
+            yield "dp", f"tp * cp * pp * dp is {self.ranks} ranks, and the limit is {MAX_RANKS}"
+        if self.min_replicas > self.dp:
+            yield "min_replicas", f"is {self.min_replicas}, but there are {self.dp} replicas (dp)"
+        for key, size in (("ep", self.ep), ("shard", self.shard)):
+            if self.dp % size:
+                yield key, f"is {size}, which does not divide the {self.dp} replicas (dp)"
+        for index, group in enumerate(self.groups):
+            if strays := [rank for rank in group if not 0 <= rank < self.ranks]:
+                yield f"groups[{index}]", f"rank {strays[0]} is not in 0..{self.ranks - 1}"
+
+    def spec(
+        self, hosts: Iterable[str], spares: Iterable[str], timing: Timing, policy: Policy
+    ) -> Job:
+        keys = [key for key in Job.__struct_fields__ if key in type(self).model_fields]
+        given = {key: getattr(self, key) for key in keys}
+        given.update(hosts=tuple(hosts), spares=tuple(spares), timing=timing, policy=policy)
+        return Job(**given)
+
+
+class JobTable(ShapeTable):
+    name: Name = _JOB.name
+    hosts: Hostlist
+    spares: Hostlist = ()
+    elastic: bool = _JOB.elastic
+    code: str = _JOB.code
+
+    def problems(self) -> Iterator[tuple[str, str]]:
+        yield from super().problems()
+        if len(self.hosts) != self.places:
+            need = f"{self.ranks} ranks at {self.ranks_per_host} a host need {self.places}"
+            yield "hosts", f"lists {len(self.hosts)} hosts, but {need}"
+        for key, names in (("hosts", self.hosts), ("spares", self.spares)):
+            if repeated := [name for name, times in Counter(names).items() if times > 1]:
+                yield key, f"lists {hostlist.brief(repeated)} more than once"
+        if both := set(self.hosts).intersection(self.spares):
+            yield "spares", f"{hostlist.brief(both)} cannot be both in the job and spare"
+
+
+class JobFile(Table):
+    job: JobTable
+    timing: TimingTable = Field(default_factory=TimingTable)
+    policy: PolicyTable = Field(default_factory=PolicyTable)
+
+    def spec(self) -> Job:
+        return self.job.spec(
+            self.job.hosts, self.job.spares, self.timing.spec(), self.policy.spec()
+        )
+
+
+def load_job(path: Path) -> Job:
+    """Reads a file with only a job's tables, or takes those tables from a cluster's file."""
+    data = read_toml(path)
+    if "coordinator" in data:
+        data = {key: table for key, table in data.items() if key in JobFile.model_fields}
+    return validate(data, JobFile, str(path)).spec()

@@ -1,0 +1,170 @@
+"""One lane of the evidence store, as a pure core.
+
+- A batch is known by its stream and its first seq, so a resend is stored once.
+- A batch is acknowledged only once it is synced, and only while the coordinator is caught up.
+  An ack carries the lives that are known when it is sent, not when its batch arrived.
+- One write is in flight at a time. All that arrives meanwhile shares the next sync.
+- When the disk is slow, full or failing, new batches are dropped unacknowledged, and their agents
+  send them again. Nothing that was acknowledged is ever shed.
+"""
+
+from collections.abc import Iterable
+
+from firstfault.effects import Now, Send
+from firstfault.evidence.batch import BadBatch, Batch
+from firstfault.evidence.events import Lane
+from firstfault.store.gaps import GapFiller
+from firstfault.store.holdings import Holdings, Inventory
+from firstfault.store.messages import Fetch, Fill, Have, Load, Store, StoreMessage
+from firstfault.wire.messages import Ack
+
+__all__ = ["Effect", "EvidenceStore", "Load", "Store"]
+
+MAX_QUEUED_BYTES = 32 << 20
+MAX_OWED_ACKS = 1 << 18
+MAX_SEQ = 1 << 62
+BATCH_OVERHEAD_BYTES = 400  # what a queued batch takes in memory, beyond its payload and kinds
+KIND_OVERHEAD_BYTES = 100
+
+Effect = Send | Store | Load
+_Key = tuple[str, int, int]  # host, incarnation, first
+_Owed = dict[tuple[str, int], list[int]]  # (sender, incarnation) -> firsts
+
+
+class EvidenceStore:
+    def __init__(self, lane: Lane, peers: tuple[str, ...], held: Holdings) -> None:
+        self.lane = lane
+        self.held = held  # synced
+        self.lives: dict[str, int] = {}
+        self.serving = False
+        self.stored_events = 0  # since this start
+        self.deferred_batches = 0  # dropped unacknowledged
+        self.gaps = GapFiller(lane, peers, held)
+        self._queued: list[Batch] = []
+        self._queued_bytes = 0
+        self._writing: tuple[Batch, ...] = ()
+        self._senders: dict[_Key, str] = {}  # of queued and writing batches; "" if from a peer
+        self._fetched = 0  # how many of the queued are from peers
+        self._owed: _Owed = {}
+        self._owed_count = 0
+        self._now_s = 0.0
+
+    @property
+    def wake_at(self) -> float:
+        return self.gaps.wake_at
+
+    def set_serving(self, serving: bool) -> list[Effect]:
+        self.serving = serving
+        return self._pay()
+
+    def on_batch(self, sender: str, batch: Batch) -> list[Effect]:
+        """Raises BadBatch for a header that cannot be right."""
+        if batch.lane != self.lane or not (0 < batch.first < batch.first + batch.count < MAX_SEQ):
+            raise BadBatch(f"batch {batch.first} from {batch.host} is not a {self.lane} batch")
+        if self.held.covers(batch):
+            self._owe(sender, batch)
+            return self._pay()
+        key = (batch.host, batch.incarnation, batch.first)
+        if key in self._senders:
+            self._senders[key] = sender
+        elif self._queued_bytes < MAX_QUEUED_BYTES:
+            self._enqueue(key, sender, batch)
+        else:
+            self.deferred_batches += 1
+        return [] if self._writing else self._write()
+
+    def on_stored(self, ok: bool) -> list[Effect]:
+        written, self._writing = self._writing, ()
+        for batch in written:
+            sender = self._senders.pop((batch.host, batch.incarnation, batch.first))
+            if ok:
+                self.held.add(batch)
+                self.stored_events += batch.count
+                if sender:
+                    self._owe(sender, batch)
+        effects = self._pay()
+        if not ok:
+            self.deferred_batches += len(written)
+            self.gaps.on_lost(self._now_s)
+        else:
+            self.gaps.on_changed()
+            if not self._fetched:
+                effects += self.gaps.on_settled(self._now_s)
+        return self._write() + effects
+
+    def on_message(self, peer: str, message: StoreMessage, now: Now) -> list[Effect]:
+        self._now_s = now.mono_s
+        match message:
+            case Have():
+                self.gaps.on_have(peer, message, now)
+                return []
+            case Fetch():
+                return [Load(self.lane, peer, message)]
+            case Fill():
+                return self._on_fill(peer, message)
+
+    def on_loaded(self, load: Load, batches: Iterable[Batch], older: int | None) -> list[Effect]:
+        fetch, wanted = load.fetch, Holdings(load.fetch.wanted)
+        found = tuple(filter(wanted.covers, batches))
+        return [Send(load.peer, Fill(self.lane, fetch.began_s, fetch.page, older, found))]
+
+    def tick(self, now: Now) -> list[Effect]:
+        self._now_s = now.mono_s
+        return [*self.gaps.tick(now)]
+
+    def inventory(self) -> Inventory:
+        return self.held.inventory()
+
+    def chase(self, peer: str, inventory: Inventory, now: Now) -> list[Effect]:
+        """Fetches at once whatever of a peer's inventory is missing here."""
+        self._now_s = now.mono_s
+        return [*self.gaps.chase(peer, inventory, now)]
+
+    def covers(self, inventory: Inventory) -> bool:
+        """Whether all of it is synced here, but for what retention has dropped at either end."""
+        return self.gaps.covers(inventory)
+
+    def forget(self, expired: Holdings) -> None:
+        self.held.discard(expired)
+        self.gaps.expired.update(expired)
+
+    def _on_fill(self, peer: str, fill: Fill) -> list[Effect]:
+        if self._fetched and self._queued_bytes >= MAX_QUEUED_BYTES:
+            return []  # as if it were lost on the way
+        self.gaps.on_fill(peer, fill)
+        unsynced = [batch for batch in fill.batches if not self.held.covers(batch)]
+        for batch in unsynced:
+            if (key := (batch.host, batch.incarnation, batch.first)) not in self._senders:
+                self._enqueue(key, "", batch)
+        if self._queued:
+            self._fetched += len(unsynced)
+        if not self._writing and not self._queued:
+            return [*self.gaps.on_settled(self._now_s)]
+        return [] if self._writing else self._write()
+
+    def _enqueue(self, key: _Key, sender: str, batch: Batch) -> None:
+        self._senders[key] = sender
+        self._queued.append(batch)
+        overhead = BATCH_OVERHEAD_BYTES + KIND_OVERHEAD_BYTES * len(batch.kinds)
+        self._queued_bytes += len(batch.payload) + overhead
+
+    def _write(self) -> list[Effect]:
+        if not self._queued:
+            return []
+        self._writing, self._queued = tuple(self._queued), []
+        self._queued_bytes = self._fetched = 0
+        return [Store(self.lane, self._writing)]
+
+    def _owe(self, sender: str, batch: Batch) -> None:
+        if self._owed_count < MAX_OWED_ACKS:
+            self._owed.setdefault((sender, batch.incarnation), []).append(batch.first)
+            self._owed_count += 1
+
+    def _pay(self) -> list[Effect]:
+        if not self.serving:
+            return []
+        owed, self._owed, self._owed_count = self._owed, {}, 0
+        return [
+            Send(sender, Ack(incarnation, self.lane, tuple(firsts), self.lives))
+            for (sender, incarnation), firsts in owed.items()
+        ]

@@ -1,0 +1,137 @@
+"""Fetches from peers what they hold and this coordinator lacks.
+
+Each store tells one peer a round what it has. A peer that still lacks some of it a moment later
+(batches on their way from agents are not gaps) makes a *pass* over that store's pages, newest
+first, one at a time, until nothing is missing. So the cost follows the age of the gap, and
+nothing is asked for faster than the disk takes it.
+"""
+
+from dataclasses import dataclass
+from math import inf
+
+from firstfault.effects import Now, Send
+from firstfault.evidence.events import Lane
+from firstfault.store.holdings import Holdings, Inventory
+from firstfault.store.messages import Fetch, Fill, Have
+
+OFFER_GAP_S = 1.0
+UNCHANGED_OFFER_GAP_S = 8.0
+GRACE_S = 1.0
+RETRY_S = 1.0
+MAX_TRIES = 5
+
+
+@dataclass
+class _Pass:
+    inventory: Inventory
+    began_s: float
+    due_s: float  # inf while the last page's batches wait for the disk
+    page: int | None = None
+    tries: int = 0
+    at_end: bool = False
+    newer: Inventory | None = None  # what to go after next, if more is asked meanwhile
+
+
+class GapFiller:
+    def __init__(self, lane: Lane, peers: tuple[str, ...], held: Holdings) -> None:
+        self.expired = Holdings()  # dropped by retention, so not to be fetched again
+        self.missing = 0  # events that a peer is known to hold, and this store does not
+        self.wake_at = 0.0 if peers else inf
+        self._lane, self._peers, self._held = lane, peers, held
+        self._passes: dict[str, _Pass] = {}
+        # What a peer listed, and could not wholly give: its retention has dropped the rest.
+        self._exhausted: dict[str, Inventory] = {}
+        self._offered_s: dict[str, float] = {}  # when each peer was told of the present holdings
+        self._offer_at_s = self.wake_at
+        self._turn = 0
+
+    def lacking(self, inventory: Inventory) -> Holdings:
+        wanted = Holdings(inventory)
+        wanted.discard(self._held)
+        wanted.discard(self.expired)
+        return wanted
+
+    def covers(self, inventory: Inventory) -> bool:
+        if not self.lacking(inventory):
+            return True
+        sought = any(inventory in (each.inventory, each.newer) for each in self._passes.values())
+        return inventory in self._exhausted.values() and not sought
+
+    def on_have(self, peer: str, have: Have, now: Now) -> None:
+        # One pass at a time, or every peer would send the same batches.
+        if not self._passes and self.lacking(have.inventory):
+            self._passes[peer] = _Pass(have.inventory, now.mono_s, now.mono_s + GRACE_S)
+            self._plan_wake()
+
+    def chase(self, peer: str, inventory: Inventory, now: Now) -> list[Send]:
+        if under_way := self._passes.get(peer):
+            under_way.newer = inventory
+            if under_way.tries or under_way.due_s == inf:
+                return []  # to start again from the newest page each time might never end
+        self._passes[peer] = _Pass(inventory, now.mono_s, now.mono_s)
+        return self._fetch_due(now.mono_s)
+
+    def on_fill(self, peer: str, fill: Fill) -> None:
+        found = self._passes.get(peer)
+        if found and (found.began_s, found.page) == (fill.began_s, fill.page):
+            found.page, found.at_end = fill.older, fill.older is None
+            found.tries, found.due_s = 0, inf
+
+    def on_changed(self) -> None:
+        self._offered_s.clear()
+
+    def on_settled(self, now_s: float) -> list[Send]:
+        """Every batch that has been fetched is on disk."""
+        if not self._passes:
+            return []
+        for each in self._passes.values():
+            if each.due_s == inf:
+                each.due_s = now_s
+        return self._fetch_due(now_s)
+
+    def on_lost(self, now_s: float) -> None:
+        """Fetched batches may have been dropped, so no page counts as seen."""
+        for peer, each in self._passes.items():
+            self._passes[peer] = _Pass(
+                each.newer or each.inventory, now_s + RETRY_S, now_s + RETRY_S
+            )
+        self._plan_wake()
+
+    def tick(self, now: Now) -> list[Send]:
+        return self._offer(now.mono_s) + self._fetch_due(now.mono_s)
+
+    def _offer(self, now_s: float) -> list[Send]:
+        if now_s < self._offer_at_s:
+            return []
+        self._offer_at_s, self._turn = now_s + OFFER_GAP_S, self._turn + 1
+        peer = self._peers[self._turn % len(self._peers)]
+        if not self._held or now_s < self._offered_s.get(peer, -inf) + UNCHANGED_OFFER_GAP_S:
+            return []
+        self._offered_s[peer] = now_s
+        return [Send(peer, Have(self._lane, self._held.inventory()))]
+
+    def _fetch_due(self, now_s: float) -> list[Send]:
+        sends = []
+        for peer in [peer for peer, each in self._passes.items() if each.due_s <= now_s]:
+            if fetch := self._next_fetch(peer, now_s):
+                sends.append(Send(peer, fetch))
+        self._plan_wake()
+        return sends
+
+    def _next_fetch(self, peer: str, now_s: float) -> Fetch | None:
+        current = self._passes[peer]
+        wanted = self.lacking(current.inventory)
+        self.missing = wanted.count()
+        if wanted and not current.at_end and current.tries < MAX_TRIES:
+            current.tries, current.due_s = current.tries + 1, now_s + RETRY_S
+            return Fetch(self._lane, current.began_s, current.page, wanted.inventory())
+        if wanted and current.at_end:
+            self._exhausted[peer], self.missing = current.inventory, 0
+        del self._passes[peer]
+        if current.newer is None:
+            return None
+        self._passes[peer] = _Pass(current.newer, now_s, now_s)
+        return self._next_fetch(peer, now_s)
+
+    def _plan_wake(self) -> None:
+        self.wake_at = min([self._offer_at_s, *(each.due_s for each in self._passes.values())])

@@ -1,0 +1,78 @@
+"""Which events someone holds, as runs of sequence numbers in each stream of one lane."""
+
+from __future__ import annotations
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from firstfault.evidence.batch import Batch
+
+Stream = tuple[str, int]  # a host, and an incarnation of its agent
+
+
+class Inventory(Struct, frozen=True, array_like=True, gc=False):
+    """Holdings at one moment, as they are sent."""
+
+    streams: tuple[tuple[Stream, tuple[int, ...]], ...] = ()
+
+
+class Holdings:
+    """A stream's runs are one ascending list of edges: first held, first missing, first held..."""
+
+    def __init__(self, inventory: Inventory | None = None) -> None:
+        streams = inventory.streams if inventory else ()
+        self._edges: dict[Stream, list[int]] = {stream: list(edges) for stream, edges in streams}
+
+    @classmethod
+    def of(cls, batches: Iterable[Batch]) -> Holdings:
+        holdings = cls()
+        for batch in batches:
+            holdings.add(batch)
+        return holdings
+
+    def __bool__(self) -> bool:
+        return bool(self._edges)
+
+    def add(self, batch: Batch) -> None:
+        edges = self._edges.setdefault((batch.host, batch.incarnation), [])
+        if edges and edges[-1] == batch.first:
+            edges[-1] += batch.count
+        else:
+            _paint(edges, batch.first, batch.first + batch.count, held=True)
+
+    def covers(self, batch: Batch) -> bool:
+        edges = self._edges.get((batch.host, batch.incarnation), ())
+        index = bisect_right(edges, batch.first)
+        return index % 2 == 1 and batch.first + batch.count <= edges[index]
+
+    def count(self) -> int:
+        """How many events."""
+        return sum(sum(edges[1::2]) - sum(edges[::2]) for edges in self._edges.values())
+
+    def update(self, other: Holdings) -> None:
+        for stream, theirs in other._edges.items():
+            edges = self._edges.setdefault(stream, [])
+            for start, end in zip(theirs[::2], theirs[1::2], strict=False):
+                _paint(edges, start, end, held=True)
+
+    def discard(self, other: Holdings) -> None:
+        for stream in [stream for stream in self._edges if stream in other._edges]:
+            edges, theirs = self._edges[stream], other._edges[stream]
+            if not (len(theirs) == 2 and edges and theirs[0] <= edges[0] <= edges[-1] <= theirs[1]):
+                for start, end in zip(theirs[::2], theirs[1::2], strict=False):
+                    _paint(edges, start, end, held=False)
+                if edges:
+                    continue
+            del self._edges[stream]
+
+    def inventory(self) -> Inventory:
+        return Inventory(tuple([(stream, tuple(edges)) for stream, edges in self._edges.items()]))
+
+
+def _paint(edges: list[int], start: int, end: int, held: bool) -> None:
+    """Marks start <= seq < end as held, or as not held."""
+    low, high = bisect_left(edges, start), bisect_right(edges, end)
+    # An even index is outside every run. An edge is needed where the marking changes.
+    edges[low:high] = [start] * (low % 2 != held) + [end] * (high % 2 != held)

@@ -1,0 +1,49 @@
+"""How coordinators fill each other's gaps, and what the store asks of its disk."""
+
+from msgspec import Struct
+
+from firstfault.evidence.batch import Batch
+from firstfault.evidence.events import Lane
+from firstfault.store.holdings import Inventory
+
+
+class Have(Struct, frozen=True, array_like=True, gc=False, tag="have"):
+    """All that the sender has synced in a lane."""
+
+    lane: Lane
+    inventory: Inventory
+
+
+class Fetch(Struct, frozen=True, array_like=True, gc=False, tag="fetch"):
+    """Asks for the wanted batches on one page of the receiver's disk."""
+
+    lane: Lane
+    began_s: float  # names the pass over the pages, so that a late answer to another is known
+    page: int | None  # None for the newest
+    wanted: Inventory
+
+
+class Fill(Struct, frozen=True, array_like=True, gc=False, tag="fill"):
+    lane: Lane
+    began_s: float
+    page: int | None
+    older: int | None  # the page to ask for next; None after the oldest
+    batches: tuple[Batch, ...]
+
+
+StoreMessage = Have | Fetch | Fill
+
+
+class Store(Struct, frozen=True, gc=False):
+    """Append these and sync them, then call `on_stored`."""
+
+    lane: Lane
+    batches: tuple[Batch, ...]
+
+
+class Load(Struct, frozen=True, gc=False):
+    """Read the page that `fetch` names, then call `on_loaded`. If that fails, do nothing."""
+
+    lane: Lane
+    peer: str
+    fetch: Fetch

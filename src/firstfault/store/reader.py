@@ -1,0 +1,223 @@
+"""Reads a coordinator's stored events, whether or not the coordinator is running.
+
+Events come folder by folder, the urgent lane first, each in the order stored. Batch headers are
+used to skip what cannot match. One call does a bounded amount of work, so a page may be short,
+or even empty, while `more` is true.
+"""
+
+import re
+import threading
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from firstfault.evidence.batch import BadBatch, Batch, unseal
+from firstfault.evidence.events import Event, Lane
+from firstfault.store.holdings import Holdings
+from firstfault.store.logfile import Record, scan
+from firstfault.store.segments import (
+    KIND,
+    URGENT_FOLDER,
+    decode_group,
+    segment_numbers,
+    segment_path,
+)
+
+# One call's work, in units of about a microsecond.
+PAGE_BUDGET = 60_000
+BATCH_COST = 2
+UNPACK_COST = 10
+
+_PLACE = re.compile(r"(urgent|bulk-[0-9]{1,3})((?:\.[0-9]{1,12}){4})")
+
+
+class BadCursor(ValueError):
+    """It is not a cursor that `page` or `end` gave."""
+
+
+class Query(Struct, frozen=True, kw_only=True):
+    """An empty field matches everything."""
+
+    hosts: tuple[str, ...] = ()
+    kinds: tuple[str, ...] = ()
+    roles: tuple[str, ...] = ()
+    epoch: int | None = None
+    lane: Lane | None = None
+
+    def wants(self, role: str, kind: str) -> bool:
+        return (not self.roles or role in self.roles) and (not self.kinds or kind in self.kinds)
+
+    def wants_any(self, kinds: dict[str, int]) -> bool:
+        return any(self.wants(*name.partition("/")[::2]) for name in kinds)
+
+
+class Page(Struct, frozen=True):
+    events: list[Event]
+    cursor: str  # where to go on, now or when more has been stored
+    more: bool
+
+
+class _Place(NamedTuple):
+    segment: int = 0
+    offset: int = 0  # of a record
+    batch: int = 0  # in that record
+    event: int = 0  # in that batch
+
+
+@dataclass
+class _Summary:
+    offset: int = 0  # how far the segment has been counted
+    sealed: bool = False  # a newer segment existed, so it has been counted in full
+    counts: dict[int, dict[str, int]] = field(default_factory=dict)  # epoch -> "role/kind" -> n
+
+
+class EvidenceReader:
+    def __init__(self, data: Path) -> None:
+        self._data = data
+        self._summaries: dict[tuple[str, int], _Summary] = {}
+        self._counting = threading.Lock()
+
+    def batches(self, lane: Lane | None = None) -> Iterator[Batch]:
+        for folder in self._folders(lane):
+            for number in segment_numbers(self._data / folder):
+                for record in self._records(folder, number, 0):
+                    yield from decode_group(record.body)
+
+    def holdings(self, lane: Lane) -> Holdings:
+        return Holdings.of(self.batches(lane))
+
+    def counts(self, epoch: int | None = None) -> dict[str, int]:
+        """Events by "role/kind"."""
+        total: Counter[str] = Counter()
+        for found, counts in self.counts_by_epoch().items():
+            if epoch in (None, found):
+                total.update(counts)
+        return dict(total)
+
+    def counts_by_epoch(self) -> dict[int, dict[str, int]]:
+        """Reads only what has been stored since the last call."""
+        totals: dict[int, Counter[str]] = {}
+        with self._counting:
+            summaries = {}
+            for folder in self._folders(None):
+                numbers = segment_numbers(self._data / folder)
+                for number in numbers:
+                    summary = self._summaries.get((folder, number)) or _Summary()
+                    if not summary.sealed:
+                        self._count(folder, number, summary)
+                        summary.sealed = number < numbers[-1]
+                    summaries[folder, number] = summary
+                    for epoch, counts in summary.counts.items():
+                        totals.setdefault(epoch, Counter()).update(counts)
+            self._summaries = summaries
+        return {epoch: dict(counts) for epoch, counts in sorted(totals.items())}
+
+    def end(self) -> str:
+        places = {}
+        for folder in self._folders(None):
+            number = max(segment_numbers(self._data / folder), default=0)
+            records = self._records(folder, number, 0)
+            places[folder] = _Place(number, records[-1].end if records else 0)
+        return _spell(places)
+
+    def page(self, query: Query, cursor: str = "", limit: int = 1000) -> Page:
+        """Raises BadCursor."""
+        places, search = _parse(cursor), _Search(query, limit)
+        for folder in self._folders(query.lane):
+            place = places.get(folder, _Place())
+            for number in segment_numbers(self._data / folder):
+                if number < place.segment or self._rules_out(folder, number, query):
+                    continue
+                place = place if number == place.segment else _Place(number)
+                for record in self._records(folder, number, place.offset):
+                    place = search.read(record, place)
+                    if search.done:
+                        return Page(search.events, _spell(places | {folder: place}), True)
+            places[folder] = place
+        return Page(search.events, _spell(places), False)
+
+    def _folders(self, lane: Lane | None) -> list[str]:
+        bulk = sorted(path.name for path in self._data.glob("bulk-*") if path.name[5:].isdigit())
+        return [URGENT_FOLDER] * (lane != "bulk") + bulk * (lane != "urgent")
+
+    def _records(self, folder: str, number: int, offset: int) -> list[Record]:
+        try:
+            return scan(segment_path(self._data / folder, number), KIND, offset).records
+        except FileNotFoundError:
+            return []  # it has just expired
+
+    def _count(self, folder: str, number: int, summary: _Summary) -> None:
+        for record in self._records(folder, number, summary.offset):
+            for batch in decode_group(record.body):
+                counts = summary.counts.setdefault(batch.epoch, {})
+                for kind, count in batch.kinds.items():
+                    counts[kind] = counts.get(kind, 0) + count
+            summary.offset = record.end
+
+    def _rules_out(self, folder: str, number: int, query: Query) -> bool:
+        summary = self._summaries.get((folder, number))
+        if summary is None or not summary.sealed:
+            return False
+        return not any(
+            query.epoch in (None, epoch) and query.wants_any(counts)
+            for epoch, counts in summary.counts.items()
+        )
+
+
+class _Search:
+    """One page, as it fills."""
+
+    def __init__(self, query: Query, limit: int) -> None:
+        self.events: list[Event] = []
+        self._query, self._hosts, self._limit = query, frozenset(query.hosts), max(1, limit)
+        self._budget = PAGE_BUDGET
+
+    @property
+    def done(self) -> bool:
+        return len(self.events) >= self._limit or self._budget <= 0
+
+    def read(self, record: Record, place: _Place) -> _Place:
+        """Takes events from a record, and returns where it stopped."""
+        batches = decode_group(record.body)
+        first, skip = (place.batch, place.event) if place.offset == record.start else (0, 0)
+        for index in range(first, len(batches)):
+            for position, event in enumerate(self._unpack(batches[index])[skip:], skip + 1):
+                if self._query.wants(event.role, event.kind):
+                    self.events.append(event)
+                    if len(self.events) >= self._limit:
+                        return _Place(place.segment, record.start, index, position)
+            skip = 0
+            if self._budget <= 0:
+                return _Place(place.segment, record.start, index + 1)
+        return _Place(place.segment, record.end)
+
+    def _unpack(self, batch: Batch) -> list[Event]:
+        self._budget -= BATCH_COST
+        query = self._query
+        if self._hosts and batch.host not in self._hosts:
+            return []
+        if query.epoch not in (None, batch.epoch) or not query.wants_any(batch.kinds):
+            return []
+        try:
+            events = unseal(batch)
+        except BadBatch:
+            events = []  # bulk is stored unread, so one agent's garbage first shows here
+        self._budget -= UNPACK_COST + len(events)
+        return events
+
+
+def _spell(places: dict[str, _Place]) -> str:
+    return "_".join(".".join([folder, *map(str, place)]) for folder, place in places.items())
+
+
+def _parse(cursor: str) -> dict[str, _Place]:
+    places = {}
+    for part in cursor.split("_") if cursor else ():
+        if not (match := _PLACE.fullmatch(part)):
+            raise BadCursor(f"{cursor[:80]!a} is not a cursor")
+        places[match[1]] = _Place(*map(int, match[2][1:].split(".")))
+    return places

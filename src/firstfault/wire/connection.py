@@ -1,0 +1,199 @@
+"""One framed connection, from either end.
+
+Each end first sends a Hello, and no message is delivered until the other's is accepted. A frame
+that is malformed or too large closes this connection and touches nothing else. Sending never
+blocks and never queues without bound: past the limit it drops, and the sender's core resends.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import socket
+from collections.abc import Callable
+from typing import Any, NamedTuple, Protocol, cast
+
+import msgspec
+
+from firstfault.job.hostlist import is_host_name
+from firstfault.wire import tls
+from firstfault.wire.frames import LENGTH, VERSION, Hello, decoder, frame
+from firstfault.wire.limits import (
+    DEAD_AFTER_S,
+    GREETING_TIMEOUT_S,
+    HOST_LIMITS,
+    MAX_HELLO_BYTES,
+    Limits,
+)
+from firstfault.wire.peers import Peer
+
+Gate = Callable[[Peer, bool], bool]  # (peer, outbound) -> whether the message gets through
+
+
+class Accept(NamedTuple):
+    """What a peer may send."""
+
+    types: Any  # a message type, or a union of tagged ones
+    limits: Limits = HOST_LIMITS
+
+
+class Owner(Protocol):
+    """A listener or a link."""
+
+    def admit(self, peer: Peer) -> Accept:
+        """Raises ValueError to turn the peer away."""
+
+    def opened(self, connection: Connection) -> None: ...
+    def deliver(self, connection: Connection, message: Any, /) -> None: ...
+    def refused(self, connection: Connection, reason: str) -> None: ...
+    def closed(self, connection: Connection) -> None: ...
+
+
+class Connection(asyncio.Protocol):
+    def __init__(self, owner: Owner, me: Peer, gate: Gate | None) -> None:
+        self.peer = Peer("host", "")  # known once it is open
+        self.open = False
+        self.writable = False
+        self._owner, self._me, self._gate = owner, me, gate
+        self._deliver = owner.deliver
+        self._loop = asyncio.get_running_loop()
+        self._ended = False
+        self._decode = decoder(Hello).decode
+        self._limits = HOST_LIMITS._replace(frame_bytes=MAX_HELLO_BYTES)
+        self._partial = bytearray()
+        self._needed = 0  # bytes that `_partial` must reach before there is more to read
+        self._paid_until_s = 0.0  # when all that was read would have been due, at the full rate
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._timer = self._loop.call_later(GREETING_TIMEOUT_S, self.abort)
+        _notice_death(transport.get_extra_info("socket"))
+        self._transport.write(frame(Hello(VERSION, *self._me)))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._ended, self.open, self.writable = True, False, False
+        self._timer.cancel()
+        self._owner.closed(self)
+
+    def pause_writing(self) -> None:
+        self.writable = False
+
+    def resume_writing(self) -> None:
+        self.writable = self.open
+
+    def send(self, data: bytes) -> bool:
+        """Sends whole frames. False means that they were dropped."""
+        if not self.writable:
+            return False
+        if self._gate is None or self._gate(self.peer, True):
+            try:
+                self._transport.write(data)
+            except RuntimeError:  # uvloop closed the socket, and has yet to tell us
+                return False
+        return True
+
+    def close(self) -> None:
+        """Sends what is queued first."""
+        self._ended, self.open, self.writable = True, False, False
+        self._transport.close()
+
+    def abort(self) -> None:
+        self._ended, self.open, self.writable = True, False, False
+        self._transport.abort()
+
+    def refuse(self, reason: str) -> None:
+        """Ends the connection of a peer that broke a rule."""
+        self._owner.refused(self, reason)
+        self.abort()
+
+    @property
+    def origin(self) -> str:
+        return str(self.peer if self.peer.name else self._transport.get_extra_info("peername"))
+
+    def data_received(self, data: bytes) -> None:
+        received = len(data)
+        if self._partial:
+            self._partial += data
+            if len(self._partial) < self._needed:
+                self._pay(0, received)
+                return
+            data, self._partial = bytes(self._partial), bytearray()
+        start, size, frames = 0, len(data), 0
+        self._needed = LENGTH.size
+        while size - start >= LENGTH.size and not self._ended:
+            (length,) = LENGTH.unpack_from(data, start)
+            if length > self._limits.frame_bytes:
+                self.refuse(self._too_large(length))
+                return
+            end = start + LENGTH.size + length
+            if end > size:
+                self._needed = end - start
+                break
+            self._receive(data[start + LENGTH.size : end])
+            start, frames = end, frames + 1
+        if start < size and not self._ended:
+            self._partial += data[start:]
+        self._pay(frames, received)
+
+    def _receive(self, body: bytes) -> None:
+        try:
+            message = self._decode(body)
+        except (ValueError, RecursionError, msgspec.DecodeError) as error:
+            self.refuse(f"a frame is malformed: {error}")
+            return
+        if not self.open:
+            self._greet(message)
+        elif self._gate is None or self._gate(self.peer, False):
+            self._deliver(self, message)
+
+    def _greet(self, hello: Hello) -> None:
+        peer = Peer(hello.role, hello.name)
+        try:
+            if hello.version != VERSION:
+                raise ValueError(f"it speaks protocol {hello.version}, and this release {VERSION}")
+            if not is_host_name(peer.name):
+                raise ValueError(f"{peer.name!a} is not a name")
+            if self._transport.get_extra_info("sslcontext") is not None:
+                proven = tls.peer_of(self._transport.get_extra_info("peercert"))
+                if proven != peer:
+                    raise ValueError(f"it claims to be {peer}, with the certificate of {proven}")
+            types, self._limits = self._owner.admit(peer)
+        except ValueError as error:
+            self.refuse(str(error))
+            return
+        self._timer.cancel()
+        self._decode = decoder(types).decode
+        self._transport.set_write_buffer_limits(self._limits.unsent_bytes)
+        self.peer, self.open, self.writable = peer, True, True
+        self._owner.opened(self)
+
+    def _too_large(self, length: int) -> str:
+        if not self.open:
+            return "it did not open with a greeting; does only one end have credentials?"
+        return f"a frame of {length} bytes is over the limit of {self._limits.frame_bytes}"
+
+    def _pay(self, frames: int, received: int) -> None:
+        """Stops reading from a peer that is more than a second ahead of its rates."""
+        now_s, limits = self._loop.time(), self._limits
+        cost_s = max(frames / limits.frames_per_s, received / limits.bytes_per_s)
+        self._paid_until_s = max(self._paid_until_s, now_s) + cost_s
+        if (ahead_s := self._paid_until_s - now_s - 1) > 0 and self.open:
+            self._timer.cancel()
+            self._transport.pause_reading()
+            self._timer = self._loop.call_later(max(ahead_s, 0.005), self._read_again)
+
+    def _read_again(self) -> None:
+        if self.open:
+            self._transport.resume_reading()
+
+
+def _notice_death(sock: socket.socket | None) -> None:
+    """A peer that loses power sends no reset, and TCP alone would wait a quarter of an hour."""
+    if sock is None or sock.family == socket.AF_UNIX:
+        return
+    try:
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_AFTER_S)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, DEAD_AFTER_S)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_AFTER_S * 1000)
+    except OSError:
+        return  # it is closed already
