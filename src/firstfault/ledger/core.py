@@ -1,0 +1,313 @@
+"""The ledger with its timers: who proposes when, what is resent, and who is up.
+
+Nothing in here bears on safety, which is all in `member`. There is no election. A member that is
+proposing says so every few tens of milliseconds, and the others hold back for as long as it does.
+If it falls silent, the next in line finishes whatever value it left accepted.
+"""
+
+import math
+from collections.abc import Iterable
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from firstfault.effects import Now
+from firstfault.ledger import messages as m
+from firstfault.ledger.member import NONCE_BITS, Evidence, Member
+from firstfault.ledger.memory import Memory
+from firstfault.ledger.messages import Envelope, Write
+from firstfault.ledger.outbox import Effect
+from firstfault.ledger.status import Quorum, Standing, describe
+
+PING_S = 0.5
+UNREACHABLE_S = 2.0
+BUSY_PING_S = 0.025  # while proposing
+PATIENCE_S = 0.08  # with a proposer that has gone quiet
+STAGGER_S = 0.02  # more for each place in line, so that successors do not collide
+RESEND_S = 0.04  # doubles at each resend
+MAX_WAIT_S = 1.0  # caps every doubling
+SLOWEST_BYTES_PER_S = 10e6  # a large value gets this long to arrive before it is sent again
+REFETCH_S = 0.1
+REWRITE_S = 0.25
+STUCK_DISK_S = 5.0
+
+STRANGER = "has another history or member list: check its config, or empty its data directory"
+
+
+class CannotRecover(ValueError):
+    """`recover` is not needed, or would not help."""
+
+
+class _Sighting(Struct):
+    at_s: float = -math.inf
+    life: int = 0
+    count: int = 0
+    ping: m.Ping = m.Ping(caught_up=False)
+
+
+class _Retry(Struct):
+    """A timer that is due at once, then less and less often."""
+
+    at_s: float = -math.inf
+    wait_s: float = RESEND_S
+
+    def fire(self, now_s: float, extra_s: float = 0.0) -> bool:
+        if now_s < self.at_s:
+            return False
+        self.at_s, self.wait_s = now_s + self.wait_s + extra_s, min(2 * self.wait_s, MAX_WAIT_S)
+        return True
+
+
+class Ledger:
+    def __init__(
+        self,
+        name: str,
+        members: tuple[str, ...],
+        log: Iterable[bytes],
+        evidence: Evidence,
+        now: Now,
+        nonce: int,
+        member: type[Member] = Member,
+    ) -> None:
+        if name not in members or len(set(members)) != len(members):
+            raise ValueError(f"{name} must be among the ledger's members, each listed once")
+        # The wall clock is only a good first guess: peers correct a life that is too low.
+        life = max(1, now.wall_ns // 10**9) << NONCE_BITS | nonce % (1 << NONCE_BITS)
+        self.member = member(name, members, Memory(members, log), evidence, life)
+        self.chosen = self.member.memory.chosen
+        self.wake_at = now.mono_s
+        self._seen = {peer: _Sighting() for peer in self.member.peers}
+        self._announced: m.Ping | None = None
+        self._ping_at_s = self._fetch_at_s = self._quiet_until_s = -math.inf
+        self._hello, self._ask, self._query = _Retry(), _Retry(), _Retry()
+        self._asked: tuple[m.Ballot, bool] | None = None  # the phase that `_ask` times
+        self._slot, self._defeats, self._fetches = len(self.chosen), 0, 0
+        self._ticket = 0
+        self._reads: set[int] = set()
+        self._disk_error = ""
+        self._write_began_s = self._rewrite_at_s = math.inf
+
+    def may_propose(self, now: Now) -> bool:
+        member = self.member
+        return (
+            member.caught_up
+            and member.attempt is None
+            and now.mono_s >= self._quiet_until_s
+            and self._has_quorum(now.mono_s)
+        )
+
+    def turn(self, now: Now) -> int:
+        """How many members that could propose come before this one."""
+        before = self.member.members[: self.member.members.index(self.member.name)]
+        return sum(self._is_up(peer, now.mono_s) for peer in before)
+
+    def propose(self, value: bytes, now: Now) -> list[Effect]:
+        """For slot len(chosen), if `may_propose`. Watch `chosen`: another value may win it."""
+        if self.may_propose(now):
+            self.member.propose(value)
+        return self.tick(now)
+
+    def read(self, now: Now) -> tuple[int, list[Effect]]:
+        """Once `member.is_fresh(ticket)`, `chosen` holds all that anyone had seen by this call."""
+        self._ticket += 1
+        self._reads.add(self._ticket)
+        self._query = _Retry()
+        return self._ticket, self.tick(now)
+
+    def end_read(self, ticket: int) -> None:
+        self._reads.discard(ticket)
+
+    def recover(self, now: Now) -> list[Effect]:
+        """Lets the members that are up go on without the rest. They must be a majority."""
+        quorum = self.quorum(now)
+        if quorum.has_quorum:
+            raise CannotRecover(
+                "a majority of coordinators can vote, so there is nothing to recover"
+            )
+        if not quorum.needs_recover:
+            raise CannotRecover(
+                f"`recover` would not help. {quorum.waiting_for} A coordinator that is lost for"
+                " good can be started under its old name with an empty data directory."
+            )
+        present = [s.name for s in quorum.members if s.state in ("voting", "catching_up")]
+        self.member.waive({name: self.member.memory.lives[name] for name in present})
+        return self.tick(now)
+
+    def on_message(self, peer: str, envelope: Envelope, now: Now) -> list[Effect]:
+        member, seen, body = self.member, self._seen[peer], envelope.body
+        life, attempt = envelope.lives.get(peer, 0), member.attempt
+        if not member.receive(peer, envelope):
+            if member.memory.contradicts(envelope.count, envelope.digest):
+                self._seen[peer] = _Sighting(now.mono_s, life, 0, m.Ping(False, trouble=STRANGER))
+            elif isinstance(body, m.Hello):
+                member.send((peer,), self._ping(now.mono_s))  # its life is too low
+            return self.tick(now)
+        if life != seen.life or now.mono_s - seen.at_s >= UNREACHABLE_S:
+            member.send((peer,), self._ping(now.mono_s))
+            self._hello = _Retry()
+        if life != seen.life:
+            seen = self._seen[peer] = _Sighting(life=life)
+        seen.at_s, seen.count = now.mono_s, max(seen.count, envelope.count)
+        if isinstance(body, m.Ping) and body.caught_up >= seen.ping.caught_up:
+            if body.caught_up > seen.ping.caught_up:
+                self._hello = _Retry()
+            seen.ping = body
+        proposing = (
+            body.proposing if isinstance(body, m.Ping) else isinstance(body, m.Prepare | m.Accept)
+        )
+        if proposing and envelope.count == self._slot == len(self.chosen):
+            self._hold_back(now, PATIENCE_S)
+        effects = member.take_effects()  # its own acceptor may refuse it too
+        if attempt and not member.attempt and attempt.slot == len(self.chosen):
+            self._back_off(now)
+        return self._stamp(effects, now) + self.tick(now)
+
+    def on_written(self, now: Now, error: str = "") -> list[Effect]:
+        """After an error the same records are written again, and until then nothing is vouched."""
+        self._disk_error = error
+        if error:
+            self._rewrite_at_s = now.mono_s + REWRITE_S
+        else:
+            self._write_began_s = math.inf
+            self.member.outbox.synced()
+        return self.tick(now)
+
+    def tick(self, now: Now) -> list[Effect]:
+        member, now_s = self.member, now.mono_s
+        effects = member.take_effects()
+        if self._slot != len(self.chosen):
+            self._slot, self._defeats = len(self.chosen), 0
+            self._quiet_until_s = self._fetch_at_s = -math.inf
+            self._query = _Retry()
+        if now_s >= self._rewrite_at_s and member.outbox.writing:
+            self._rewrite_at_s = math.inf
+            effects.append(member.outbox.writing)
+        member.check_caught_up()
+        self.wake_at = min(
+            self._catch_up(now_s),
+            self._fetch(now_s),
+            self._drive(now),
+            self._poll(now_s),
+            self._announce(now_s),
+            self._rewrite_at_s,
+        )
+        return self._stamp(effects + member.take_effects(), now)
+
+    def _catch_up(self, now_s: float) -> float:
+        member = self.member
+        if member.caught_up:
+            return math.inf
+        if self._hello.fire(now_s):
+            stale = [
+                peer
+                for peer, seen in self._seen.items()
+                if not (source := member.source(peer)) or seen.ping.caught_up > source.caught_up
+            ]
+            member.send(tuple(stale), m.Hello())
+        return self._hello.at_s
+
+    def _fetch(self, now_s: float) -> float:
+        ahead = [
+            peer
+            for peer, seen in self._seen.items()
+            if seen.count > len(self.chosen) and now_s - seen.at_s < UNREACHABLE_S
+        ]
+        if not ahead:
+            return math.inf
+        if now_s >= self._fetch_at_s:
+            # First whoever spoke last, as it is the likeliest to be alive; then each in turn.
+            self._fetches = 0 if self._fetch_at_s == -math.inf else self._fetches + 1
+            ahead.sort(key=lambda peer: -self._seen[peer].at_s if not self._fetches else 0)
+            self.member.send((ahead[self._fetches % len(ahead)],), m.Want())
+            self._fetch_at_s = now_s + min(REFETCH_S * (1 + self._fetches), MAX_WAIT_S)
+        return self._fetch_at_s
+
+    def _drive(self, now: Now) -> float:
+        member, now_s = self.member, now.mono_s
+        if member.attempt and not self._has_quorum(now_s):
+            member.attempt = None  # so that the value is decided afresh when the quorum returns
+        unfinished = member.memory.vote(len(self.chosen)).value
+        if unfinished is not None and self.may_propose(now):
+            member.propose(unfinished)
+        if not (attempt := member.attempt):
+            return self._quiet_until_s if self._quiet_until_s > now_s else math.inf
+        transfer_s = len(attempt.value) / SLOWEST_BYTES_PER_S if attempt.accepting else 0.0
+        if self._asked != (attempt.ballot, attempt.accepting):
+            self._asked, self._ask = (attempt.ballot, attempt.accepting), _Retry()
+            self._ask.fire(now_s, transfer_s)  # the member has just sent it
+        elif self._ask.fire(now_s, transfer_s):
+            member.ask(tuple(name for name in member.members if self._is_up(name, now_s)))
+        return self._ask.at_s
+
+    def _poll(self, now_s: float) -> float:
+        if not self._reads or self.member.is_fresh(max(self._reads)):
+            return math.inf
+        if self._query.fire(now_s):
+            self.member.send(self.member.members, m.Query(self._ticket))
+        return self._query.at_s
+
+    def _announce(self, now_s: float) -> float:
+        ping = self._ping(now_s)
+        if ping.proposing:
+            self._ping_at_s = min(self._ping_at_s, now_s + BUSY_PING_S)
+        if now_s >= self._ping_at_s or replace(ping, proposing=False) != self._announced:
+            self.member.send(self.member.peers, ping)
+            self._announced = replace(ping, proposing=False)
+            self._ping_at_s = now_s + (BUSY_PING_S if ping.proposing else PING_S)
+        return self._ping_at_s
+
+    def _ping(self, now_s: float) -> m.Ping:
+        member = self.member
+        return m.Ping(member.caught_up, bool(member.attempt), self._trouble(now_s), member.waiver)
+
+    def _hold_back(self, now: Now, wait_s: float) -> None:
+        until_s = now.mono_s + wait_s + STAGGER_S * self.turn(now)
+        self._quiet_until_s = max(self._quiet_until_s, until_s)
+
+    def _back_off(self, now: Now) -> None:
+        """Rivals that cannot hear each other's pings still stop outbidding each other."""
+        self._hold_back(now, min(PATIENCE_S * 2 ** min(self._defeats, 16), 4 * MAX_WAIT_S))
+        self._defeats += 1
+
+    def _stamp(self, effects: list[Effect], now: Now) -> list[Effect]:
+        if any(isinstance(effect, Write) for effect in effects):
+            self._write_began_s = now.mono_s
+        return effects
+
+    def _trouble(self, now_s: float) -> str:
+        if self._disk_error:
+            return f"cannot write to its disk ({self._disk_error})"
+        if now_s - self._write_began_s >= STUCK_DISK_S:
+            return f"has waited over {STUCK_DISK_S:g} s for its disk"
+        return ""
+
+    def _is_up(self, name: str, now_s: float) -> bool:
+        """Whether it is caught up and was heard lately."""
+        if name == self.member.name:
+            return self.member.caught_up
+        seen = self._seen[name]
+        return seen.ping.caught_up and now_s - seen.at_s < UNREACHABLE_S
+
+    def _has_quorum(self, now_s: float) -> bool:
+        voters = int(self.member.caught_up and not self._trouble(now_s))
+        for peer, seen in self._seen.items():
+            voters += self._is_up(peer, now_s) and not seen.ping.trouble
+        return voters >= self.member.majority
+
+    def quorum(self, now: Now) -> Quorum:
+        member, now_s = self.member, now.mono_s
+        mine = _Sighting(now_s, member.life, len(self.chosen), self._ping(now_s))
+        seen = self._seen | {member.name: mine}
+        standings = {name: _standing(name, seen[name], now_s) for name in member.members}
+        proposer = next((name for name in member.members if self._is_up(name, now_s)), "")
+        quorum = describe(standings[member.name], tuple(standings.values()), proposer)
+        return replace(quorum, caught_up=member.caught_up)
+
+
+def _standing(name: str, seen: _Sighting, now_s: float) -> Standing:
+    unheard_s = now_s - seen.at_s
+    if unheard_s >= UNREACHABLE_S:
+        return Standing(name, "unreachable", seen.count, unheard_s if seen.life else None)
+    if seen.ping.trouble:
+        return Standing(name, "troubled", seen.count, unheard_s, seen.ping.trouble)
+    return Standing(name, "voting" if seen.ping.caught_up else "catching_up", seen.count, unheard_s)

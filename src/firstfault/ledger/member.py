@@ -1,0 +1,273 @@
+"""One member of the ledger: single-decree Paxos for each slot, safe when disks are lost.
+
+There is no time in here. Any order, loss or repetition of calls is safe, by these rules:
+
+1. A reply that vouches for this member's state leaves only after that state is synced.
+2. A disk cannot show that it is old, so every start begins a new *life*, which votes only once it
+   has caught up: from enough caught-up peers to make a majority without it, or else from all.
+3. Every message carries the latest known life of each member. A reply from a life that is known
+   to be over does not count. So a vote that a member forgot either reached it again while it
+   caught up, or is struck out by whoever else votes after that.
+4. Members whose decided values differ, or whose member lists do, ignore each other.
+"""
+
+from typing import Protocol
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from firstfault.effects import Broadcast, Send
+from firstfault.ledger import messages as m
+from firstfault.ledger.memory import Confirmed, Fact, Learned, Memory, Met, Voted, encode
+from firstfault.ledger.messages import Ballot, Envelope, Lives, Vote
+from firstfault.ledger.outbox import Effect, Outbox
+
+NONCE_BITS = 30  # a life is a rising number, then random bits that tell equal numbers apart
+MAX_VALUES_BYTES = 4 << 20  # in one message, unless a single value is larger
+
+
+class Evidence(Protocol):
+    """Whatever else a new life must copy from the peers that it catches up from."""
+
+    def inventory(self) -> bytes: ...
+
+    def covers(self, inventory: bytes) -> bool:
+        """Whether all that a peer's inventory lists is synced here."""
+
+
+class Attempt(Struct):
+    slot: int
+    ballot: Ballot
+    value: bytes
+    accepting: bool = False  # in the second phase
+    outranks: Ballot = m.NO_BALLOT  # the highest ballot in which a promiser accepted a value
+    voters: Lives = {}  # in this phase
+
+
+class Source(Struct, frozen=True):
+    """A peer's report, while this member catches up."""
+
+    life: int
+    count: int
+    caught_up: bool
+    inventory: bytes | None  # None once it is copied
+
+
+class Member:
+    def __init__(
+        self, name: str, members: tuple[str, ...], memory: Memory, evidence: Evidence, life: int
+    ) -> None:
+        """`life` needs fresh random low bits. The rest is a first guess, raised as needed."""
+        self.name, self.members, self.memory = name, members, memory
+        self.peers = tuple(member for member in members if member != name)
+        self.majority = len(members) // 2 + 1
+        self.outbox = Outbox()
+        self.life = life
+        self._evidence = evidence
+        self._last_round = (0, 0)  # the slot, and the highest round used or refused in it
+        self._begin_life()
+
+    def _begin_life(self) -> None:
+        if (known := self.memory.lives.get(self.name, 0)) >= self.life:
+            self.life += ((known >> NONCE_BITS) + 1 - (self.life >> NONCE_BITS)) << NONCE_BITS
+        self.caught_up = False
+        self.rebuilt = False  # caught up from members that had all started afresh too
+        self.attempt: Attempt | None = None
+        self.waiver: Lives | None = None
+        self._sources: dict[str, Source] = {}
+        self._read: dict[str, int] = {}  # member -> the latest ticket that it has cleared
+        self._note(Met({self.name: self.life}))
+        self.check_caught_up()
+
+    def take_effects(self) -> list[Effect]:
+        """Call after any other method. Messages to itself are delivered here."""
+        effects: list[Effect] = []
+        while batch := self.outbox.take():
+            for effect in batch:
+                if isinstance(effect, Send) and effect.to == self.name:
+                    if isinstance(effect.message, Envelope):
+                        self.receive(self.name, effect.message)
+                else:
+                    effects.append(effect)
+        return effects
+
+    def send(self, to: tuple[str, ...], body: m.Body) -> None:
+        envelope = self._seal(body)
+        if peers := tuple(name for name in to if name != self.name):
+            self.outbox.ready.append(Broadcast(peers, envelope))
+        if self.name in to:
+            self.outbox.ready.append(Send(self.name, envelope))
+
+    def vouch(self, to: str, body: m.Body) -> None:
+        self.outbox.send_when_synced(Send(to, self._seal(body)))
+
+    def is_current(self, name: str, life: int) -> bool:
+        return life >= self.memory.lives.get(name, 0)
+
+    def receive(self, sender: str, envelope: Envelope) -> bool:
+        """Returns False if the message is ignored, by rule 3 or 4."""
+        life = envelope.lives.get(sender, 0)
+        if self.memory.contradicts(envelope.count, envelope.digest):
+            return False
+        if not self.is_current(sender, life):
+            return False
+        self._note(Met(envelope.lives))
+        if self.memory.lives[self.name] > self.life:
+            self._begin_life()
+        meant_for_this_life = envelope.lives.get(self.name) == self.life
+        match body := envelope.body:
+            case m.Prepare() | m.Accept() if self.caught_up:
+                self._vote(sender, body)
+            case m.Promise() | m.Accepted():
+                self._tally(sender, life, body)
+            case m.Refusal():
+                self._last_round = max(self._last_round, (body.slot, body.promised.round))
+                if (a := self.attempt) and a.slot == body.slot and a.ballot < body.promised:
+                    self.attempt = None
+            case m.Chosen():
+                self._note(Confirmed(body.slot, body.ballot))
+            case m.Want():
+                self._send_values(sender, envelope.count)
+            case m.Values():
+                for slot, value in enumerate(body.values, body.first):
+                    self._note(Learned(slot, value))
+            case m.Hello():
+                votes = tuple(sorted(self.memory.votes.items()))
+                self.vouch(sender, m.Report(self.caught_up, votes, self._evidence.inventory()))
+            case m.Report() if meant_for_this_life and not self.caught_up:
+                self._adopt(sender, life, envelope.count, body)
+            case m.Query() if self.caught_up:
+                self.send((sender,), m.Answer(body.ticket, self.memory.frontier))
+            case m.Answer() if meant_for_this_life and body.frontier <= len(self.memory.chosen):
+                self._read[sender] = max(body.ticket, self._read.get(sender, 0))
+            case m.Ping(waiver=dict() as waiver):
+                self.waive(waiver)
+        if self.attempt and self.attempt.slot < len(self.memory.chosen):
+            self.attempt = None
+        self.check_caught_up()
+        return True
+
+    # Proposing
+
+    def propose(self, value: bytes) -> None:
+        """Tries for the first undecided slot. An earlier attempt's value may win instead."""
+        slot = len(self.memory.chosen)
+        _, highest = max(self._last_round, (slot, self.memory.vote(slot).promised.round))
+        self._last_round = (slot, highest + 1)
+        self.attempt = Attempt(slot, Ballot(highest + 1, self.name, self.life), value)
+        self.ask(self.members)
+
+    def ask(self, members: tuple[str, ...]) -> None:
+        """Sends the attempt's current phase to those of these members that have not voted."""
+        if a := self.attempt:
+            voted = self._voters(a)
+            body = m.Accept(a.slot, a.ballot, a.value) if a.accepting else None
+            self.send(
+                tuple(name for name in members if name not in voted),
+                body or m.Prepare(a.slot, a.ballot),
+            )
+
+    def _voters(self, attempt: Attempt) -> list[str]:
+        return [name for name, life in attempt.voters.items() if self.is_current(name, life)]
+
+    def _tally(self, sender: str, life: int, reply: m.Promise | m.Accepted) -> None:
+        a = self.attempt
+        ballot = reply.ballot if isinstance(reply, m.Accepted) else reply.vote.promised
+        phase = (reply.slot, ballot, isinstance(reply, m.Accepted))
+        if a is None or phase != (a.slot, a.ballot, a.accepting):
+            return
+        if isinstance(reply, m.Promise) and reply.vote.accepted > a.outranks:
+            a.outranks, a.value = reply.vote.accepted, reply.vote.value or b""
+        a.voters[sender] = life
+        if len(self._voters(a)) < self.majority:
+            return
+        if not a.accepting:
+            a.accepting, a.voters = True, {}
+            self.ask(self.members)
+            return
+        self.attempt = None
+        if not self._note(Confirmed(a.slot, a.ballot)):
+            self._note(Learned(a.slot, a.value))
+        self.send(self.peers, m.Chosen(a.slot, a.ballot))
+
+    # Voting
+
+    def _vote(self, proposer: str, ask: m.Prepare | m.Accept) -> None:
+        slot, ballot = ask.slot, ask.ballot
+        promised = self.memory.vote(slot).promised
+        if slot < len(self.memory.chosen) or ballot < promised:
+            self.send((proposer,), m.Refusal(slot, promised))
+        elif isinstance(ask, m.Prepare):
+            self._note(Voted(slot, Vote(ballot)))
+            self.vouch(proposer, m.Promise(slot, self.memory.vote(slot)))
+        else:
+            self._note(Voted(slot, Vote(ballot, ballot, ask.value)))
+            self.vouch(proposer, m.Accepted(slot, ballot))
+
+    def _send_values(self, peer: str, first: int) -> None:
+        chosen, end, size_bytes = self.memory.chosen, first, 0
+        while end < len(chosen) and (
+            end == first or size_bytes + len(chosen[end]) <= MAX_VALUES_BYTES
+        ):
+            size_bytes += len(chosen[end])
+            end += 1
+        self.send((peer,), m.Values(first, tuple(chosen[first:end])))
+
+    # Catching up
+
+    def source(self, peer: str) -> Source | None:
+        source = self._sources.get(peer)
+        return source if source and self.is_current(peer, source.life) else None
+
+    def _adopt(self, peer: str, life: int, count: int, report: m.Report) -> None:
+        known = self.source(peer)
+        if known is None or known.life < life or (report.caught_up and not known.caught_up):
+            for slot, vote in report.votes:
+                self._note(Voted(slot, vote))
+            self._sources[peer] = Source(life, count, report.caught_up, report.inventory)
+
+    def waive(self, present: Lives) -> None:
+        """Lets exactly these lives catch up from each other alone. Only an operator may ask."""
+        if present.get(self.name) == self.life and len(present) >= self.majority:
+            self.waiver = max(self.waiver or {}, present, key=lambda lives: sum(lives.values()))
+            self.check_caught_up()
+
+    def check_caught_up(self) -> None:
+        """Call also when evidence has been synced."""
+        if self.caught_up:
+            return
+        copied: dict[str, Source] = {}
+        for peer in self.peers:
+            source = self.source(peer)
+            if source is None or source.count > len(self.memory.chosen):
+                continue
+            if source.inventory is None or self._evidence.covers(source.inventory):
+                copied[peer] = self._sources[peer] = replace(source, inventory=None)
+        if sum(source.caught_up for source in copied.values()) >= self.majority:
+            self.caught_up = True
+        elif len(copied) == len(self.peers) or self._waiver_is_met(copied):
+            self.caught_up = self.rebuilt = True
+        if self.caught_up:
+            self._sources = {}
+
+    def _waiver_is_met(self, copied: dict[str, Source]) -> bool:
+        lives = {peer: source.life for peer, source in copied.items()} | {self.name: self.life}
+        return self.waiver is not None and self.waiver.items() <= lives.items()
+
+    # Reading
+
+    def is_fresh(self, ticket: int) -> bool:
+        """Whether every value chosen before this ticket's first query is known here.
+
+        A majority accepted each such value, so one of any majority of answers counts its slot.
+        """
+        return sum(cleared >= ticket for cleared in self._read.values()) >= self.majority
+
+    def _note(self, fact: Fact) -> bool:
+        if news := self.memory.apply(fact):
+            self.outbox.write(encode(fact))
+        return news
+
+    def _seal(self, body: m.Body) -> Envelope:
+        memory = self.memory
+        return Envelope(memory.lives, len(memory.chosen), memory.digests[-1], body)

@@ -1,0 +1,69 @@
+"""The quorum as one member sees it, in words for an operator."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+RECOVER_RISK = (
+    "If a disk among the coordinators that are up is old, empty or damaged, a verdict, a plan or"
+    " acknowledged evidence that only the absent ones still hold is lost, and a contradicting plan"
+    " may follow. With intact disks nothing is lost."
+)
+
+
+class Standing(Struct, frozen=True):
+    name: str
+    state: Literal["voting", "catching_up", "troubled", "unreachable"]
+    slot: int  # how many records it was last known to hold
+    unheard_s: float | None  # None if it has not been heard since this member started
+    trouble: str = ""
+
+
+class Quorum(Struct, frozen=True, kw_only=True):
+    name: str
+    slot: int
+    caught_up: bool
+    has_quorum: bool
+    needs_recover: bool  # only the absent members' return, or `recover`, ends the wait
+    waiting_for: str  # "" if decisions can be made
+    risk: str  # of `recover`, when that is needed
+    proposer: str  # who would propose next; "" if nobody can
+    members: tuple[Standing, ...]
+
+
+def describe(me: Standing, members: tuple[Standing, ...], proposer: str) -> Quorum:
+    def named(*states: str) -> list[str]:
+        return [member.name for member in members if member.state in states]
+
+    majority = len(members) // 2 + 1
+    voting, stale, absent = named("voting"), named("catching_up"), named("unreachable")
+    has_quorum = len(voting) >= majority
+    needs_recover = not has_quorum and bool(absent) and len(voting + stale) >= majority
+    reasons = [f"{member.name} {member.trouble}" for member in members if member.trouble]
+    if absent:
+        reasons.append(f"{', '.join(absent)} cannot be reached")
+    if needs_recover:
+        reasons.append(
+            f"{', '.join(stale)} started afresh, and with so few peers caught up, catching up"
+            " takes every coordinator: bring back the absent, or run `firstfault recover`"
+        )
+    elif stale:
+        reasons.append(f"{', '.join(stale)} must catch up")
+    if not has_quorum:
+        waiting_for = (
+            f"Verdicts and plans wait: {len(voting)} of {len(members)} coordinators can vote, and"
+            f" {majority} must. {'; '.join(reasons)}."
+        )
+    else:
+        waiting_for = f"{me.name} is catching up from its peers." if me.name in stale else ""
+    return Quorum(
+        name=me.name,
+        slot=me.slot,
+        caught_up=me.state != "catching_up",
+        has_quorum=has_quorum,
+        needs_recover=needs_recover,
+        waiting_for=waiting_for,
+        risk=RECOVER_RISK if needs_recover else "",
+        proposer=proposer if has_quorum else "",
+        members=members,
+    )
