@@ -9,7 +9,6 @@ from firstfault.attribution.graph import Node, WaitGraph
 from firstfault.attribution.verdict import Link, Outcome
 from firstfault.evidence.positions import Op
 from firstfault.job import channels
-from firstfault.job.hostlist import compress
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -75,8 +74,8 @@ def name_op(op: Op) -> str:
 
 
 def name_hosts(hosts: Sequence[str]) -> str:
-    listed = compress(hosts)
-    return listed if len(listed) <= 80 else f"{compress(hosts[:3])} and {len(hosts) - 3} more hosts"
+    """Part of a verdict's bytes, so it is spelled here and changes only with the rules."""
+    return ", ".join(hosts[:3]) + (f" and {len(hosts) - 3:,} more hosts" if len(hosts) > 3 else "")
 
 
 def name_ranks(ranks: Sequence[int]) -> str:

@@ -73,9 +73,9 @@ def failed_probes(case: Case) -> None:
 def _judge_path(case: Case, ends: tuple[str, ...], prober: str, probe: Probe) -> None:
     facts = case.facts
     sinks = case.sinks_with(ends)
-    case.want_witnesses.update(ends)
     if not sinks and not (any(map(facts.is_healing, ends)) and _exchange_data(case, ends)):
         return  # nothing is waiting on this path
+    case.want_witnesses.update(ends)
     long_enough = facts.past_limit(probe.for_s) or any(
         all(map(facts.overdue, sink.waiters)) for sink in sinks
     )

@@ -45,16 +45,16 @@ def examine(bundle: Bundle) -> Case:
 
 
 def conclude(case: Case) -> Verdict | None:
-    """A verdict holds the new claims of the strongest outcome. Any others get the next one."""
+    """A verdict holds the strongest of the new claims. Any others get the next one."""
     bundle = case.facts.bundle
     fresh = [claim for claim in case.claims if not _already_ruled(claim, bundle)]
     if not fresh:
         return None
-    outcome = min((claim.outcome for claim in fresh), key=_STRENGTH.index)
-    claims = [claim for claim in fresh if claim.outcome == outcome]
+    strongest = min(map(_weakness, fresh))
+    claims = [claim for claim in fresh if _weakness(claim) == strongest]
     hosts = tuple(dict.fromkeys(host for claim in claims for host in claim.hosts))
     return Verdict(
-        outcome=outcome,
+        outcome=claims[0].outcome,
         hosts=hosts,
         ranks=tuple(sorted({rank for claim in claims for rank in claim.ranks})),
         summary=_summary(case, claims, hosts),
@@ -63,6 +63,10 @@ def conclude(case: Case) -> Verdict | None:
         rules_version=RULES_VERSION,
         refines=bundle.refines,
     )
+
+
+def _weakness(claim: Claim) -> tuple[bool, int]:
+    return claim.may_resume, _STRENGTH.index(claim.outcome)
 
 
 def _already_ruled(claim: Claim, bundle: Bundle) -> bool:

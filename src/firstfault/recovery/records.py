@@ -45,6 +45,8 @@ class Begin(_Record, frozen=True):
 
     job: Job
     restore: Checkpoint | None = None
+    moves: dict[int, str] = {}  # the decider fills these in, for hosts that may not run ranks
+    parked: tuple[int, ...] = ()
 
 
 class Ruling(_Record, frozen=True):

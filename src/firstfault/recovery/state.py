@@ -1,5 +1,6 @@
 """The job's state: a fold over the ledger's records, the same on every coordinator."""
 
+from collections import Counter
 from typing import Literal
 
 from msgspec import Struct
@@ -53,6 +54,8 @@ class JobState:
         self.released: dict[str, int] = {}
         self.unproven: set[int] = set()  # replicas that have not trained since they last joined
         self.sitting: set[int] = set()  # healing replicas that kept their processes
+        self.since: dict[int, int] = {}  # replica -> the view in which it last left or joined
+        self.sit_outs: Counter[int] = Counter()  # by replica, in its current generation
         self.checkpoint: Checkpoint | None = None
         self.full_restarts = 0  # since the last new checkpoint
         self.incidents: list[Incident] = []
@@ -98,10 +101,15 @@ class JobState:
                 self.sitting.update(record.replicas)
                 self.unproven.update(record.replicas)
                 self._next_view(True, healing=_with(self.view.healing, record.replicas))
+                self.since.update(dict.fromkeys(record.replicas, self.view.number))
+                self.sit_outs.update(record.replicas)
             case records.Regroup():
                 self._next_view(True)
             case records.Admit():
-                self._next_view(False, healing=_without(self.view.healing, record.replicas))
+                healing = _without(self.view.healing, record.replicas)
+                admitted = _with(self.view.admitted, record.replicas)
+                self._next_view(False, healing=healing, admitted=admitted)
+                self.since.update(dict.fromkeys(record.replicas, self.view.number))
             case records.Healed():
                 self.unproven.difference_update(record.replicas)
                 self.sitting.difference_update(record.replicas)
@@ -131,9 +139,11 @@ class JobState:
         self.begun, self.running, self.ended = self.slot, True, ""
         self.job, self.topology = record.job, Topology(record.job)
         self.checkpoint, self.full_restarts = record.restore, 0
+        first = View(number=number, epoch=epoch, regroup=number, lineage=epoch)
         self.views = [
-            View(number=number, epoch=epoch, regroup=number, lineage=epoch, restore=record.restore)
+            replace(first, restore=record.restore, moved=record.moves, parked=record.parked)
         ]
+        self.since, self.sit_outs = {}, Counter()
         self.places = self.view.places(self.job)
         self.known = dict.fromkeys(record.job.hosts + record.job.spares)
         self.unproven, self.sitting = set(range(record.job.dp)), set()
@@ -203,7 +213,7 @@ class JobState:
             "parked": _with(_without(view.parked, started), plan.parked),
         }
         if plan.scope == "full":
-            self.full_restarts += 1
+            self.full_restarts = self.full_restarts + 1 if plan.restore == self.checkpoint else 1
             self.checkpoint = plan.restore
             changes.update(lineage=plan.epoch, restore=plan.restore, healing=(), generations={})
         else:
@@ -213,11 +223,15 @@ class JobState:
             )
         self._next_view(plan.scope == "full" or any(map(view.trains, plan.replicas)), **changes)
         self.places = self.view.places(self.job)
+        for replica in plan.replicas:
+            self.since[replica], self.sit_outs[replica] = self.view.number, 0
 
     def _next_view(self, at_once: bool, **changes: object) -> None:
         number = self.view.number + 1
         view = replace(self.view, number=number, **changes)
-        self.views = [replace(view, regroup=number)] if at_once else [*self.views, view]
+        self.views = (
+            [replace(view, regroup=number, admitted=())] if at_once else [*self.views, view]
+        )
 
     def _track_recovery(self, wall_ns: int) -> None:
         for incident in self.incidents:

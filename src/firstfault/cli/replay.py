@@ -1,0 +1,35 @@
+"""`firstfault replay`: recomputes a verdict from its evidence bundle, with no cluster."""
+
+from pathlib import Path
+
+import click
+
+from firstfault.attribution import bundle as bundles
+from firstfault.attribution.rules import attribute
+from firstfault.attribution.verdict import to_json
+
+
+@click.command()
+@click.argument("bundle", type=click.Path(exists=True, path_type=Path))
+@click.option("--json", "as_json", is_flag=True, help="Print the verdict as JSON.")
+def replay(bundle: Path, as_json: bool) -> None:
+    """Recompute the verdict of BUNDLE, an exported folder or the bundle file in it.
+
+    If the folder holds the recorded verdict.json, the two must match byte for byte.
+    """
+    file = bundle / bundles.FILE_NAME if bundle.is_dir() else bundle
+    try:
+        verdict = attribute(bundles.decode(file.read_bytes()))
+    except (OSError, ValueError) as error:
+        raise click.ClickException(f"cannot replay {file}: {error}") from error
+    if verdict is None:
+        raise click.ClickException(f"the evidence in {file} does not add up to a verdict")
+    if as_json:
+        click.echo(to_json(verdict), nl=False)
+    else:
+        from firstfault.cli.render import print_verdict
+
+        print_verdict(verdict)
+    recorded = file.with_name("verdict.json")
+    if recorded.exists() and recorded.read_bytes() != to_json(verdict):
+        raise click.ClickException(f"this verdict differs from the one recorded in {recorded}")

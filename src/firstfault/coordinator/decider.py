@@ -1,0 +1,267 @@
+"""The pure core that turns heartbeats and urgent evidence into records, and records into orders.
+
+Every coordinator runs one. It keeps at most one draft record, always decided from the state
+after the latest chosen slot, so a proposer that loses a slot decides afresh.
+"""
+
+from math import inf
+
+from msgspec.structs import replace
+
+from firstfault.attribution.bundle import Bundle
+from firstfault.attribution.case import Case
+from firstfault.attribution.rules import examine
+from firstfault.coordinator.incidents import Incidents
+from firstfault.coordinator.inquiry import FEW_HOSTS, REPORT_EVERY_S, Inquiry
+from firstfault.coordinator.live import Live, Suspect
+from firstfault.coordinator.orders import Dispatcher
+from firstfault.coordinator.requests import Refused, resolve
+from firstfault.coordinator.roster import Roster
+from firstfault.coordinator.stopwatch import Stopwatch
+from firstfault.coordinator.upkeep import Upkeep
+from firstfault.coordinator.watch import Watch
+from firstfault.effects import Broadcast, Now, Send
+from firstfault.evidence.batch import Batch, unseal
+from firstfault.job.spec import Job
+from firstfault.recovery import records
+from firstfault.recovery.records import Entry, Record, Request
+from firstfault.recovery.state import JobState
+from firstfault.wire.messages import Heartbeat, Unheard
+
+__all__ = ["Decider", "Refused"]
+
+GATHER_S = 0.02  # after telling evidence, for faults of the same instant and the first symptoms
+REST_S_PER_RANK = 1e-5  # between runs of the rules on ordinary reports, to leave time for acks
+TURN_S = 0.08  # each coordinator proposes this long after the one before it
+DRAFT_KEEPS_S = 0.4  # the rules rest this long while a draft goes through the ledger
+MAX_REQUESTS = 1000
+
+Effects = list[Send | Broadcast]
+
+
+class Decider:
+    def __init__(self, name: str, coordinators: tuple[str, ...], job: Job | None, now: Now) -> None:
+        self.name = name
+        self.state = JobState()
+        self.active = False
+        self.wake_at = now.mono_s
+        self._peers = tuple(peer for peer in coordinators if peer != name)
+        self._roster = Roster(name, len(coordinators), now.mono_s)
+        self._watch = Watch(self.state, self._roster)
+        self._inquiry = Inquiry(self.state, self._watch)
+        self._incidents = Incidents(self.state, self._roster)
+        self._upkeep = Upkeep(self.state, self._roster, job)
+        self._dispatcher = Dispatcher(self.state, coordinators.index(name) / len(coordinators))
+        self._stopwatch = Stopwatch()
+        self._case: Case | None = None
+        self._suspected: set[str] = set()
+        self._draft: Entry | None = None
+        self._draft_since_s = inf
+        self._think_at_s = now.mono_s
+        self._rested_at_s = now.mono_s
+        self._stall: tuple[tuple[int, int], float] = (0, 0), now.mono_s  # where, and since when
+        self._told_peers_at_s = -inf
+        self._requests: dict[str, tuple[Request, str]] = {}
+        self._refusals: dict[str, Refused] = {}
+
+    def on_heartbeat(self, host: str, beat: Heartbeat, now: Now) -> Effects:
+        state, now_s = self.state, now.mono_s
+        previous = self._roster.hear(host, beat, state.view.lineage, now_s)
+        if previous is None or beat.reported != previous.reported or beat.reported == 0:
+            self._watch.check_watermark(host, now_s)
+        phases = [duty.phase for duty in beat.duties]
+        if previous is None or phases != [duty.phase for duty in previous.duties]:
+            if "finished" in phases or "terminated" in phases:
+                self._upkeep.exited.add(host)
+            self._think_by(max(now_s + GATHER_S, self._rested_at_s))
+        if beat.spare and host not in state.known:
+            self._upkeep.volunteers[host] = None
+        if self._stopwatch.running:
+            self._stopwatch.on_heartbeat(beat, now_s)
+        return self._dispatcher.catch_up(host, beat, now_s) if self.active else []
+
+    def on_batch(self, batch: Batch, now: Now) -> Effects:
+        for event in unseal(batch):
+            if event.snapshot or event.fault:
+                self._stopwatch.on_event(event, now)
+                self._dispatcher.hlc = max(self._dispatcher.hlc, event.hlc)
+                telling = self._watch.add(event) or event.host in self._suspected
+                soon_s = now.mono_s + GATHER_S
+                self._think_by(soon_s if telling else max(soon_s, self._rested_at_s))
+        return []
+
+    def on_unheard(self, peer: str, unheard: Unheard, now: Now) -> Effects:
+        self._roster.hear_peer(peer, unheard.silent_s, now.mono_s)
+        return []
+
+    def on_chosen(self, value: bytes, now: Now) -> Effects:
+        state, roster, entry = self.state, self._roster, records.decode(value)
+        before = state.view
+        state.apply(entry)
+        self._requests.pop(entry.request_id, None)
+        if state.view.lineage != before.lineage or isinstance(entry.record, records.Begin):
+            roster.timing, roster.step, roster.checkpoint = state.job.timing, 0, None
+            self._upkeep.exited.clear()
+        if state.view.regroup != before.regroup:
+            self._watch.on_regroup()
+        match entry.record:
+            case records.Begin() | records.AddSpares():
+                roster.expect(state.known, now.mono_s)
+            case records.Regroup():
+                self._incidents.regrouped_at_step = roster.step
+            case records.Checkpointed():
+                self._upkeep.checkpointed_at_s = now.mono_s
+        if self.active and (plan := records.plan_of(entry.record)):
+            view = state.view.number
+            self._stopwatch.on_plan(plan.incidents, entry, state.slot, view, roster.step, now)
+        self._draft, self._draft_since_s, self._case = None, inf, None
+        self._think_by(now.mono_s + GATHER_S)  # the orders go out first
+        hosts = list(roster.beats) if self.active else []
+        return self._dispatcher.announce(entry.record, hosts, now.mono_s)
+
+    def tick(self, now: Now) -> Effects:
+        effects = self._think(now) if now.mono_s >= self._think_at_s else []
+        self.wake_at = self._think_at_s
+        return effects
+
+    def proposal(self, now: Now, turn: int) -> bytes | None:
+        if self._draft is None or not self.active:
+            return None
+        # An operator's request is known only here, so it waits for nobody.
+        due_s = self._draft_since_s + (0.0 if self._draft.request_id else turn * TURN_S)
+        if now.mono_s < due_s:
+            self.wake_at = min(self.wake_at, due_s)
+            return None
+        return records.encode(replace(self._draft, wall_ns=now.wall_ns))
+
+    def request(self, request: Request, request_id: str, actor: str, now: Now) -> None:
+        if request_id in self.state.requests:
+            return
+        if len(self._requests) + len(self._refusals) >= MAX_REQUESTS:
+            raise Refused(f"{MAX_REQUESTS} requests are already waiting")
+        self._resolve(request, now.mono_s)
+        self._requests[request_id] = request, actor
+        self._think_by(now.mono_s)
+
+    def outcome(self, request_id: str) -> int | Refused | None:
+        if request_id in self.state.requests:
+            return self.state.requests[request_id]
+        return self._refusals.pop(request_id, None)
+
+    def cancel(self, request_id: str) -> None:
+        self._requests.pop(request_id, None)
+        self._refusals.pop(request_id, None)
+        if self._draft and self._draft.request_id == request_id:
+            self._draft = None
+
+    def live(self, now: Now) -> Live:
+        roster, leads = self._roster, self._case.leads if self._case else []
+        return Live(
+            slot=self.state.slot,
+            step=roster.step,
+            waiting_for=self._incidents.waiting_for or self._upkeep.waiting_for,
+            suspects=tuple(Suspect(lead.hosts, lead.because) for lead in leads if lead.hosts),
+            stalled=tuple(self._watch.stalled),
+            unheard_s=roster.unheard_s(now.mono_s),
+            ready_spares=tuple(roster.supply(self.state, now.mono_s).spares),
+            phases={
+                host: duty.phase
+                for host, beat in roster.beats.items()
+                for duty in beat.duties
+                if duty.phase != "training"
+            },
+            refused=self._watch.refused + sum(beat.refused for beat in roster.beats.values()),
+            spent_s=self._stopwatch.spent_s,
+        )
+
+    def _think_by(self, at_s: float) -> None:
+        if self._draft is None or self._draft.request_id:
+            self._think_at_s = min(self._think_at_s, at_s)
+            self.wake_at = min(self.wake_at, at_s)
+
+    def _think(self, now: Now) -> Effects:
+        state, roster, now_s = self.state, self._roster, now.mono_s
+        unheard_s = {
+            host: silent_s
+            for host, silent_s in roster.unheard_s(now_s).items()
+            if host in state.places and state.running
+        }
+        case = self._case = self._examine(unheard_s, now_s)
+        self._suspected = {host for lead in case.leads for host in lead.hosts} if case else set()
+        effects: Effects = [*self._inquiry.ask(case, self._unseen(unheard_s, now_s), now_s)]
+        if unheard_s and now_s - self._told_peers_at_s >= roster.timing.heartbeat_s / 2:
+            effects.append(Broadcast(self._peers, Unheard(unheard_s)))
+            self._told_peers_at_s = now_s
+        # A coordinator that has just started or woken has not heard which spares are ready.
+        informed = now_s - roster.listening_since_s >= 1.2 * roster.timing.heartbeat_s
+        self._draft = self._next_entry(case, now) if self.active and informed else None
+        self._draft_since_s = min(self._draft_since_s, now_s) if self._draft else inf
+        reports = len(case.facts.snapshots) if case else 0
+        rest_s = REST_S_PER_RANK * reports * state.job.ranks_per_host
+        self._rested_at_s = now_s + max(rest_s, REST_S_PER_RANK * len(roster.beats))
+        self._think_at_s = now_s + self._next_look_s(case, rest_s)
+        return effects
+
+    def _next_look_s(self, case: Case | None, rest_s: float) -> float:
+        timing = self._roster.timing
+        if self._draft:
+            return min(DRAFT_KEEPS_S + rest_s, 2 * timing.heartbeat_s)
+        waits = [timing.heartbeat_s]
+        if case and 0 < len(case.want_report) <= FEW_HOSTS:
+            waits.append(max(REPORT_EVERY_S, rest_s))
+        silences = [silence.for_s for silence in case.facts.silences.values()] if case else []
+        for deadline_s in (timing.settle_s, timing.stall_limit_s):
+            waits += [max(deadline_s - s, GATHER_S) for s in silences if s < deadline_s]
+        return min(waits)
+
+    def _unseen(self, unheard_s: dict[str, float], now_s: float) -> list[str]:
+        late_s = now_s - self._roster.patience_s
+        lagging = [host for host, at_s in self._watch.lagging_since_s.items() if at_s <= late_s]
+        return [host for host in (*unheard_s, *lagging) if host in self.state.places]
+
+    def _examine(self, unheard_s: dict[str, float], now_s: float) -> Case | None:
+        state, roster, watch = self.state, self._roster, self._watch
+        point = state.view.regroup, roster.step
+        if point != self._stall[0] or not watch.stalled or watch.lagging_since_s:
+            self._stall = point, now_s
+        if not state.running or (watch.quiet and not unheard_s):
+            return None
+        events = watch.events(now_s)
+        suspects = [state.aside.get(event.host) for event in events if event.fault]
+        errors, loudest = max(
+            ((b.errors, host) for host, b in roster.beats.items()), default=(0, "")
+        )
+        bundle = Bundle(
+            job=state.job,
+            views=tuple(state.views),
+            events=tuple(events),
+            silences=roster.silences(unheard_s, now_s),
+            stalled_s=now_s - max(self._stall[1], roster.listening_since_s),
+            loudest=(loudest, errors) if errors else None,
+            ruled=self._incidents.ruled(),
+            refines=next((a.incident for a in suspects if a and a.standing == "suspect"), None),
+        )
+        return examine(bundle)
+
+    def _next_entry(self, case: Case | None, now: Now) -> Entry | None:
+        now_s = now.mono_s
+        record = self._incidents.next_record(case, now_s) if self.state.running else None
+        if case and isinstance(record, records.Ruling):
+            spent_s = self._stopwatch.until_decided(case, record.verdict, now_s)
+            record = replace(record, spent_s=spent_s)
+        for request_id, (request, actor) in list(self._requests.items()) if not record else ():
+            try:
+                asked = self._resolve(request, now_s)
+                return Entry(
+                    record=asked, by=self.name, wall_ns=0, actor=actor, request_id=request_id
+                )
+            except Refused as refusal:
+                self._refusals[request_id] = refusal
+                del self._requests[request_id]
+        claimed = {host for claim in case.claims for host in claim.hosts} if case else set()
+        record = record or self._upkeep.next_record(self._suspected | claimed, now_s)
+        return Entry(record=record, by=self.name, wall_ns=0) if record else None
+
+    def _resolve(self, request: Request, now_s: float) -> Record:
+        due = self._incidents.due(self._case)
+        return resolve(request, self.state, self._roster, self._upkeep, due, now_s)

@@ -1,0 +1,53 @@
+"""Tells agents what the ledger adds up to: all at once on a change, and again if one lags."""
+
+from firstfault.effects import Broadcast, Send
+from firstfault.recovery import records
+from firstfault.recovery.records import Record
+from firstfault.recovery.state import JobState
+from firstfault.wire.messages import Heartbeat, Orders
+
+IN_FLIGHT_S = 0.1  # a heartbeat this soon after an announcement may have crossed it
+
+_NOT_FOR_AGENTS = (
+    records.Dismiss | records.Checkpointed | records.Pause | records.Resume | records.Note
+)
+
+
+class Dispatcher:
+    def __init__(self, state: JobState, start_share: float) -> None:
+        """Coordinators start at different points of the host list, so all are reached sooner."""
+        self.hlc = 0
+        self._state, self._start_share = state, start_share
+        self._changed_at_slot = 0
+        self._announced_at_s = 0.0
+
+    def announce(self, record: Record, hosts: list[str], now_s: float) -> list[Send | Broadcast]:
+        if isinstance(record, _NOT_FOR_AGENTS):
+            return []
+        self._changed_at_slot, self._announced_at_s = self._state.slot, now_s
+        if not hosts or not self._state.begun:
+            return []
+        hosts = sorted(hosts)
+        start = int(self._start_share * len(hosts))
+        orders = self._orders(with_job=isinstance(record, records.Begin))
+        return [Broadcast((*hosts[start:], *hosts[:start]), orders)]
+
+    def catch_up(self, host: str, beat: Heartbeat, now_s: float) -> list[Send | Broadcast]:
+        lacks_job = beat.begun < self._state.begun
+        behind = lacks_job or beat.slot < self._changed_at_slot
+        if not behind or not self._state.begun or now_s - self._announced_at_s < IN_FLIGHT_S:
+            return []
+        return [Send(host, self._orders(with_job=lacks_job))]
+
+    def _orders(self, *, with_job: bool) -> Orders:
+        state = self._state
+        return Orders(
+            slot=state.slot,
+            begun=state.begun,
+            job=state.job if with_job else None,
+            view=state.view,
+            running=state.running,
+            unproven=tuple(sorted(state.unproven)),
+            released=dict(state.released),
+            hlc=self.hlc,
+        )

@@ -1,0 +1,129 @@
+"""Who is heard, and what their heartbeats say.
+
+Silence is counted only while this coordinator is itself running and hearing someone, and it
+becomes evidence only when a majority of coordinators agree on it.
+"""
+
+from collections.abc import Iterable
+
+from firstfault.attribution.bundle import Silence
+from firstfault.job.spec import Timing
+from firstfault.job.view import Checkpoint
+from firstfault.recovery.planner import Supply
+from firstfault.recovery.state import JobState
+from firstfault.wire.messages import Duty, Heartbeat
+
+MISSED_BEATS = 2.5  # a host is unheard after this many periods
+MAX_HOSTS = 1 << 17
+
+
+class Roster:
+    def __init__(self, name: str, coordinators: int, now_s: float) -> None:
+        self.timing = Timing()
+        self.beats: dict[str, Heartbeat] = {}
+        self.step = 0  # the highest reported in this lineage
+        self.checkpoint: Checkpoint | None = None
+        self.seen_alive: set[str] = set()  # responded to a probe while unheard
+        self.listening_since_s = now_s
+        self._name, self._majority = name, coordinators // 2 + 1
+        self._heard_at_s: dict[str, float] = {}  # longest silent first
+        self._heard_any_at_s = now_s
+        self._peers: dict[str, tuple[float, dict[str, float]]] = {}
+
+    @property
+    def patience_s(self) -> float:
+        return MISSED_BEATS * self.timing.heartbeat_s
+
+    def hear(self, host: str, beat: Heartbeat, lineage: int, now_s: float) -> Heartbeat | None:
+        """Returns the host's previous heartbeat."""
+        heard_at_s, previous = self._heard_at_s, self.beats.get(host)
+        if previous is None and len(self.beats) >= MAX_HOSTS:
+            raise ValueError(f"more than {MAX_HOSTS} hosts have sent heartbeats")
+        if (deaf_s := now_s - self._heard_any_at_s) > self.patience_s:
+            self.listening_since_s = now_s
+            for other in heard_at_s:
+                heard_at_s[other] = min(now_s, heard_at_s[other] + deaf_s)
+        self._heard_any_at_s = now_s
+        heard_at_s.pop(host, None)
+        heard_at_s[host] = now_s
+        self.seen_alive.discard(host)
+        if (
+            previous is not None
+            and previous.incarnation == beat.incarnation
+            and (beat.slot < previous.slot or beat.reported < previous.reported)
+        ):
+            return beat  # overtaken on the way, so it changes nothing
+        self.beats[host] = beat
+        for duty in beat.duties:
+            if duty.step > self.step and duty.generation >= lineage:
+                self.step = duty.step
+        found = beat.checkpoint
+        if found and found.lineage == lineage and (not self.checkpoint or found > self.checkpoint):
+            self.checkpoint = found
+        return previous
+
+    def expect(self, hosts: Iterable[str], now_s: float) -> None:
+        """Starts the clock of hosts that have never been heard."""
+        for host in hosts:
+            self._heard_at_s.setdefault(host, now_s)
+
+    def hear_peer(self, peer: str, silent_s: dict[str, float], now_s: float) -> None:
+        self._peers[peer] = now_s, silent_s
+
+    def silent_s(self, host: str, now_s: float) -> float:
+        return now_s - self._heard_at_s[host] if host in self.beats else float("inf")
+
+    def unheard_s(self, now_s: float) -> dict[str, float]:
+        patience_s = self.patience_s
+        unheard: dict[str, float] = {}
+        if now_s - self._heard_any_at_s <= patience_s:
+            for host, heard_at_s in self._heard_at_s.items():
+                if now_s - heard_at_s <= patience_s:
+                    break
+                unheard[host] = now_s - heard_at_s
+        return unheard
+
+    def silences(self, unheard_s: dict[str, float], now_s: float) -> tuple[Silence, ...]:
+        peers = [
+            (peer, now_s - at_s, silent_s)
+            for peer, (at_s, silent_s) in self._peers.items()
+            if now_s - at_s <= self.patience_s
+        ]
+        found = []
+        for host, own_s in unheard_s.items():
+            agreed = [
+                (theirs[host] + age_s, peer) for peer, age_s, theirs in peers if host in theirs
+            ]
+            majority = [(own_s, self._name), *sorted(agreed, reverse=True)][: self._majority]
+            if len(majority) == self._majority:
+                by = tuple(sorted(name for _, name in majority))
+                found.append(Silence(host, min(majority)[0], by, host in self.seen_alive))
+        return tuple(found)
+
+    def duty(self, host: str, replica: int, state: JobState) -> Duty | None:
+        """The host's part in the replica, unless it dates from before the replica's last change."""
+        beat = self.beats.get(host)
+        for duty in beat.duties if beat else ():
+            if (
+                duty.replica == replica
+                and duty.generation == state.view.generation(replica)
+                and duty.view >= state.since.get(replica, 0)
+            ):
+                return duty
+        return None
+
+    def is_ready_spare(self, host: str, code: str, now_s: float) -> bool:
+        beat = self.beats.get(host)
+        return (
+            beat is not None
+            and beat.healthy
+            and not beat.duties
+            and code in ("", beat.code)
+            and self.silent_s(host, now_s) <= self.timing.settle_s
+        )
+
+    def supply(self, state: JobState, now_s: float) -> Supply:
+        ready = [host for host in state.pool() if self.is_ready_spare(host, state.job.code, now_s)]
+        unheard, used = self.unheard_s(now_s), set(state.job.hosts)
+        ready.sort(key=lambda host: (host in unheard, host in used))
+        return Supply(ready, unheard, self.checkpoint or state.checkpoint)

@@ -1,0 +1,159 @@
+"""The urgent evidence that could still matter, from which each bundle is drawn.
+
+A snapshot goes into a bundle only while its host's heartbeats show that it is the latest. A
+late report must read as missing, never as a host that still holds still.
+"""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from firstfault.attribution.facts import STOPPED, is_live_fault
+from firstfault.coordinator.roster import Roster
+from firstfault.evidence.events import Event
+from firstfault.evidence.positions import Snapshot
+from firstfault.recovery.state import JobState
+
+MAX_FAULTS_PER_HOST = 64
+
+
+class Watch:
+    def __init__(self, state: JobState, roster: Roster) -> None:
+        self._state, self._roster = state, roster
+        self._latest: dict[str, Event] = {}
+        self._first_symptom: dict[str, Event] = {}  # in the latest view that a host logged one in
+        self._faults: dict[str, dict[str, Event]] = {}  # host -> id -> event
+        self.stalled: dict[str, None] = {}  # hosts with a rank that holds still
+        self.cut_off: dict[str, None] = {}  # hosts with a port down, or a probe that fails
+        self.lagging_since_s: dict[str, float] = {}  # hosts whose latest snapshot has not come
+        self.refused = 0  # fault records from fenced generations
+
+    @property
+    def quiet(self) -> bool:
+        return not (self.stalled or self.cut_off or self._faults)
+
+    def add(self, event: Event) -> bool:
+        """Returns whether it is a new record of a fault."""
+        fresh = False
+        for each in (event, *event.relayed):
+            known = self._faults.get(each.host, {})
+            if each.fault and each.id not in known and len(known) < MAX_FAULTS_PER_HOST:
+                self._faults.setdefault(each.host, {})[each.id] = each
+                fresh = True
+        if event.snapshot:
+            self._add_snapshot(event, event.snapshot)
+        return fresh
+
+    def _add_snapshot(self, event: Event, snapshot: Snapshot) -> None:
+        host, roster = event.host, self._roster
+        if event.role in ("symptom", "link"):
+            first = self._first_symptom.get(host)
+            if not (first and first.snapshot and first.snapshot.view >= snapshot.view):
+                self._first_symptom[host] = event
+        if not self._supersedes(event):
+            return
+        self._latest[host] = event
+        if self._has_latest(host):
+            self.lagging_since_s.pop(host, None)
+        settle_s = roster.timing.settle_s
+        relayed = [each.snapshot for each in event.relayed if each.snapshot]
+        stalled = any(
+            position.state in STOPPED or position.still_s >= settle_s + position.allowed_s
+            for each in (snapshot, *relayed)
+            if each.view >= self._state.view.regroup
+            for position in each.positions
+        )
+        failing = any(probe.result == "silent" for probe in snapshot.probes)
+        _mark(self.stalled, host, stalled)
+        _mark(self.cut_off, host, failing or snapshot.port_down_s is not None)
+        roster.seen_alive.update(p.host for p in snapshot.probes if p.result != "silent")
+
+    def _supersedes(self, event: Event) -> bool:
+        latest, beat = self._latest.get(event.host), self._roster.beats.get(event.host)
+        if latest is None or latest.incarnation == event.incarnation:
+            return latest is None or event.seq > latest.seq
+        if beat and beat.incarnation == event.incarnation:
+            return True
+        return event.hlc > latest.hlc
+
+    def check_watermark(self, host: str, now_s: float) -> None:
+        if self._has_latest(host):
+            self.lagging_since_s.pop(host, None)
+        else:
+            self.lagging_since_s.setdefault(host, now_s)
+
+    def _has_latest(self, host: str) -> bool:
+        beat, latest = self._roster.beats.get(host), self._latest.get(host)
+        if beat is None or latest is None or latest.incarnation != beat.incarnation:
+            return beat is not None and beat.reported == 0
+        return latest.seq >= beat.reported
+
+    def is_current(self, host: str, now_s: float) -> bool:
+        timing = self._roster.timing
+        recent = self._roster.silent_s(host, now_s) <= timing.settle_s - timing.heartbeat_s / 2
+        return recent and host not in self.lagging_since_s
+
+    def has_port_down(self, host: str) -> bool:
+        latest = self._latest.get(host)
+        return bool(latest and latest.snapshot and latest.snapshot.port_down_s is not None)
+
+    def on_regroup(self) -> None:
+        regroup = self._state.view.regroup
+        for host in list(self.stalled):
+            snapshot = self._latest[host].snapshot
+            _mark(self.stalled, host, snapshot is not None and snapshot.view >= regroup)
+
+    def events(self, now_s: float) -> list[Event]:
+        events = self._live_faults()
+        regroup, beats = self._state.view.regroup, self._roster.beats
+        for host, event in self._latest.items():
+            snapshot = event.snapshot
+            if snapshot is None or (snapshot.view < regroup and not snapshot.probes):
+                continue
+            if not self.is_current(host, now_s) or event.incarnation != beats[host].incarnation:
+                continue
+            if any(each.fault and not self._is_live(each) for each in (event, *event.relayed)):
+                event = _without_handled_faults(event, self._is_live)
+            events.append(event)
+            symptom = self._first_symptom.get(host, event)
+            if symptom.id != event.id and symptom.snapshot and symptom.snapshot.view >= regroup:
+                events.append(symptom)
+        return events
+
+    def _live_faults(self) -> list[Event]:
+        live: list[Event] = []
+        for host, faults in list(self._faults.items()):
+            for key, event in list(faults.items()):
+                if event.slot > self._state.slot:
+                    continue  # its host knows of records that have yet to get here
+                if self._is_live(event):
+                    live.append(event)
+                else:
+                    self.refused += event.epoch < self._state.view.epoch
+                    del faults[key]
+            if not faults:
+                del self._faults[host]
+        return live
+
+    def _is_live(self, event: Event) -> bool:
+        state, host = self._state, event.host
+        if host not in state.known:
+            return False
+        if event.fault and event.fault.cause == "device":
+            aside = state.aside.get(host)
+            quarantined = aside is not None and aside.standing == "quarantined"
+            return not quarantined and event.slot >= state.released.get(host, 0)
+        return is_live_fault(event, state.topology, state.view, state.places.get(host))
+
+
+def _without_handled_faults(event: Event, is_live: Callable[[Event], bool]) -> Event:
+    """Keeps the snapshots of an event and of those it relays, but not a verdict's old cause."""
+    relayed = tuple(_without_handled_faults(each, is_live) for each in event.relayed)
+    return replace(event, fault=event.fault if is_live(event) else None, relayed=relayed)
+
+
+def _mark(hosts: dict[str, None], host: str, present: bool) -> None:
+    if present:
+        hosts[host] = None
+    else:
+        hosts.pop(host, None)

@@ -1,0 +1,65 @@
+"""Gives the places of restarting replicas to hosts. Each spare is given out once."""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+
+from firstfault.job.topology import Topology
+
+
+@dataclass
+class Placement:
+    topology: Topology
+    holders: Mapping[int, str]  # of the places in question; "" if vacant
+    barred: Collection[str]  # hosts that may not keep a place
+    spares: list[str]  # best first
+    moves: dict[int, str] = field(default_factory=dict)
+    parked: set[int] = field(default_factory=set)
+
+    def holder(self, place: int) -> str:
+        return self.moves.get(place, self.holders[place])
+
+    def move(self, places: Iterable[int]) -> None:
+        """Hands these places to spares, as far as the spares go."""
+        for place in places:
+            if self.spares and place not in self.moves:
+                self.moves[place] = self.spares.pop(0)
+
+    def fill(self, replicas: Iterable[int], *, at_least: int = 0) -> None:
+        """Replaces every barred holder, and parks the replicas that the spares do not cover.
+
+        Replicas that are tied together run together or not at all. To reach `at_least` running
+        replicas, the neediest give up their sound hosts to the others.
+        """
+        blocks = sorted(self._blocks(replicas), key=lambda block: len(self._gaps(block)))
+        running = 0
+        while blocks:
+            block = blocks.pop(0)
+            while running < at_least and blocks and len(self._gaps(block)) > len(self.spares):
+                self._dissolve(blocks.pop())
+            gaps = self._gaps(block)
+            if len(gaps) <= len(self.spares):
+                self.moves.update({place: self.spares.pop(0) for place in gaps})
+                running += len(block)
+            else:
+                self.moves.update({place: "" for place in gaps if self.holder(place)})
+                self.parked.update(block)
+
+    def _blocks(self, replicas: Iterable[int]) -> list[tuple[int, ...]]:
+        return sorted({tuple(sorted(self.topology.closure([replica]))) for replica in replicas})
+
+    def _gaps(self, block: Sequence[int]) -> list[int]:
+        places = places_of(self.topology, block)
+        return [p for p in places if not self.holder(p) or self.holder(p) in self.barred]
+
+    def _dissolve(self, block: Sequence[int]) -> None:
+        self.parked.update(block)
+        gaps = self._gaps(block)
+        for place in places_of(self.topology, block):
+            if self.topology.replicas_at(place) <= self.parked:
+                if place not in gaps:
+                    self.spares.append(self.holder(place))
+                self.moves[place] = ""
+
+
+def places_of(topology: Topology, replicas: Iterable[int]) -> list[int]:
+    return sorted({place for replica in replicas for place in topology.places_of(replica)})
