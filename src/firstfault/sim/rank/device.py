@@ -1,0 +1,231 @@
+"""The simulated accelerator: a queue of operations, run in order, with a watchdog.
+
+1. The CPU enqueues one to three operations ahead, but never past a synchronising one.
+2. A blocked operation is logged at the time-out, and given up one step later.
+3. A peer's reset fails only the operation at the head of the queue, if that needs the peer.
+4. A rank that gives up keeps its position, and resets its own connections in turn.
+"""
+
+from collections.abc import Callable, Sequence
+from math import inf
+from typing import TypeVar, cast
+
+from msgspec import Struct
+
+from firstfault.evidence.positions import Op
+from firstfault.sim.rank.effects import Address, Post
+from firstfault.sim.rank.messages import Part, Reset, Value
+from firstfault.sim.rank.process import Process, Work
+from firstfault.sim.rank.routes import Route, Routes, address
+
+MAX_AHEAD = 3
+MAX_AWAITS = 8
+RESEND_S = 0.5  # a rank's first message can reach a peer's host before the peer has started
+
+V = TypeVar("V", bound=Value)
+
+
+class Planned(Struct, frozen=True, gc=False):
+    """An operation of every step: the `index`th of `per_step` on its channel."""
+
+    route: Route
+    name: str = "all_reduce"
+    index: int = 0
+    per_step: int = 1
+    syncs: bool = False  # the CPU waits for all earlier operations before it enqueues this one
+    patient: bool = False  # it is never given up
+
+
+class Device:
+    def __init__(self, process: Process, cascade_s: float) -> None:
+        self._process, self._cascade_s = process, cascade_s
+        self.routes: Routes | None = None
+        self.done: dict[str, int] = {}
+        self.enqueued = 0
+        self.mismatches = False  # the next collective that it enqueues is the wrong one
+        self._queue: Sequence[Planned] = ()
+        self._step = self._head = 0
+        self._ahead = 1
+        self._wrong = -1  # the index in the queue of that collective
+        # Peers run at most one step ahead, which bounds this.
+        self._inbox: dict[tuple[int, str, int], dict[int, Value]] = {}
+        self._parts: dict[int, Value] = {}  # of the operation that is blocked
+        self._needs: tuple[int, ...] = ()
+        self._long_wait = False
+        self._resets: dict[int, float] = {}  # peer -> when its reset shows
+        self._timed_out: Op | None = None
+        self.deadline_s = inf
+
+    def pending(self) -> tuple[Op, ...]:
+        return tuple(map(self._op, range(self._head, self.enqueued)))
+
+    def missing(self) -> list[int]:
+        """The peers that the head of the queue waits for."""
+        return [peer for peer in self._needs if peer not in self._parts]
+
+    def awaits(self) -> tuple[int, ...]:
+        """The same, for the agent. Published only in a long wait, to keep healthy steps cheap."""
+        return tuple(self.missing()[:MAX_AWAITS]) if self._long_wait else ()
+
+    def resets(self) -> Post:
+        process = self._process
+        peers = self.routes.peers() if self.routes else ()
+        return Post(peers, Reset(process.sender, process.protocol.view.number))
+
+    def abort(self) -> None:
+        """Forgets every view before the one that the rank now acts in."""
+        view = self._process.protocol.view.number
+        self._inbox = {key: parts for key, parts in self._inbox.items() if key[0] >= view}
+        self.routes, self.done, self._resets, self._needs = None, {}, {}, ()
+        self._head, self.enqueued, self._timed_out, self._long_wait = 0, 0, None, False
+
+    def deliver(self, part: Part) -> bool:
+        """True if this may unblock the head of the queue."""
+        parts = self._inbox.setdefault((part.view, part.channel, part.seq), {})
+        parts[part.sender.rank] = part.value
+        return parts is self._parts and (len(parts) >= len(self._needs) or self._long_wait)
+
+    def reset_by(self, peer: int) -> None:
+        self._resets.setdefault(peer, self._process.now.mono_s + self._cascade_s)
+
+    def begin(self, queue: Sequence[Planned], step: int) -> None:
+        self._queue, self._step, self._wrong = queue, step, -1
+        self._head = self.enqueued = 0
+        self._ahead = 1 + (self._process.sender.rank + step) % MAX_AHEAD
+        self._enqueue(self._ahead)
+        self._process.move()
+
+    def await_cpu(self) -> Work[None]:
+        """Waits until there is an operation at the head of the queue."""
+        process = self._process
+        while process.hung and self._head == self.enqueued:
+            process.wake_at = inf
+            yield
+        if self._head == self.enqueued:
+            self._enqueue(self._ahead, synced=True)
+            process.move()
+
+    def run(self, value: V, merge: Callable[[V, V], V]) -> Work[V]:
+        """Carries out the head of the queue, and returns its result."""
+        if self._head == self.enqueued:
+            yield from self.await_cpu()
+        process, planned = self._process, self._queue[self._head]
+        route, seq = planned.route, self._step * planned.per_step + planned.index + 1
+        key = (process.protocol.view.number, route.channel, seq)
+        self.deadline_s = process.now.mono_s + process.job.timing.collective_timeout_s
+        if self._head == self._wrong:
+            yield from self._never_complete()
+        if route.first:
+            self._post(route.first, key, value)
+        parts = cast(dict[int, V], self._inbox.setdefault(key, {}))
+        if route.gather:
+            yield from self._await(key, route.gather)
+            for peer in route.gather:
+                value = merge(value, parts[peer])
+        if route.up:
+            parent = route.up[0][1]
+            yield from self._await(key, (parent,), self._post(route.up, key, value))
+            value = parts[parent]
+        if route.down:
+            self._post(route.down, key, value)
+        if process.device_dead:
+            self._enqueue(MAX_AHEAD)
+            process.changes += 1
+            yield from self._never_complete()
+        del self._inbox[key]
+        self.done[route.channel] = seq
+        self._head += 1
+        self._enqueue(self._ahead)
+        process.move()
+        return value
+
+    def _op(self, index: int) -> Op:
+        planned = self._queue[index]
+        name = "all_gather" if index == self._wrong else planned.name
+        return Op(planned.route.channel, self._step * planned.per_step + planned.index + 1, name)
+
+    def _enqueue(self, ahead: int, synced: bool = False) -> None:
+        if self._process.hung:
+            return
+        limit = min(self._head + ahead, len(self._queue))
+        while self.enqueued < limit:
+            planned = self._queue[self.enqueued]
+            if planned.syncs and not (synced and self.enqueued == self._head):
+                return
+            if self.mismatches and self._wrong < 0 and _is_collective(planned):
+                self._wrong = self.enqueued
+            self.enqueued += 1
+
+    def _post(self, to: tuple[Address, ...], key: tuple[int, str, int], value: Value) -> Post:
+        post = Post(to, Part(self._process.sender, *key, value))
+        self._process.effects.append(post)
+        return post
+
+    def _await(
+        self, key: tuple[int, str, int], peers: tuple[int, ...], sent: Post | None = None
+    ) -> Work[None]:
+        process = self._process
+        self._parts, self._needs = self._inbox[key], peers
+        patient = self._queue[self._head].patient
+        resend_at = process.now.mono_s + RESEND_S
+        long_at = process.moved_at + process.job.timing.settle_s / 2
+        while missing := self.missing():
+            self._long_wait = process.now.mono_s >= long_at
+            process.changes += self._long_wait
+            if not patient:
+                if self._watch(missing):
+                    yield from process.idle()
+            elif sent and process.state == "loading":
+                if process.now.mono_s >= resend_at:
+                    process.effects.append(sent)
+                    resend_at = process.now.mono_s + RESEND_S
+                process.wake_at = resend_at
+            else:
+                process.wake_at = inf
+            if not self._long_wait:
+                process.wake_at = min(process.wake_at, long_at)
+            yield
+        self._needs, self._long_wait = (), False
+
+    def _never_complete(self) -> Work[None]:
+        self._needs = ()
+        while not self._queue[self._head].patient and not self._watch([]):
+            yield
+        yield from self._process.idle()
+
+    def _watch(self, missing: list[int]) -> bool:
+        """The watchdog's look at a blocked operation. True if it gives up."""
+        process, timing = self._process, self._process.job.timing
+        now_s, wake_at = process.now.mono_s, self.deadline_s
+        for peer in missing if self._resets else ():
+            if (shows_at := self._resets.get(peer, inf)) <= now_s:
+                host, _ = address(process.topology, process.protocol.view, peer)
+                process.log(process.printer.peer_closed(host, process.now.wall_ns))
+                return self._give_up()
+            wake_at = min(wake_at, shows_at)
+        if now_s < self.deadline_s:
+            process.wake_at = wake_at
+            return False
+        head = self._op(self._head)
+        if self._timed_out == head:
+            return self._give_up()
+        last = max(op.seq for op in self.pending() if op.channel == head.channel)
+        timeout_s = timing.collective_timeout_s
+        process.log(process.printer.timed_out(head, last, timeout_s, process.now.wall_ns))
+        process.noticed, self._timed_out = True, head
+        process.changes += 1
+        self.deadline_s = now_s + timing.step_s
+        return self._watch(missing)
+
+    def _give_up(self) -> bool:
+        self._process.noticed = self._long_wait = True
+        self._process.become("failed")
+        self._process.effects.append(self.resets())
+        return True
+
+
+def _is_collective(planned: Planned) -> bool:
+    """Whether a mismatch in it would block anyone else."""
+    route = planned.route
+    has_peers = bool(route.gather or route.up)
+    return planned.name == "all_reduce" and has_peers and not planned.patient

@@ -1,0 +1,74 @@
+"""What a simulated rank asks of its shell, and what it lets the harness observe."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from firstfault.rank.checkpoints import Learn, Load, Save
+from firstfault.rank.fence import Sender
+from firstfault.sim.rank.messages import Message
+
+Address = tuple[str, int]  # host, rank
+StepPhase = Literal["compute", "allreduce", "commit"]
+
+
+class Post(Struct, frozen=True, gc=False):
+    """For the training network, which is reliable and keeps each pair's order."""
+
+    to: tuple[Address, ...]
+    message: Message
+
+
+class Log(Struct, frozen=True, gc=False):
+    text: str
+    epoch: int  # in which it arose
+
+
+class Applied(Struct, frozen=True, gc=False):
+    rank: int
+    generation: int
+    lineage: int
+    step: int  # steps applied, this one included
+    view: int  # in which it was reduced
+    members: tuple[int, ...]  # the replicas whose gradients it holds
+    state: int
+    took_s: float
+
+
+class Loaded(Struct, frozen=True, gc=False):
+    """The rank took its state from a checkpoint or a donor."""
+
+    rank: int
+    generation: int
+    lineage: int
+    step: int
+    state: int
+
+
+class ResyncBegan(Struct, frozen=True, gc=False):
+    rank: int
+    generation: int
+    donor: str  # a host, or "" for a checkpoint
+
+
+class Refused(Struct, frozen=True, gc=False):
+    rank: int
+    sender: Sender
+    act: str
+    reason: str
+
+
+class Reached(Struct, frozen=True, gc=False):
+    """The rank stands at the phase that it was asked to hold at."""
+
+    rank: int
+    phase: StepPhase
+
+
+class Exit(Struct, frozen=True, gc=False):
+    code: int  # negative for a signal
+
+
+Effect = (
+    Post | Log | Applied | Loaded | ResyncBegan | Refused | Reached | Exit | Save | Load | Learn
+)

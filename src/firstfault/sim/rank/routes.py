@@ -1,0 +1,131 @@
+"""Who sends what to whom in each operation of a view.
+
+A group of up to 8 that spans hosts exchanges all-to-all, so every pair's path matters. Any other
+group reduces up a tree and broadcasts down it. The job-wide tree goes through the host, then the
+replica, then the replicas' first ranks, so it has four levels at 24,576 ranks.
+"""
+
+from bisect import bisect_left
+from collections.abc import Iterable, Sequence
+from functools import lru_cache
+
+from msgspec import Struct
+
+from firstfault.job.channels import group_channel, pair_channel
+from firstfault.job.topology import Topology
+from firstfault.job.view import View
+from firstfault.sim.rank.effects import Address
+
+MAX_ALL_TO_ALL = 8
+FAN_OUT = 16
+
+
+class Route(Struct, frozen=True, gc=False):
+    """Send to `first`, gather, pass the sum `up` and await the result, then pass that `down`."""
+
+    channel: str
+    first: tuple[Address, ...] = ()
+    gather: tuple[int, ...] = ()
+    up: tuple[Address, ...] = ()  # the parent, if any
+    down: tuple[Address, ...] = ()
+
+
+@lru_cache(maxsize=16)
+def _members(dp: int, out: tuple[int, ...]) -> tuple[int, ...]:
+    return tuple(sorted(set(range(dp)).difference(out)))
+
+
+def members_of(topology: Topology, view: View) -> tuple[int, ...]:
+    """Worked out once for all the ranks that share a process."""
+    return _members(topology.job.dp, view.healing + view.parked)
+
+
+def address(topology: Topology, view: View, rank: int) -> Address:
+    return view.holder(topology.job, topology.place(rank)), rank
+
+
+def _branch(group: Sequence[int], member: int) -> tuple[list[int], list[int]]:
+    """A member's parent (none for the root) and children, in a tree over a sorted group."""
+    index = bisect_left(group, member)
+    children = group[index * FAN_OUT + 1 : (index + 1) * FAN_OUT + 1]
+    return [group[(index - 1) // FAN_OUT]] if index else [], list(children)
+
+
+class Routes:
+    """One rank's routes in one view."""
+
+    def __init__(self, topology: Topology, view: View, rank: int) -> None:
+        self._topology, self._rank = topology, rank
+        self.view = view
+        self.members = members_of(topology, view)
+        self.tensor = self._tensor()
+        self.data = self._data()
+        parent, children = self._job_branch()
+        everyone = range(topology.job.ranks)
+        self.vote = self._tree(group_channel("vote", everyone), parent, children)
+        self.regroup = self._tree(group_channel("regroup", everyone), parent, children)
+        self.from_previous, self.to_previous = self._pipe(-1)
+        self.from_next, self.to_next = self._pipe(+1)
+
+    def peers(self) -> tuple[Address, ...]:
+        """Every rank that this one holds a connection to."""
+        routes = (self.tensor, self.data, self.vote, self.to_previous, self.to_next)
+        ends = (route.first + route.up + route.down for route in routes if route)
+        return tuple(dict.fromkeys(peer for end in ends for peer in end))
+
+    def _addresses(self, ranks: Iterable[int]) -> tuple[Address, ...]:
+        return tuple(address(self._topology, self.view, rank) for rank in ranks)
+
+    def _tree(self, channel: str, parent: list[int], children: list[int]) -> Route:
+        return Route(
+            channel, (), tuple(children), self._addresses(parent), self._addresses(children)
+        )
+
+    def _all_to_all(self, channel: str, group: Iterable[int]) -> Route:
+        others = tuple(rank for rank in group if rank != self._rank)
+        return Route(channel, self._addresses(others), others)
+
+    def _tensor(self) -> Route | None:
+        group, place = self._topology.tensor_group(self._rank), self._topology.place
+        channel = group_channel("tp", group)
+        if len(group) == 1:
+            return None
+        if len(group) <= MAX_ALL_TO_ALL and place(group[0]) != place(group[-1]):
+            return self._all_to_all(channel, group)
+        return self._tree(channel, *_branch(group, self._rank))
+
+    def _data(self) -> Route:
+        twins = self._topology.data_group(self._rank)
+        channel = group_channel("dp", twins)
+        if len(self.members) <= MAX_ALL_TO_ALL:
+            return self._all_to_all(channel, (twins[replica] for replica in self.members))
+        parent, children = _branch(self.members, self._topology.replica(self._rank))
+        return self._tree(channel, [twins[r] for r in parent], [twins[r] for r in children])
+
+    def _pipe(self, direction: int) -> tuple[Route | None, Route | None]:
+        topology, rank = self._topology, self._rank
+        shard = topology.shard(rank) + direction * topology.width
+        if not 0 <= shard < topology.shards:
+            return None, None
+        peer = topology.rank(topology.replica(rank), shard)
+        return (
+            Route(pair_channel("pp", peer, rank), gather=(peer,)),
+            Route(pair_channel("pp", rank, peer), first=self._addresses([peer])),
+        )
+
+    def _job_branch(self) -> tuple[list[int], list[int]]:
+        topology, rank = self._topology, self._rank
+        replica = topology.replica(rank)
+        local = [
+            r for r in topology.ranks_at(topology.place(rank)) if topology.replica(r) == replica
+        ]
+        parent, children = _branch(local, rank)
+        if not parent:
+            heads = {topology.place(r): r for r in reversed(topology.ranks_of(replica))}
+            parent, hosts = _branch(sorted(heads.values()), rank)
+            children += hosts
+        if not parent:
+            above, below = _branch(self.members, replica)
+            parent = [topology.rank(other, 0) for other in above]
+            children += [topology.rank(other, 0) for other in below]
+        return parent, children

@@ -1,0 +1,262 @@
+"""The simulated rank, driven through faults by hand."""
+
+import itertools
+
+import pytest
+
+from firstfault.job.channels import label
+from firstfault.job.view import Checkpoint
+from firstfault.rank.checkpoints import Save
+from firstfault.recovery import records
+from firstfault.sim.rank import zombie
+from firstfault.sim.rank.effects import Applied, Exit, Log, Reached, Refused, ResyncBegan
+from tests.rank.network import Network, make_job
+
+SHAPES = [
+    {},
+    {"tp": 1, "pp": 1, "dp": 2, "ranks_per_host": 1},
+    {"tp": 4, "pp": 3, "dp": 3, "ranks_per_host": 2, "layout": "stage_major"},
+    {"tp": 1, "pp": 3, "dp": 20, "ranks_per_host": 2},
+    {"tp": 2, "cp": 2, "pp": 2, "dp": 3, "ranks_per_host": 8},
+]
+
+
+def running(for_s=2.2, seed=0, **shape):
+    network = Network(make_job(**shape), seed)
+    network.run(for_s)
+    return network
+
+
+def rejoin(network, replica):
+    network.run(2.6)
+    assert {rank.state for rank in network.of(replica)} == {"ready"}
+    network.record(records.Admit(replicas=(replica,)))
+    network.run(2)
+    assert all(rank.trained for rank in network.ranks.values())
+    assert network.effects(Applied)[-1].members == tuple(range(network.job.dp))
+    network.check_states()
+
+
+def gaps(times):
+    return [later - earlier for earlier, later in itertools.pairwise(times)]
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_a_step_takes_step_s_whatever_the_shape(shape):
+    network = running(5.3, **shape)
+    assert gaps(network.commits_s()) == pytest.approx([0.5] * 9, abs=0.02)
+    network.check_states()
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("phase", ["compute", "allreduce", "commit"])
+def test_survivors_go_on_and_the_replica_rejoins(shape, phase):
+    network = running(**shape)
+    victim = network.state.topology.rank(1, 0)
+    network.call(victim, "hold", phase)
+    while not network.effects(Reached):
+        network.run(0.001)
+    network.call(victim, "crash", "segfault")
+    network.run(0.1)
+    network.restart([1])
+    rejoin(network, 1)
+    late = [gap for gap in gaps(network.commits_s()) if gap > 0.56]
+    assert len(late) == 1, "the rejoin must cost the survivors no visible pause"
+
+
+def test_a_step_that_all_survivors_hold_is_applied_with_its_old_members():
+    network = running()
+    network.call(4, "hold", "commit")
+    network.run(0.5)
+    step = network.ranks[0].step
+    network.restart([1])
+    network.run(0.1)
+    assert network.check_states()[0, step + 1] == (0, 1, 2)
+
+
+def test_a_step_that_only_some_survivors_hold_is_redone():
+    network = running()
+    network.call(4, "hold", "allreduce")
+    network.run(0.5)
+    step = network.ranks[0].step
+    network.restart([1])
+    network.run(0.7)
+    assert network.check_states()[0, step + 1] == (0, 2)
+
+
+def test_a_crash_cascades_and_victims_keep_their_positions():
+    network = running()
+    network.call(5, "crash", "exception")
+    network.run(0.8)
+    for rank in network.ranks.values():
+        progress = rank.progress()
+        assert (progress.state, progress.noticed) == ("failed", True)
+        assert progress.pending
+    assert network.effects(Exit) == [Exit(1)]
+
+
+def test_a_hung_rank_waits_on_nobody_and_adopts_no_view():
+    network = running()
+    network.call(5, "hang")
+    network.run(2.9)
+    assert network.ranks[5].progress().pending == ()
+    assert not any("Watchdog" in line.text for line in network.effects(Log))
+    network.run(2)
+    assert {rank.state for number, rank in network.ranks.items() if number != 5} == {"failed"}
+    network.restart([2])
+    network.run(1)
+    assert network.ranks[5].progress().view == 0
+    assert label(network.ranks[4].progress().pending[0].channel) == "regroup"
+    network.call(5, "mend", "hang")
+    rejoin(network, 2)
+
+
+def test_peers_complete_the_operation_that_a_dead_device_is_stuck_in():
+    network = running(pp=1)
+    network.call(3, "kill_device")
+    network.run(1)
+    stuck = network.ranks[3].progress().pending[0]
+    assert network.ranks[2].progress().done[stuck.channel] >= stuck.seq
+
+
+def test_a_mismatch_shows_as_another_operation():
+    network = running()
+    network.call(5, "mismatch")
+    network.run(2)
+    odd, even = (network.ranks[number].progress().pending[0] for number in (5, 1))
+    assert (odd.channel, odd.seq) == (even.channel, even.seq)
+    assert odd.name != even.name
+
+
+def test_a_blackhole_shorter_than_the_time_out_is_ridden_out():
+    network = running()
+    network.blocked = {("h2", "h3")}
+    network.run(2.7)
+    network.unblock()
+    network.run(2)
+    assert {rank.state for rank in network.ranks.values()} == {"running"}
+    network.check_states()
+
+
+def test_a_host_that_hears_no_coordinator_learns_views_from_its_peers():
+    network = running()
+    network.deaf = {"h0", "h5"}
+    network.restart([1])
+    rejoin(network, 1)
+
+
+def test_ranks_that_skip_a_view_regroup_with_those_that_do_not():
+    network = running(dp=4)
+    network.restart([3])
+    network.run(2.6)
+    network.deaf = set(network.job.hosts[1:])
+    network.restart([1], spread_s=0)
+    network.deaf = set()
+    network.record(records.Admit(replicas=(3,)), spread_s=0)
+    rejoin(network, 1)
+
+
+def test_a_lost_donor_is_replaced():
+    network = running()
+    network.restart([2])
+    network.run(1)
+    assert {began.donor for began in network.effects(ResyncBegan)} == {"h0", "h3"}
+    network.call(0, "crash", "oom_kill")
+    network.restart([0])
+    network.run(1.5)
+    assert {rank.state for rank in network.of(2)} == {"ready"}
+    network.record(records.Admit(replicas=(2,)))
+    rejoin(network, 0)
+
+
+def test_a_replica_that_sits_out_stays_stalled_until_its_path_works():
+    network = running()
+    network.blocked = {("h2", "h3")}
+    network.run(1.5)
+    moved_at_s = network.ranks[6].progress().moved_at_s
+    network.record(records.SitOut(replicas=(1,), reason="test", bundle=b""))
+    network.run(3)
+    progress = network.ranks[6].progress()
+    assert (progress.state, progress.moved_at_s) == ("loading", moved_at_s)
+    assert progress.pending[0].channel == "check@4>6"
+    assert network.effects(Applied)[-1].members == (0, 2)
+    network.unblock()
+    rejoin(network, 1)
+
+
+def test_a_full_restart_resumes_from_the_checkpoint_that_the_vote_showed_complete():
+    network = running(6.2)
+    checkpoint = network.ranks[11].progress().checkpoint
+    assert checkpoint == Checkpoint(0, 10)
+    network.restart(range(3), scope="full", restore=checkpoint)
+    network.run(3.2)
+    assert {rank.step for rank in network.ranks.values()} == {12}
+    network.check_states()
+
+
+def test_a_stop_checkpoints_at_one_boundary_and_exits():
+    network = running()
+    ranks = list(network.ranks.values())
+    network.record(records.Stop())
+    network.run(1)
+    assert network.effects(Exit) == [Exit(0)] * 12
+    assert {rank.progress().checkpoint for rank in ranks} == {Checkpoint(0, 5)}
+
+
+@pytest.mark.parametrize("after_s", [0.05, 1.0, 2.7, 4.0])
+def test_every_act_of_a_zombie_is_refused(after_s):
+    network = running()
+    old = network.of(1)
+    network.restart([1])
+    network.at(network.time_s + 2.6, lambda: network.record(records.Admit(replicas=(1,))))
+    network.run(after_s)
+    actions = ["join", "send_gradient", "commit_step", "serve_state"]
+    for rank in old:
+        step, view = network.ranks[0].step, network.state.view
+        network.carry_out(rank, zombie.acts(network.job, rank.sender, "h2", view, step, actions))
+    network.run(8)
+    assert {refusal.act for refusal in network.effects(Refused)} == set(actions)
+    assert network.store.refused == len(old) < len(network.effects(Save))
+    assert all(rank.trained for rank in network.ranks.values())
+    network.check_states()
+
+
+def test_a_rebooted_host_cannot_reuse_its_generation():
+    network = running()
+    network.start([1])
+    network.run(1)
+    assert any("another process" in refusal.reason for refusal in network.effects(Refused))
+    assert not any(rank.trained for rank in network.of(1))
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_random_overlapping_changes_never_fork_and_always_finish(seed):
+    network = running(seed=seed, dp=4, pp=1 + seed % 2)
+    state, draw = network.state, network.random
+
+    def coordinate():
+        for replica in range(4):
+            ranks = network.of(replica)
+            current = all(rank.latest.regroup == state.view.regroup for rank in ranks)
+            if replica in state.view.healing and all(rank.state == "ready" for rank in ranks):
+                network.record(records.Admit(replicas=(replica,)), spread_s=0.2)
+            elif state.view.trains(replica) and current and all(rank.trained for rank in ranks):
+                network.record(records.Healed(replicas=(replica,)))
+
+    for _ in range(40):
+        network.run(draw.choice([0.002, 0.01, 0.1, 0.49, 1.0]))
+        coordinate()
+        replica = draw.randrange(4)
+        if draw.random() < 0.3 and state.holders_of_state() - {replica}:
+            if state.view.trains(replica) and draw.random() < 0.5:
+                network.record(
+                    records.SitOut(replicas=(replica,), reason="", bundle=b""), spread_s=0.2
+                )
+            else:
+                network.restart([replica], spread_s=0.2)
+    for _ in range(12):
+        network.run(0.5)
+        coordinate()
+    assert all(rank.trained for rank in network.ranks.values())
+    assert network.commits_s()[-1] > network.time_s - 0.6
+    network.check_states()
