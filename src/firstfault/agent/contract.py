@@ -41,6 +41,7 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     trained: bool = False  # it has applied a step with the others since it was last admitted
     checkpoint: Checkpoint | None = None  # the latest that it knows to be complete
     refused: int = 0  # acts of fenced ranks that it has refused
+    awaits: tuple[int, ...] = ()
 
 
 # (rank, generation) -> what that process last published, even if it has since died.
@@ -51,6 +52,7 @@ class Started(Struct, frozen=True, array_like=True):
     rank: int
     generation: int
     ended: RankState | None = None  # how, once its exit has been judged
+    stopping: bool = False
 
 
 class Memory(Struct, frozen=True, kw_only=True):

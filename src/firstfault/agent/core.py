@@ -76,8 +76,7 @@ class Agent:
         self._set_job(memory.job)
         self._recorder.slot = memory.slot
         self._recorder.inherit(spooled, now)
-        self._roster.adopt(memory, alive, now.mono_s)
-        self._roster.changed = False
+        self._out.extend(self._roster.adopt(memory, alive, now.mono_s))
         if memory.job:
             self._reporter.learn(memory.view, now.mono_s)
 
@@ -161,7 +160,7 @@ class Agent:
         broke = self._triage.fatal and self._fatal_slot is None
         if broke:
             self._fatal_slot = self._orders.slot if self._orders else UNKNOWN_SLOT
-            self._remember(sync=True)
+            self._remember(sync=False)  # a sync would hold up the fault's own batch
         return self._leave(now, look=broke or self._ports.changed)
 
     def on_exit(self, rank: int, generation: int, code: int | None, now: Now) -> list[Effect]:
@@ -224,6 +223,7 @@ class Agent:
         timing = job.timing if job else Timing()
         self._job, self._timing, self._heartbeat_s = job, timing, timing.heartbeat_s
         self._reporter.set_timing(timing)
+        self._triage.hosts = job.hosts if job else ()
 
     def _on_orders(self, orders: Orders, now: Now) -> bool:
         """Whether they were news."""
@@ -261,8 +261,9 @@ class Agent:
             self._recorder.urgent(
                 "software", "lost", text, now, fault=Fault("lost", ranks), snapshot=snapshot
             )
-        if any(isinstance(effect, StartRank) for effect in effects):
-            self._remember(sync=True)  # or a reboot could start this generation a second time
+        if effects:
+            # A start is synced first, or a reboot could start this generation a second time.
+            self._remember(sync=any(isinstance(effect, StartRank) for effect in effects))
         self._out.extend(effects)
 
     def _judge(self, process: Process, code: int | None, now: Now) -> None:
@@ -314,6 +315,6 @@ class Agent:
             self._incarnation, slot, begun, latest.seq if latest else 0, duties, healthy,
             settings.spare, settings.code,
             max([at.checkpoint for at in published if at.checkpoint], default=None),
-            self._refused + sum([at.refused for at in published]),
+            self._refused + sum([at.refused for at in published]), self._triage.errors,
         )  # fmt: skip
         self._out.append(Broadcast(settings.coordinators, heartbeat))

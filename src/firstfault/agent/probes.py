@@ -5,7 +5,8 @@
 - An ask lasts twice `settle_s`. A silent target is probed on until it answers, or for twice the
   job's time-out, so that the age of its silence carries across views.
 - A report is due when the results are first all in, when one changes, and when one that is not
-  an answer passes the stall limit or the time-out.
+  an answer passes the stall limit or the time-out. So it is when probing ends, or the host's
+  latest snapshot would vouch for a target for ever.
 """
 
 from bisect import bisect_right
@@ -87,6 +88,7 @@ class Prober:
             lingers = silent and now_s < target.asked_at_s + 2 * self.timing.collective_timeout_s
             if not lingers and not self._lasts(target.asked_at_s, now_s):
                 del self._targets[host]
+                report |= target.result is not None
                 continue
             if target.ping_at_s <= now_s:
                 self._out.append(Datagram(host, Ping(self._lasts(target.relay_asked_at_s, now_s))))

@@ -97,6 +97,7 @@ class Recorder:
         fault: Fault | None = None,
         snapshot: Snapshot | None = None,
         relayed: tuple[Event, ...] = (),
+        peer: str = "",
     ) -> None:
         stream = self._urgent
         stream.seq += 1
@@ -104,7 +105,7 @@ class Recorder:
         event = Event(
             self._host, self._incarnation, "urgent", stream.seq, self._order,
             self.clock.stamp(now.wall_ns), now.wall_ns, self.epoch, self.slot,
-            role, kind, text[:MAX_TEXT_CHARS], rank, fault, snapshot, relayed,
+            role, kind, text[:MAX_TEXT_CHARS], rank, fault, snapshot, relayed, peer,
         )  # fmt: skip
         self._append(stream, event, now.mono_s)
         if fault:

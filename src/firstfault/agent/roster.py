@@ -40,19 +40,23 @@ class Roster:
         self.current: list[Process] = []  # those that the orders put here, by rank
         self.changed = False  # since the core last remembered `started()`
 
-    def adopt(self, memory: Memory, alive: Collection[tuple[int, int]], now_s: float) -> None:
+    def adopt(
+        self, memory: Memory, alive: Collection[tuple[int, int]], now_s: float
+    ) -> list[Effect]:
         if memory.job is None:
-            return
+            return []
         for started in memory.started:
             process = self._add(started.rank, started.generation, memory.job, memory.view, now_s)
             process.progress = self.peek(process)
-            process.ended = started.ended
+            process.ended, process.stopping = started.ended, started.stopping
             if not started.ended and (started.rank, started.generation) not in alive:
                 if process.state == "finished":
                     process.ended = "finished"
                 else:
                     process.missing = True
         self._list()
+        self.changed = False
+        return [StopRank(*key) for key, p in self.processes.items() if p.stopping and not p.missing]
 
     def peek(self, process: Process) -> Progress:
         return self._board(process.rank, process.generation) or process.progress
@@ -71,7 +75,7 @@ class Roster:
             elif process.ended or process.missing:
                 self.forget(process)
             elif not process.stopping and not job.policy.observe_only:
-                process.stopping = True
+                process.stopping = self.changed = True
                 effects.append(StopRank(*key))
         clear = may_start and all(key in wanted for key in self.processes)
         for key, replica in wanted.items():
@@ -92,7 +96,8 @@ class Roster:
         self.changed = True
 
     def started(self) -> tuple[Started, ...]:
-        return tuple(Started(p.rank, p.generation, p.ended) for p in self.processes.values())
+        held = self.processes.values()
+        return tuple(Started(p.rank, p.generation, p.ended, p.stopping) for p in held)
 
     def duties(self) -> tuple[Duty, ...]:
         least: dict[tuple[int, int], tuple[int, int, int]] = {}

@@ -108,7 +108,7 @@ class Stillness:
         return Position(
             process.rank, process.generation, at.view, at.step, at.enqueued, process.state,
             at.pending, at.done, self._pauses.awake_s(at.moved_at_s, now_s), at.allowed_s,
-            at.noticed or process.ended == "failed",
+            at.noticed or process.ended == "failed", at.awaits,
         )  # fmt: skip
 
     def _steps(self) -> tuple[tuple[int, int, int], ...]:

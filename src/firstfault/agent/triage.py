@@ -43,8 +43,15 @@ class Triage:
         self._allowance = 0
         self._allowance_at_s = -inf
         self._kill: Clue | None = None
+        self._errors = (0, 0)  # an epoch, and the lines read in it that were not benign
+        self.hosts: tuple[str, ...] = ()  # the job's
         self.fatal = False
         self.fatal_epoch: int | None = None
+
+    @property
+    def errors(self) -> int:
+        epoch, count = self._errors
+        return count if epoch == self._recorder.epoch else 0
 
     def recent_kill(self, now_s: float) -> Clue | None:
         return self._kill if self._kill and now_s - self._kill.at_s <= KILL_RECORD_S else None
@@ -59,12 +66,14 @@ class Triage:
         witness = process if process and epoch >= process.progress.epoch else None
         if self._view != self._reporter.view:
             self._view, self._kinds, self._had_symptom = self._reporter.view, set(), False
+        errors = self.errors
         for line in lines:
             if line.startswith(METRIC_PREFIX):
                 bulk("metric", "step", line, rank, epoch, now)
                 continue
             reading = classify(line)
             role, kind = reading.role, reading.kind
+            errors += role != "benign"
             if role == "hardware" or kind == "port_up":
                 if self._about_hardware(reading, line, rank, now):
                     continue
@@ -77,6 +86,7 @@ class Triage:
                 self._first_of_its_kind(reading, line, rank, now)
             else:
                 bulk(role, kind, line, rank, epoch, now)
+        self._errors = (self._recorder.epoch, errors)
 
     def _about_hardware(self, reading: Reading, line: str, rank: int, now: Now) -> bool:
         """Whether the line changed what is known of this host, and so has been recorded."""
@@ -117,7 +127,11 @@ class Triage:
         if reading.role in ("symptom", "link") and not self._had_symptom:
             self._had_symptom = True
             snapshot = self._reporter.snapshot(now)
-        self._recorder.urgent(reading.role, reading.kind, line, now, rank=rank, snapshot=snapshot)
+        named = str(reading.fields.get("peer", ""))
+        peer = next((name for name in (named, named.partition(".")[0]) if name in self.hosts), "")
+        self._recorder.urgent(
+            reading.role, reading.kind, line, now, rank=rank, snapshot=snapshot, peer=peer
+        )
 
     def _may_hurry(self, now: Now) -> bool:
         if now.mono_s - self._allowance_at_s >= 1.0:

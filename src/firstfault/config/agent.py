@@ -1,11 +1,24 @@
 """The [agent] table: settings of the agent on every host."""
 
 from pathlib import Path
+from typing import Annotated
 
 from pydantic import Field
 
 from firstfault.config.loading import FilePath, Table
 
+Argument = Annotated[str, Field(pattern=r"^[^\x00]*$")]
+
 
 class AgentTable(Table):
-    data: FilePath = Field(Path("agent"), validate_default=True)
+    data: FilePath = Field(Path("agent"), validate_default=True)  # each host has a folder in it
+    command: tuple[Argument, ...] = ()  # what a rank runs; no shell reads it
+    master_port: int = Field(29_500, ge=1, le=65_500)
+    kernel_log: FilePath = Path("/dev/kmsg")
+    logs: tuple[FilePath, ...] = ()  # further logs of the host's, such as DCGM's
+    patterns: tuple[FilePath, ...] = ()  # a site's own patterns for log lines
+    code_file: FilePath | None = None  # its SHA-256 is compared with the job's `code`
+    spool_mib: int = Field(64, ge=1, le=4096)
+    health_check: tuple[Argument, ...] = ()  # run while the host has no ranks; 0 is healthy
+    health_interval_s: float = Field(60.0, gt=0)
+    health_timeout_s: float = Field(60.0, gt=0)

@@ -1,0 +1,53 @@
+"""Runs the site's health check while the host has no ranks."""
+
+import asyncio
+import os
+import signal
+import subprocess
+from collections.abc import Callable
+from contextlib import suppress
+
+import structlog
+
+from firstfault.config.agent import AgentTable
+
+_log = structlog.get_logger()
+
+
+class HealthCheck:
+    def __init__(self, settings: AgentTable, report: Callable[[bool], None]) -> None:
+        self._settings, self._report = settings, report
+        self._task: asyncio.Task[None] | None = None
+
+    def set_idle(self, idle: bool) -> None:
+        """A check that is still running when ranks start is ended: it may hold their devices."""
+        if idle and self._task is None:
+            self._task = asyncio.get_running_loop().create_task(self._repeat())
+        elif not idle and self._task is not None:
+            self._task.cancel()
+            self._task = None
+
+    async def _repeat(self) -> None:
+        while True:
+            trouble = await self._run()
+            if trouble:
+                _log.warning("the health check failed", reason=trouble)
+            self._report(not trouble)
+            await asyncio.sleep(self._settings.health_interval_s)
+
+    async def _run(self) -> str:
+        """Why it failed, or nothing."""
+        try:
+            check = await asyncio.create_subprocess_exec(
+                *self._settings.health_check, stdin=subprocess.DEVNULL, start_new_session=True
+            )
+        except OSError as error:
+            return f"{self._settings.health_check[0]} cannot be run: {error.strerror}"
+        try:
+            status = await asyncio.wait_for(check.wait(), self._settings.health_timeout_s)
+        except TimeoutError:
+            return f"it took over {self._settings.health_timeout_s:g} s"
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(check.pid, signal.SIGKILL)
+        return f"it exited with status {status}" if status else ""

@@ -1,0 +1,289 @@
+"""The agent's shell: it owns the sockets, files and clocks, and carries out the core's effects.
+
+It keeps no state in its process, so any number can share one event loop. Closing one is the
+same as its crash, less the last second of reading: ranks train on, and a successor on the same
+paths adopts them and sends what was left unacknowledged.
+"""
+
+import asyncio
+import os
+import secrets
+import time
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from functools import partial
+from math import inf
+from pathlib import Path
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from firstfault.agent import contract
+from firstfault.agent import seat as files
+from firstfault.agent.contract import Effect, Memory, Ping, Pong
+from firstfault.agent.core import Agent
+from firstfault.agent.datagrams import ProbeSocket
+from firstfault.agent.follow import Cursor, Follower, follow
+from firstfault.agent.health import HealthCheck
+from firstfault.agent.launch import Launcher, boot_id
+from firstfault.agent.seats import Key, Seats
+from firstfault.agent.setup import Paths, Seams, settings_for
+from firstfault.agent.spool import Bookmarks, Spool
+from firstfault.config.cluster import Config
+from firstfault.effects import Broadcast, Now, Send
+from firstfault.evidence.batch import Batch
+from firstfault.evidence.events import Lane
+from firstfault.logs.classify import Classifier, classify
+from firstfault.wire.frames import frame
+from firstfault.wire.messages import Ack, Ask, Orders
+from firstfault.wire.network import Link, Network
+from firstfault.wire.peers import Peer
+
+BOOKMARK_S = 1.0  # at most this much reading is repeated after a crash
+MAX_BOOKMARK_AGE_S = 300.0  # an idle host's older records are from before any job of ours
+
+Input = Callable[[Now], list[Effect]]
+
+
+class HostAgent:
+    def __init__(
+        self,
+        config: Config,
+        host: str,
+        paths: Paths,
+        launcher: Launcher,
+        *,
+        spare: bool = False,
+        seams: Seams | None = None,
+    ) -> None:
+        self.host = host
+        self._config, self._paths, self._seams = config, paths, seams or Seams()
+        self._settings = settings_for(config, host, spare)
+        self._seats = Seats(host, paths.run, paths.logs, launcher, self._on_lines, self._on_exit)
+        self._health = HealthCheck(config.agent, self._on_health)
+        self._links: dict[tuple[str, Lane], Link] = {}
+        self._logs: dict[str, Follower] = {}
+        self._cursors: dict[str, Cursor] = {}
+        self._cleanup = ExitStack()
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at_s = inf
+        self._bookmark_at_s = inf
+        self._open = False
+
+    async def start(self) -> None:
+        """Raises OSError, StateError, PatternError or CredentialsError, with the cause."""
+        self._loop = asyncio.get_running_loop()
+        try:
+            self._start()
+        except BaseException:
+            self._open = False
+            self._cleanup.close()
+            raise
+
+    def close(self) -> None:
+        if self._open:
+            self._bookmark()
+            self._open = False
+            self._cleanup.close()
+
+    @property
+    def idle(self) -> bool:
+        return self._core.idle
+
+    @property
+    def unacknowledged(self) -> int:
+        """How many sealed batches still wait for a majority."""
+        return len(self._spool.waiting)
+
+    def follow(self, path: Path) -> None:
+        """Reads one more log of the host's, from where an earlier agent stopped or else its end."""
+        log = self._logs[str(path)] = follow(path, self.feed, self._cursors.get(str(path)))
+        self._cleanup.callback(log.close)
+
+    def feed(self, lines: Sequence[str], epoch: int | None = None) -> None:
+        """Takes lines as if the host had logged them."""
+        self.apply(lambda now: self._core.on_lines(lines, now, None, epoch))
+
+    def apply(self, step: Input) -> None:
+        """Every input to the core comes through here."""
+        if not self._open:
+            return
+        now = Now(time.monotonic(), self._seams.wall_ns())
+        self._carry_out(step(now))
+        if self._core.wake_at < self._timer_at_s:
+            self._arm()
+
+    def _start(self) -> None:
+        later = self._cleanup.callback
+        patterns = [path.read_text("utf-8-sig") for path in self._config.agent.patterns]
+        reader = Classifier(patterns).classify if patterns else classify
+        network = Network(Peer("host", self.host), self._config.credentials, self._seams.gate)
+        self._paths.create()
+        self._spool = Spool(self._paths.state)
+        later(self._spool.close)
+        self._probes = ProbeSocket(
+            self._config, self.host, self._seams.gate, self._on_datagram, self._on_refused
+        )
+        later(self._probes.close)
+        later(self._seats.close)
+        later(self._health.set_idle, False)
+        later(self._disarm)
+        memory = self._spool.memory() or Memory()
+        found = self._adopt(memory)
+        self._core = Agent(
+            self._settings, secrets.randbits(63), self._seats.progress,
+            Now(time.monotonic(), self._seams.wall_ns()),
+            memory=memory, alive=found, spooled=list(self._spool.waiting.values()), classify=reader,
+        )  # fmt: skip
+        for path in filter(None, (self._paths.kernel_log, *self._config.agent.logs)):
+            self.follow(path)
+        self._listen_for_ranks()
+        self._connect(network)
+        self._open = True
+        self._bookmark()
+        # One that ended while no agent ran is judged by its board and logs, like any other.
+        for key in [key for key, running in found.items() if not running]:
+            self._on_exit(key, None)
+
+    def _adopt(self, memory: Memory) -> dict[Key, bool]:
+        """The ranks that have left a trace since the boot, and whether each still runs."""
+        marks = self._spool.bookmarks
+        if marks and marks.boot != boot_id():
+            memory.ports_down_at_s.clear()
+            return {}
+        if marks and (memory.started or time.monotonic() - marks.at_s < MAX_BOOKMARK_AGE_S):
+            self._cursors = marks.cursors
+        found = {}
+        for started in memory.started:
+            key = (started.rank, started.generation)
+            running = self._seats.adopt(key, memory.job, self._cursors) if memory.job else None
+            if running is not None:
+                found[key] = running
+        return found
+
+    def _listen_for_ranks(self) -> None:
+        def rung() -> None:
+            files.silence(bell)
+            self.apply(self._core.on_progress)
+
+        bell = files.open_bell(self._paths.run / files.AGENT_BELL)
+        self._cleanup.callback(os.close, bell)
+        self._loop.add_reader(bell, rung)
+        self._cleanup.callback(self._loop.remove_reader, bell)
+
+    def _connect(self, network: Network) -> None:
+        for table in self._config.coordinators:
+            lanes: list[tuple[Lane, object]] = [("urgent", Orders | Ask | Ack), ("bulk", Ack)]
+            for lane, receives in lanes:
+                link = self._links[table.name, lane] = network.link(
+                    table.urgent_address if lane == "urgent" else table.bulk_address(self.host),
+                    Peer("coordinator", table.name),
+                    receives,
+                    partial(self._on_message, table.name),
+                    partial(self._on_connected, table.name, lane),
+                )
+                self._cleanup.callback(link.close)
+
+    def _on_message(self, coordinator: str, message: Orders | Ask | Ack) -> None:
+        if isinstance(message, Orders) and message.job:
+            message = replace(message, job=files.shared(message.job))
+        self.apply(partial(self._core.on_message, coordinator, message))
+
+    def _on_connected(self, coordinator: str, lane: Lane) -> None:
+        self.apply(partial(self._core.on_connected, coordinator, lane))
+
+    def _on_datagram(self, host: str, message: Ping | Pong) -> None:
+        self.apply(partial(self._core.on_datagram, host, message))
+
+    def _on_refused(self, host: str) -> None:
+        self.apply(partial(self._core.on_refused, host))
+
+    def _on_health(self, passed: bool) -> None:
+        self.apply(partial(self._core.on_health, passed))
+
+    def _on_lines(self, key: Key, lines: list[str], epoch: int | None) -> None:
+        self.apply(lambda now: self._core.on_lines(lines, now, key, epoch))
+        if self._seams.echo:
+            self._seams.echo(key[0], lines)
+
+    def _on_exit(self, key: Key, code: int | None) -> None:
+        if not self._open:
+            return
+        for log in self._logs.values():
+            log.drain()
+        self._seats.drain(key)
+        self.apply(partial(self._core.on_exit, *key, code))
+
+    def _disarm(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+
+    def _arm(self) -> None:
+        self._disarm()
+        self._timer_at_s = self._core.wake_at
+        # uvloop rounds a delay to the nearest millisecond, and waking early achieves nothing.
+        delay_s = max(self._timer_at_s - time.monotonic(), 0.0) + 0.001
+        self._timer = self._loop.call_later(delay_s, self._wake)
+
+    def _wake(self) -> None:
+        self._timer, self._timer_at_s = None, inf
+        if self._bookmark_at_s <= time.monotonic():
+            self._bookmark()
+        else:
+            self.apply(self._core.tick)
+
+    def _bookmark(self) -> None:
+        """Spools every line read so far, then notes how far that is."""
+        now_s = time.monotonic()
+        self._bookmark_at_s = now_s + BOOKMARK_S
+        cursors = {path: log.cursor for path, log in self._logs.items()} | self._seats.cursors()
+        marks = self._spool.bookmarks
+        if marks and marks.cursors == cursors and 0 <= now_s - marks.at_s < MAX_BOOKMARK_AGE_S / 2:
+            self.apply(self._core.tick)
+        else:
+            self.apply(self._core.flush)
+            self._spool.add(Bookmarks(boot_id(), now_s, cursors))
+        self._check_health()
+
+    def _check_health(self) -> None:
+        if self._settings.checks_health:
+            self._health.set_idle(self._core.idle)
+
+    def _carry_out(self, effects: list[Effect]) -> None:
+        for effect in effects:
+            if self._seams.observe:
+                self._seams.observe(effect)
+            match effect:
+                case Broadcast():
+                    self._send(effect.to, effect.message)
+                case contract.Spool():
+                    self._spool.add(effect.batch)
+                case contract.Acknowledged():
+                    self._spool.remove(effect.batch)
+                case Send():
+                    self._send((effect.to,), effect.message)
+                case contract.Datagram():
+                    self._probes.send(effect.to, effect.message)
+                case contract.Announce():
+                    self._seats.announce(effect.job, effect.view)
+                case contract.Remember():
+                    self._spool.remember(effect.memory, effect.sync)
+                    self._seats.keep_only({(s.rank, s.generation) for s in effect.memory.started})
+                    self._check_health()
+                case contract.StartRank():
+                    self._seats.start((effect.rank, effect.generation))
+                case contract.StopRank():
+                    self._seats.stop((effect.rank, effect.generation))
+
+    def _send(self, names: Sequence[str], message: Struct) -> None:
+        lane = message.lane if isinstance(message, Batch) else "urgent"
+
+        def transmit() -> None:
+            data = frame(message)
+            for name in names:
+                self._links[name, lane].send(data)
+
+        if self._seams.courier and isinstance(message, Batch):
+            self._seams.courier(message, transmit)
+        else:
+            transmit()

@@ -1,0 +1,149 @@
+"""Starts, stops and adopts rank processes. What they run comes only from this host's settings."""
+
+import asyncio
+import os
+import signal
+import subprocess
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+from typing import Protocol
+
+from firstfault.agent import seat as files
+from firstfault.agent.datagrams import probe_address
+from firstfault.agent.seat import Seat
+from firstfault.config.cluster import Config
+
+OnExit = Callable[[int | None], None]  # negative for a signal; None if it was not our child
+
+CANNOT_RUN = 127  # as a shell reports it
+# Each lineage meets on a port of its own, so that no new rank can reach a fenced rank's store.
+MASTER_PORTS = 8
+
+
+class Launcher(Protocol):
+    """`on_exit` is called once, from the event loop, and never before the method has returned."""
+
+    def start(self, seat: Seat, on_exit: OnExit) -> None: ...
+
+    def adopt(self, seat: Seat, on_exit: OnExit) -> bool:
+        """Whether the process that an earlier agent started in this seat still runs."""
+
+    def stop(self, seat: Seat) -> None: ...
+
+    def close(self) -> None:
+        """The agent is going away. Its ranks are not."""
+
+
+class Subprocesses:
+    """Each rank leads a session of its own and writes to a file, so it outlives its agent."""
+
+    def __init__(
+        self, config: Config, command: Sequence[str], environment: Mapping[str, str] | None = None
+    ) -> None:
+        self._config = config
+        self._command = command
+        self._environment = {**os.environ, **(environment or {})}
+        self._running: dict[Seat, tuple[int, int]] = {}  # its pid, and a descriptor for it
+
+    def start(self, seat: Seat, on_exit: OnExit) -> None:
+        environment = self._environment | self._torch_variables(seat) | seat.environment()
+        with open(seat.log_path, "ab") as log:
+            try:
+                child = subprocess.Popen(
+                    self._command,
+                    env=environment,
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    start_new_session=True,
+                )
+            except OSError as error:
+                log.write(f"{type(error).__name__}: {error}\n".encode(errors="replace"))
+                asyncio.get_running_loop().call_soon(on_exit, CANNOT_RUN)
+                return
+        self._watch(seat, child.pid, os.pidfd_open(child.pid), lambda: on_exit(child.wait()))
+        files.replace_file(seat.path("pid"), f"{child.pid} {_born(child.pid)}".encode())
+
+    def adopt(self, seat: Seat, on_exit: OnExit) -> bool:
+        try:
+            pid, born = seat.path("pid").read_text().split()
+            descriptor = os.pidfd_open(int(pid))
+        except (OSError, ValueError):
+            return False
+        if _born(int(pid)) != born:
+            os.close(descriptor)
+            return False
+        self._watch(seat, int(pid), descriptor, lambda: on_exit(None))
+        return True
+
+    def stop(self, seat: Seat) -> None:
+        # A fenced rank has nothing worth saving, and its successor is waiting for the device.
+        if seat in self._running:
+            _signal_group(self._running[seat][0], signal.SIGKILL)
+
+    def signal_all(self, number: int) -> None:
+        for pid, _ in self._running.values():
+            _signal_group(pid, number)
+
+    def close(self) -> None:
+        for seat in list(self._running):
+            self._unwatch(seat)
+
+    def _watch(self, seat: Seat, pid: int, descriptor: int, report: Callable[[], None]) -> None:
+        def ended() -> None:
+            self._unwatch(seat)
+            _signal_group(pid, signal.SIGKILL)  # such as data loaders, which would be orphans
+            report()
+
+        self._running[seat] = (pid, descriptor)
+        asyncio.get_running_loop().add_reader(descriptor, ended)
+
+    def _unwatch(self, seat: Seat) -> None:
+        _, descriptor = self._running.pop(seat)
+        asyncio.get_running_loop().remove_reader(descriptor)
+        os.close(descriptor)
+
+    def _torch_variables(self, seat: Seat) -> dict[str, str]:
+        """What torchrun gives its workers."""
+        job, view = files.read_job(Path(seat.run_dir)), files.read_view(Path(seat.run_dir))
+        first = seat.rank - seat.local_rank
+        holders = (view.holder(job, place) for place in range(len(job.hosts)))
+        variables = {
+            "RANK": seat.rank,
+            "LOCAL_RANK": seat.local_rank,
+            "WORLD_SIZE": job.ranks,
+            "LOCAL_WORLD_SIZE": min(job.ranks_per_host, job.ranks - first),
+            "GROUP_RANK": seat.rank // job.ranks_per_host,
+            "GROUP_WORLD_SIZE": len(job.hosts),
+            "ROLE_RANK": seat.rank,
+            "ROLE_WORLD_SIZE": job.ranks,
+            "ROLE_NAME": self._environment.get("ROLE_NAME", "default"),
+            "MASTER_ADDR": probe_address(self._config, next(filter(None, holders))).host,
+            "MASTER_PORT": self._config.agent.master_port + view.lineage % MASTER_PORTS,
+            "TORCHELASTIC_RUN_ID": job.name,
+            "TORCHELASTIC_RESTART_COUNT": seat.generation,
+            "TORCHELASTIC_MAX_RESTARTS": job.policy.max_full_restarts,
+            "TORCHELASTIC_USE_AGENT_STORE": False,
+        }
+        return {name: str(value) for name, value in variables.items()}
+
+
+def _signal_group(pid: int, number: int) -> None:
+    with suppress(ProcessLookupError):
+        os.killpg(pid, number)
+
+
+def _born(pid: int) -> str:
+    """Tells a process from a later one with its pid. Empty once it is gone."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+    except OSError:
+        return ""
+    return f"{boot_id()}/{int(fields[19])}"  # its start time, in ticks since the boot
+
+
+@cache
+def boot_id() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()

@@ -1,0 +1,115 @@
+"""The shell's hold on each rank: its process, its board and its log."""
+
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+from firstfault.agent import seat as files
+from firstfault.agent.board import BoardFile
+from firstfault.agent.contract import Progress
+from firstfault.agent.follow import START, Cursor, FileFollower
+from firstfault.agent.launch import Launcher
+from firstfault.agent.seat import Seat
+from firstfault.job.spec import Job
+from firstfault.job.view import View
+
+LOG_GAP_S = 0.02  # a rank's lines gather for this long, so that a storm is read in chunks
+MAX_OLD_LOGS = 64
+
+Key = tuple[int, int]  # rank, generation
+
+
+class _Held(NamedTuple):
+    seat: Seat
+    board: BoardFile
+    log: FileFollower
+
+
+class Seats:
+    def __init__(
+        self,
+        host: str,
+        run_dir: Path,
+        log_dir: Path,
+        launcher: Launcher,
+        on_lines: Callable[[Key, list[str], int | None], None],
+        on_exit: Callable[[Key, int | None], None],
+    ) -> None:
+        self._host, self._run_dir, self._log_dir = host, run_dir, log_dir
+        self._launcher, self._on_lines, self._on_exit = launcher, on_lines, on_exit
+        self._held: dict[Key, _Held] = {}
+        self._job: Job | None = None
+
+    def progress(self, rank: int, generation: int) -> Progress | None:
+        held = self._held.get((rank, generation))
+        return held.board.read() if held else None
+
+    def cursors(self) -> dict[str, Cursor]:
+        return {held.seat.log_path: held.log.cursor for held in self._held.values()}
+
+    def announce(self, job: Job, view: View) -> None:
+        if job is not self._job:
+            self._job = job
+            files.announce(self._run_dir, job)
+        files.announce(self._run_dir, view)
+        for held in self._held.values():
+            files.ring(held.seat.path("bell"))
+
+    def start(self, key: Key) -> None:
+        seat = self._seat(key, self._job or files.read_job(self._run_dir))
+        seat.path("board").unlink(missing_ok=True)
+        Path(seat.log_path).write_bytes(b"")
+        self._hold(key, seat, START)
+        self._launcher.start(seat, partial(self._on_exit, key))
+
+    def adopt(self, key: Key, job: Job, cursors: dict[str, Cursor]) -> bool | None:
+        """Whether it still runs; None if there is no trace of it, as after a reboot."""
+        seat = self._seat(key, job)
+        if not seat.path("board").exists():
+            return None
+        self._hold(key, seat, cursors.get(seat.log_path, START))
+        return self._launcher.adopt(seat, partial(self._on_exit, key))
+
+    def stop(self, key: Key) -> None:
+        if held := self._held.get(key):
+            self._launcher.stop(held.seat)
+
+    def drain(self, key: Key) -> None:
+        if held := self._held.get(key):
+            held.log.drain(last=True)
+
+    def keep_only(self, keys: set[Key]) -> None:
+        """Lets go of ranks that the core has forgotten, and of all but the newest old logs."""
+        gone = [key for key in self._held if key not in keys]
+        for key in gone:
+            seat, board, log = self._held.pop(key)
+            board.close()
+            log.close()
+            for suffix in ("board", "bell", "pid"):
+                seat.path(suffix).unlink(missing_ok=True)
+        if gone and not self._held:
+            logs = sorted(self._log_dir.glob("rank-*.log"), key=lambda path: path.stat().st_mtime)
+            for path in logs[: -max(MAX_OLD_LOGS, len(keys))]:
+                path.unlink(missing_ok=True)
+
+    def close(self) -> None:
+        self._launcher.close()
+        for _, board, log in self._held.values():
+            board.close()
+            log.close()
+        self._held.clear()
+
+    def _seat(self, key: Key, job: Job) -> Seat:
+        return Seat(
+            host=self._host,
+            rank=key[0],
+            local_rank=key[0] % job.ranks_per_host,
+            generation=key[1],
+            run_dir=str(self._run_dir),
+            log_path=str(self._log_dir / f"{files.stem(*key)}.log"),
+        )
+
+    def _hold(self, key: Key, seat: Seat, cursor: Cursor) -> None:
+        log = FileFollower(Path(seat.log_path), partial(self._on_lines, key), cursor, LOG_GAP_S)
+        self._held[key] = _Held(seat, BoardFile(seat.path("board")), log)

@@ -1,0 +1,66 @@
+"""From a cluster's configuration to one agent's folders and settings."""
+
+import hashlib
+import os
+import stat
+import tempfile
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from firstfault.agent.contract import Effect, Settings
+from firstfault.agent.spool import StateError
+from firstfault.config.cluster import Config
+from firstfault.evidence.batch import Batch
+from firstfault.wire.connection import Gate
+
+SHARED_MEMORY = Path("/dev/shm")
+
+
+@dataclass(frozen=True)
+class Paths:
+    state: Path  # on disk: the spool, the agent's memory and the ranks' logs
+    run: Path  # in memory, and empty after a reboot: what ranks and their agent share
+    kernel_log: Path | None
+
+    @classmethod
+    def of(cls, config: Config, host: str) -> "Paths":
+        state = (config.agent.data / host).absolute()
+        memory = SHARED_MEMORY if SHARED_MEMORY.is_dir() else Path(tempfile.gettempdir())
+        run = memory / f"firstfault-{hashlib.sha256(os.fsencode(state)).hexdigest()[:16]}"
+        return cls(state, run, config.agent.kernel_log)
+
+    @property
+    def logs(self) -> Path:
+        return self.state / "logs"
+
+    def create(self) -> None:
+        self.logs.mkdir(parents=True, exist_ok=True)
+        self.run.mkdir(0o700, parents=True, exist_ok=True)
+        found = self.run.lstat()
+        if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.geteuid():
+            raise StateError(f"{self.run} is not a folder that this user owns")
+
+
+@dataclass(frozen=True)
+class Seams:
+    """Where a simulator, a test or `firstfault run` comes between an agent and the world."""
+
+    wall_ns: Callable[[], int] = time.time_ns
+    gate: Gate | None = None  # asked about coordinators' links, and about probes of hosts
+    observe: Callable[[Effect], None] | None = None  # sees each effect before it is carried out
+    courier: Callable[[Batch, Callable[[], None]], None] | None = None  # calls it to send a batch
+    echo: Callable[[int, list[str]], None] | None = None  # sees each rank's lines
+
+
+def settings_for(config: Config, host: str, spare: bool) -> Settings:
+    table = config.agent
+    return Settings(
+        host=host,
+        coordinators=config.names,
+        spare=spare,
+        code=hashlib.sha256(table.code_file.read_bytes()).hexdigest() if table.code_file else "",
+        checks_health=bool(table.health_check),
+        max_spool_bytes=table.spool_mib << 20,
+    )
