@@ -146,11 +146,11 @@ class Physics:
             return True
         if self._isolated(source) or self._isolated(destination):
             return False
-        for fault, change in self._active.get(source, ()):
-            if isinstance(fault, faults.PathBlackhole) and destination in change.targets:
-                if not fault.one_way or source == change.targets[0]:
-                    return False
-        return True
+        return not any(
+            destination in change.targets and (not fault.one_way or source == change.targets[0])
+            for fault, change in self._active.get(source, ())
+            if isinstance(fault, faults.PathBlackhole)
+        )
 
     def management_open(self, host: str) -> bool:
         return not any(

@@ -59,7 +59,7 @@ class JobTable(ShapeTable):
     hosts: int | None = Field(default=None, ge=1)  # the shape decides it; given, it is checked
     coordinators: int = Field(default=3, ge=1, le=9)
     spares: int = Field(default=2, ge=0, le=MAX_SPARES)
-    spare_arrivals: list[SpareArrival] = []
+    spare_arrivals: list[SpareArrival] = Field(default=[])
 
     @model_validator(mode="before")
     @classmethod
@@ -76,7 +76,7 @@ class JobTable(ShapeTable):
 
 class ClockTable(Table):
     skew_ms: Annotated[Millis, Field(ge=0)] = 0.0
-    pin: dict[str, Millis] = {}
+    pin: dict[str, Millis] = Field(default={})
     cascade_ms: Annotated[Millis, Field(ge=0)] = 5.0
 
 
@@ -89,10 +89,19 @@ class StormTable(Table):
     background_per_host_s: float = Field(default=0.0, ge=0, le=1e6)
 
 
+class NetworkTable(Table):
+    """Ordinary imperfection, in virtual time only. Rank messages suffer only the delay."""
+
+    delay_ms: float = Field(default=0.3, gt=0, le=60_000)  # one way, give or take half
+    loss: Share = 0.0
+    duplicate: Share = 0.0
+    reorder: Share = 0.0
+
+
 class ExpectedIncident(Table):
     faults: list[str] = Field(min_length=1)
     accept: list[str] = Field(min_length=1)
-    must_leave: list[str] = []
+    must_leave: list[str] = Field(default=[])
 
     def problems(self) -> Problems:
         for answer in self.accept:
@@ -118,6 +127,7 @@ class Scenario(Table):
     policy: PolicyTable = Field(default_factory=PolicyTable)
     clock: ClockTable = Field(default_factory=ClockTable)
     storm: StormTable = Field(default_factory=StormTable)
+    network: NetworkTable = Field(default_factory=NetworkTable)
     faults: list[Fault] = Field(default=[], alias="fault")
     expect: ExpectTable = Field(default_factory=ExpectTable)
 

@@ -1,0 +1,94 @@
+"""`firstfault sim fuzz`."""
+
+import os
+import signal
+import sys
+from functools import partial
+from multiprocessing import Pool
+from pathlib import Path
+
+import click
+from rich import box
+from rich.console import Console
+from rich.progress import MofNCompleteColumn, Progress
+from rich.table import Table
+
+from firstfault.config.cluster import dump_config
+from firstfault.sim.fuzz import modes, report
+from firstfault.sim.fuzz.draft import Tables
+from firstfault.sim.fuzz.trial import Result, shrink, trial
+
+MAX_LISTED = 40  # failing seeds, one a line
+TABLE_WIDTH = 160
+
+
+@click.command()
+@click.option(
+    "--mode", type=click.Choice(list(modes.MODES)), default="attribution", show_default=True,
+    help="attribution: each class of fault among decoys. everything: all kinds at once. "
+    "harmless: ten minutes of disturbances that must change nothing. brief: 24,576 ranks.",
+)  # fmt: skip
+@click.option("--runs", type=click.IntRange(1, 10**7), default=300, show_default=True)
+@click.option("--seed", type=click.IntRange(0), default=0, show_default=True, help="The first.")
+@click.option("--jobs", type=click.IntRange(1, 4096), help="Processes.  [default: every core]")
+@click.option(
+    "--out", type=click.Path(file_okay=False, path_type=Path),
+    help="Save each failing seed here, as a small scenario file.",
+)  # fmt: skip
+def fuzz(mode: str, runs: int, seed: int, jobs: int | None, out: Path | None) -> None:
+    """Run drawn scenarios in virtual time, and check every promise in each.
+
+    Exits 1 if any run fails, and prints the first as a scenario for `sim run --virtual`.
+    """
+    if out:
+        try:
+            out.mkdir(parents=True, exist_ok=True)
+        except OSError as error:
+            raise click.ClickException(f"cannot make {out}: {error.strerror}") from error
+    workers = min(runs, jobs or len(os.sched_getaffinity(0)))
+    columns = (*Progress.get_default_columns(), MofNCompleteColumn())
+    # Ctrl-C is the parent's to handle: leaving the block ends the workers.
+    with (
+        Pool(workers, signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool,
+        Progress(*columns, console=Console(stderr=True), transient=True) as progress,
+    ):
+        task, results, failures = progress.add_task(mode, total=runs), [], []
+        for result in pool.imap_unordered(partial(trial, mode), range(seed, seed + runs)):
+            results.append(result)
+            failures += [result] if result.violations else []
+            progress.update(task, advance=1, description=f"{mode}: {len(failures)} failed")
+        failures.sort(key=lambda result: result.seed)
+        progress.update(task, description="shrinking")
+        shrunk = pool.map(partial(shrink, mode), failures[: MAX_LISTED if out else 1], 1)
+    _list(failures)
+    for tables, result in shrunk if out else ():
+        Path(out or "", f"{tables['name']}.toml").write_text(_scenario_file(tables, result))
+    if shrunk:
+        click.echo(f"\n{_scenario_file(*shrunk[0])}")
+    if any(result.incidents for result in results):
+        _print_accuracy(results)
+    click.echo(report.summary(results))
+    sys.exit(1 if failures else 0)
+
+
+def _list(failures: list[Result]) -> None:
+    for result in failures[:MAX_LISTED]:
+        last_line = result.violations[0].strip().splitlines()[-1]
+        click.echo(f"seed {result.seed} ({result.label}): {last_line}")
+    if len(failures) > MAX_LISTED:
+        click.echo(f"and {len(failures) - MAX_LISTED:,} more")
+
+
+def _scenario_file(tables: Tables, result: Result) -> str:
+    remarks = "".join(f"# {line}\n" for text in result.violations for line in text.splitlines())
+    return remarks + dump_config(tables)
+
+
+def _print_accuracy(results: list[Result]) -> None:
+    table = Table(box=box.MARKDOWN)
+    for index, heading in enumerate(report.COLUMNS):
+        table.add_column(heading, justify="right" if index else "left")
+    for row in report.accuracy(results):
+        table.add_row(*row)
+    console = Console()
+    (console if console.is_terminal else Console(width=TABLE_WIDTH)).print(table)

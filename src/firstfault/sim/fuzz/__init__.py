@@ -1,0 +1,1 @@
+"""Draws scenarios from seeds, runs them in virtual time, and scores the results."""

@@ -1,0 +1,149 @@
+"""How each kind of fault is drawn, and the exact answer that each lasting one should get."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from firstfault.sim.fuzz.draft import Draft, Tables
+
+ALL_TO_ALL = 8  # members of a larger group talk only to their neighbours in a tree
+
+
+class Lasting(NamedTuple):
+    """A fault that the job cannot ride out."""
+
+    fault: Tables
+    hosts: list[str]
+    accept: list[str]
+
+
+def _on_host(kind: str, **more: object) -> Callable[[Draft], Lasting]:
+    def draw(draft: Draft) -> Lasting:
+        host = draft.host()
+        return Lasting({"kind": kind, "target": [host], **more}, [host], [f"root:{host}"])
+
+    return draw
+
+
+def _on_rank(kind: str, **choices: tuple[object, ...]) -> Callable[[Draft], Lasting]:
+    def draw(draft: Draft) -> Lasting:
+        more = {key: draft.rng.choice(options) for key, options in choices.items()}
+        return _on_host(kind, gpu=draft.rng.randrange(draft.job.ranks_per_host), **more)(draft)
+
+    return draw
+
+
+def _late_record(draft: Draft) -> Lasting:
+    delay_s = draft.seconds(0.01, 1.5 * draft.limit_s)
+    return _on_rank("gpu_fatal", code=("xid48", "xid119"), report_delay_s=(delay_s,))(draft)
+
+
+def _mismatch(draft: Draft) -> Lasting:
+    """Of two members that disagree, nothing says which is wrong."""
+    drawn, topology = _on_rank("collective_mismatch")(draft), draft.topology
+    rank = topology.ranks_at(draft.job.hosts.index(drawn.hosts[0]))[drawn.fault["gpu"]]
+    for group in (topology.tensor_group(rank), topology.data_group(rank)):
+        if len(group) == 2 and len(pair := dict.fromkeys(map(draft.host_of, group))) == 2:
+            drawn.accept.append(f"ambiguous:{','.join(pair)}")
+    return drawn
+
+
+def _dead_path(draft: Draft) -> Lasting | None:
+    """Only a path that the job uses can stop it."""
+    topology, rank = draft.topology, draft.rng.randrange(draft.job.ranks)
+    groups = (topology.tensor_group(rank), topology.data_group(rank))
+    peers = [peer for group in groups if len(group) <= ALL_TO_ALL for peer in group]
+    if topology.stage(rank) + 1 < draft.job.pp:
+        peers.append(topology.rank(topology.replica(rank), topology.shard(rank) + topology.width))
+    ends = [draft.host_of(rank), draft.host_of(draft.rng.choice(peers))]
+    if ends[0] == ends[1]:
+        return None
+    fault = {"kind": "path_blackhole", "target": ends, "one_way": draft.rng.random() < 0.5}
+    return Lasting(fault, ends, [f"ambiguous:{','.join(ends)}"])
+
+
+def _dead_switch(draft: Draft) -> Lasting:
+    rack = f"rack{draft.topology.rack(draft.rng.randrange(len(draft.job.hosts)))}"
+    hosts = list(draft.racks[rack])
+    return Lasting({"kind": "switch_down", "target": [rack]}, hosts, [f"root:{','.join(hosts)}"])
+
+
+def _job_wide(mode: str) -> Callable[[Draft], Lasting]:
+    def draw(draft: Draft) -> Lasting:
+        fault: Tables = {"kind": "common_cause", "mode": mode}
+        if mode == "storage_stall":
+            fault["for_s"] = 1.5 * draft.limit_s + 2 * draft.step_s
+        return Lasting(fault, [], ["unattributed"])
+
+    return draw
+
+
+# A draw may give None if it does not fit the job; it is then drawn again.
+ON_ONE_HOST: dict[str, Callable[[Draft], Lasting | None]] = {
+    "gpu_fatal": _on_rank("gpu_fatal", code=("xid48", "xid79", "xid119")),
+    "gpu_fatal, late record": _late_record,
+    "gpu_hang": _on_rank("gpu_hang"),
+    "rank_crash, killed": _on_rank("rank_crash", cause=("oom_kill", "segfault")),
+    "rank_crash, exception": _on_rank("rank_crash", cause=("exception",)),
+    "host_crash": _on_host("host_crash"),
+    "host_freeze": _on_host("host_freeze"),
+    "nic_down": _on_host("nic_down"),
+}
+LASTING = ON_ONE_HOST | {
+    "collective_mismatch": _mismatch,
+    "path_blackhole": _dead_path,
+    "switch_down": _dead_switch,
+    "common_cause, raise": _job_wide("raise"),
+    "common_cause, storage": _job_wide("storage_stall"),
+}
+
+
+def lasting(draft: Draft, name: str) -> Lasting:
+    while (drawn := LASTING[name](draft)) is None:
+        pass
+    return drawn
+
+
+def blip(draft: Draft) -> Tables:
+    """Blocks the job for less than its time-out: a third of the time, for 90% of it."""
+    name = draft.rng.choice(
+        ("gpu_hang", "host_freeze", "nic_down", "path_blackhole", "switch_down")
+    )
+    share = 0.9 if draft.rng.random() < 1 / 3 else draft.rng.uniform(0.01, 0.9)
+    return lasting(draft, name).fault | {"for_s": round(share * draft.limit_s, 3)}
+
+
+def decoy(draft: Draft, host: str) -> Tables:
+    """Alarms, or hides evidence, but never holds the job up."""
+    rng, for_s = draft.rng, draft.seconds(0.1, 3 * draft.limit_s)
+    codes = ("xid45", "xid63", "ecc_corrected", "ib_retry_exceeded")
+    late = {"lag_s": draft.seconds(0.05, draft.limit_s), "duplicate": 0.3, "reorder": True}
+    options: tuple[Tables, ...] = (
+        {"kind": "benign_error", "code": rng.choice(codes), "count": rng.choice((1, 40))},
+        {"kind": "log_flood", "per_s": 50.0, "for_s": for_s},
+        {"kind": "clock_step", "by_ms": rng.choice((-60_000.0, -400.0, 400.0, 60_000.0))},
+        {"kind": "straggler", "factor": rng.choice((1.5, 2.0)), "for_s": for_s},
+        {"kind": "telemetry_lag", "for_s": for_s, **late},
+        {"kind": "reporter_crash", "for_s": for_s},
+        {"kind": "mgmt_partition", "for_s": for_s},
+    )
+    return rng.choice(options) | {"target": [host]}
+
+
+def coordinator_trouble(draft: Draft, may_lose_disk: bool) -> Tables:
+    """It always ends. Only a minority ever loses a disk, which is what durability promises."""
+    rng = draft.rng
+    few = rng.choice((["leader"], ["leader"], ["follower"]))
+    many = rng.choice((few, few, ["leader", "follower"], ["all"]))
+    disk = rng.choice(("empty", "old", "corrupt")) if may_lose_disk else "intact"
+    options: tuple[Tables, ...] = (
+        {"kind": "coord_crash", "target": many, "power_loss": rng.random() < 0.5},
+        {"kind": "coord_crash", "target": few, "power_loss": True, "disk": disk},
+        {
+            "kind": "coord_stall",
+            "target": many,
+            "what": rng.choice(("process", "disk", "disk_full")),
+        },
+        {"kind": "coord_partition", "sides": [few, ["rest"]]},
+        {"kind": "coord_partition", "sides": [["leader"], ["follower"], ["rest"]]},
+    )
+    return rng.choice(options) | {"for_s": draft.seconds(0.05, 2 * draft.limit_s)}

@@ -1,0 +1,183 @@
+"""What each mode draws. A seed and a mode name one scenario, on any machine."""
+
+import random
+from collections.abc import Callable
+from typing import NamedTuple
+
+from firstfault.sim.fuzz import kinds
+from firstfault.sim.fuzz.draft import (
+    BRIEF_JOB,
+    BRIEF_TIMING,
+    Draft,
+    Tables,
+    small_job,
+    small_timing,
+)
+
+OVERLAPPING = "two or three at once"
+EARLY = "before the first step"
+CLASSES = (*kinds.LASTING, OVERLAPPING, EARLY)
+
+HARMLESS_S = 600.0  # so 144 seeds are 24 hours
+DISTURBANCES = 7  # in each of them, so 1,008 in all
+
+PHASES = ("compute", "allreduce", "commit")
+MOMENTS = ("injected", "first_symptom", "root_acked", "verdict", "plan", "resync", "recovered")
+
+
+class Case(NamedTuple):
+    label: str  # its row in the table of results
+    tables: Tables  # a scenario file's contents
+
+
+def draw(mode: str, seed: int) -> Case:
+    label, draft = MODES[mode](random.Random(f"{mode}/{seed}"), seed)
+    return Case(label, {"name": f"{mode}-{seed}", "about": label, "seed": seed, **draft.tables})
+
+
+def _attribution(rng: random.Random, seed: int) -> tuple[str, Draft]:
+    """One class of incident among decoys. It must get the exact answer, and be recovered from."""
+    label = CLASSES[seed % len(CLASSES)]
+    count = rng.choice((2, 3)) if label == OVERLAPPING else 1
+    while True:
+        draft = Draft(rng, small_job(rng), small_timing(rng))
+        if incidents := _independent(draft, label, count):
+            break
+    _add_incidents(draft, label, incidents)
+    draft.tables["expect"] |= {"plans": [1, count], "final_replicas": draft.job.dp}
+    roots = sum(len(incident.hosts) for incident in incidents)
+    draft.tables["job"]["spares"] = roots + rng.choice((0, len(draft.job.hosts) // 2))
+    _allow_time(draft)
+    return label, draft
+
+
+def _brief(rng: random.Random, seed: int) -> tuple[str, Draft]:
+    """The same classes on 24,576 ranks. A run ends with its verdicts."""
+    label = CLASSES[seed % len(CLASSES)]
+    layout = rng.choice(("replica_major", "stage_major"))
+    draft = Draft(rng, BRIEF_JOB | {"layout": layout}, dict(BRIEF_TIMING))
+    while not (incidents := _independent(draft, label, 2 if label == OVERLAPPING else 1)):
+        pass
+    _add_incidents(draft, label, incidents)
+    _allow_time(draft)
+    return label, draft
+
+
+def _independent(draft: Draft, label: str, count: int) -> list[kinds.Lasting]:
+    """Overlapping faults hit different replicas and spare one, so that no plan hides a fault."""
+    names = list(kinds.ON_ONE_HOST)
+    drawn = [
+        kinds.lasting(draft, label if label in kinds.LASTING else draft.rng.choice(names))
+        for _ in range(count)
+    ]
+    hit = [replica for incident in drawn for replica in draft.replicas(incident.hosts)]
+    return drawn if count == 1 or len(set(hit)) == len(hit) < draft.job.dp else []
+
+
+def _add_incidents(draft: Draft, label: str, incidents: list[kinds.Lasting]) -> None:
+    rng, first_s = draft.rng, draft.seconds(0, 2 * draft.step_s)
+    expected: list[Tables] = draft.tables["expect"].setdefault("incident", [])
+    for incident in incidents:
+        gap_s = rng.choice((0, 0.003, draft.seconds(0, 1.2 * draft.limit_s))) if expected else 0
+        when: Tables = {"at_s": round(first_s + gap_s, 3)}
+        if label == EARLY:
+            when = {"on": "launch", "delay_s": draft.seconds(0.01, draft.step_s)}
+        elif incident.hosts and rng.random() < 0.5:
+            when["step_phase"] = rng.choice(PHASES)
+        name = draft.add(incident.fault, when)
+        expected.append({"faults": [name], "accept": incident.accept})
+    draft.tables["fault"][0]["storm"] = True
+    draft.tables["storm"] = {"events": 200, "burst_share": 1.0, "burst_s": 0.5}
+    roots = [host for incident in incidents for host in incident.hosts]
+    for _ in range(rng.choice((0, 1, 1, 2, 3))):
+        host = rng.choice(roots) if roots and rng.random() < 0.3 else draft.host()
+        at_s = draft.seconds(0, first_s + rng.choice((0, draft.limit_s)))
+        draft.add(kinds.decoy(draft, host), {"at_s": at_s})
+
+
+def _everything(rng: random.Random, seed: int) -> tuple[str, Draft]:
+    """Any fault at any moment of another's recovery. The job must be whole once they stop."""
+    draft = Draft(rng, small_job(rng), small_timing(rng))
+    first = kinds.lasting(draft, rng.choice(list(kinds.LASTING)))
+    names = [draft.add(first.fault, {"at_s": draft.seconds(0, 12 * draft.step_s)})]
+    lost = len(first.hosts)
+    for _ in range(rng.randint(1, 5)):
+        when: Tables = {"on": rng.choice(MOMENTS), "of": rng.choice(names)}
+        when["delay_s"] = rng.choice((0.0, 0.0, 0.002, draft.seconds(0, draft.limit_s)))
+        fault, hosts = _any_fault(draft, first)
+        if fault["kind"] == "stale_rejoin":
+            when = {"on": rng.choice(("resync", "recovered")), "of": names[0]}
+        elif when["on"] == "root_acked" and first.fault["kind"] != "gpu_fatal":
+            when["on"] = "injected"
+        name = draft.add(fault, when)
+        if hosts:
+            names.append(name)
+        lost += hosts
+    draft.tables["job"]["spares"] = rng.choice((0, 1, len(draft.job.hosts) // 2))
+    draft.tables["job"]["spare_arrivals"] = [
+        {"at_s": draft.seconds(0, 12 * draft.step_s + 3 * draft.limit_s), "count": 2 * lost + 1}
+    ]
+    draft.tables["policy"] = {"swap": rng.choice(("replica", "root")), "max_full_restarts": 20}
+    draft.tables["expect"]["final_replicas"] = draft.job.dp
+    _allow_time(draft)
+    return "everything", draft
+
+
+def _any_fault(draft: Draft, first: kinds.Lasting) -> tuple[Tables, int]:
+    """A fault, and how many hosts it may cost."""
+    rng, roll = draft.rng, draft.rng.random()
+    if roll < 0.35:
+        kept = all(fault.get("disk", "intact") == "intact" for fault in draft.tables["fault"])
+        return kinds.coordinator_trouble(draft, may_lose_disk=kept), 0
+    if roll < 0.45:
+        return kinds.decoy(draft, draft.host()), 0
+    if roll < 0.52:
+        fault = kinds.blip(draft)
+        return fault, draft.job.hosts_per_rack  # it can prolong a stall that has already begun
+    if roll < 0.6 and first.hosts and first.fault["kind"] != "rank_crash":
+        return {"kind": "stale_rejoin", "target": first.hosts[:1]}, 0
+    drawn = kinds.lasting(draft, rng.choice(list(kinds.LASTING)))
+    fault = drawn.fault
+    if len(drawn.hosts) == 1 and fault["kind"] != "switch_down":
+        place = rng.choice([*first.hosts, draft.host()])
+        fault["target"] = [rng.choice((drawn.hosts[0], f"holder:{place}", f"donor:{place}"))]
+    if drawn.hosts and rng.random() < 0.4:
+        fault["for_s"] = draft.seconds(0.5 * draft.limit_s, 3 * draft.limit_s)
+    return fault, len(drawn.hosts)
+
+
+def _harmless(rng: random.Random, seed: int) -> tuple[str, Draft]:
+    """Ten minutes on 64 hosts, with disturbances that the job rides out. Nothing may happen."""
+    pp, dp = rng.choice(((8, 8), (16, 4), (4, 16)))
+    job = {"tp": 2, "pp": pp, "dp": dp, "ranks_per_host": 2, "hosts_per_rack": 8}
+    timing = {"step_s": 2.0, "collective_timeout_s": rng.choice((6.0, 6.0, 30.0))}
+    draft = Draft(rng, job | {"layout": rng.choice(("replica_major", "stage_major"))}, timing)
+    slot_s = HARMLESS_S / DISTURBANCES
+    for turn in range(DISTURBANCES):
+        at_s = draft.seconds(turn * slot_s, (turn + 1) * slot_s - 1.5 * draft.limit_s)
+        roll = rng.random()
+        if roll < 0.6:
+            draft.add(kinds.blip(draft), {"at_s": at_s})
+        elif roll < 0.7:
+            draft.add(kinds.coordinator_trouble(draft, may_lose_disk=False), {"at_s": at_s})
+        else:
+            draft.add(kinds.decoy(draft, draft.host()), {"at_s": at_s})
+    draft.tables["expect"] = {"plans": [0, 0], "final_replicas": dp}
+    draft.tables["duration_s"] = HARMLESS_S
+    return "harmless", draft
+
+
+def _allow_time(draft: Draft) -> None:
+    """Enough for each fault to end, be found and be recovered from, one after another."""
+    timing, faults = draft.job.timing, draft.tables["fault"]
+    each_s = 3 * draft.limit_s + 3 * timing.resync_s + 6 * draft.step_s + 10
+    own_s = (f.get(key, 0) for f in faults for key in ("at_s", "delay_s", "for_s", "lag_s"))
+    draft.tables["duration_s"] = float(round(sum(own_s) + each_s * len(faults)))
+
+
+MODES: dict[str, Callable[[random.Random, int], tuple[str, Draft]]] = {
+    "attribution": _attribution,
+    "everything": _everything,
+    "harmless": _harmless,
+    "brief": _brief,
+}

@@ -1,0 +1,55 @@
+"""Sums a batch of results into a table, by class of fault."""
+
+from collections.abc import Iterator, Sequence
+from statistics import median
+
+from firstfault.sim.fuzz import baselines
+from firstfault.sim.fuzz.modes import CLASSES
+from firstfault.sim.fuzz.trial import Result
+
+COLUMNS = (
+    "class", "runs", "failed", "incidents", "exact", "innocent blamed",
+    *baselines.NAMES, "verdict, median / max s",
+)  # fmt: skip
+
+
+def accuracy(results: Sequence[Result]) -> Iterator[tuple[str, ...]]:
+    """Rows under COLUMNS. A baseline scores when it names any one of the faulty hosts."""
+    for label in CLASSES:
+        if alike := [result for result in results if result.label == label]:
+            yield _row(label, alike)
+    yield _row("all", results)
+
+
+def summary(results: Sequence[Result]) -> str:
+    failed = sum(bool(result.violations) for result in results)
+    hours = sum(result.simulated_s for result in results) / 3600
+    faults = sum(result.faults for result in results)
+    return (
+        f"{'FAILED' if failed else 'ok'}: {failed:,} of {len(results):,} runs failed; "
+        f"{faults:,} faults in {hours:,.2f} simulated hours"
+    )
+
+
+def _row(label: str, results: Sequence[Result]) -> tuple[str, ...]:
+    incidents = sum(result.incidents for result in results)
+    guessed = [result.baselines for result in results if result.baselines]
+    times = [result.verdict_s for result in results if result.verdict_s is not None]
+    return (
+        label,
+        f"{len(results):,}",
+        f"{sum(bool(result.violations) for result in results):,}",
+        f"{incidents:,}",
+        _share(sum(result.exact for result in results), incidents),
+        f"{sum(result.blamed_innocent for result in results):,}",
+        *(
+            _share(sum(hits[index] for hits in guessed), len(guessed))
+            for index in range(len(baselines.NAMES))
+        ),
+        f"{median(times):.2f} / {max(times):.2f}" if times else "-",
+    )
+
+
+def _share(part: int, whole: int) -> str:
+    """Rounded down, so that 100% means all."""
+    return f"{part * 10_000 // whole / 100:g}%" if whole else "-"

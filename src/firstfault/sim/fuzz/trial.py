@@ -1,0 +1,133 @@
+"""Runs one drawn scenario, scores it, and makes a failing one smaller."""
+
+import math
+from collections.abc import Callable, Iterator
+
+from msgspec import Struct
+
+from firstfault.config.loading import validate
+from firstfault.sim.checker import violations
+from firstfault.sim.checker.expectations import expectations_hold
+from firstfault.sim.checker.run import Run
+from firstfault.sim.checker.verdicts import causes
+from firstfault.sim.fuzz import baselines, modes
+from firstfault.sim.fuzz.draft import Tables
+from firstfault.sim.scenario import Scenario
+from firstfault.sim.virtual.run import play
+from firstfault.sim.virtual.world import World
+
+HINDSIGHT_S = 1.0  # the baselines also get the errors of this long after the verdict
+IDLE_STEPS = 6  # a job that has not stepped for this many steps' time is not training
+
+
+class Result(Struct, frozen=True):
+    seed: int
+    label: str
+    violations: list[str]
+    incidents: int  # that have an exact answer
+    exact: int  # those that got it
+    baselines: tuple[bool, ...]  # whether each named a faulty host; () if there is none to name
+    verdict_s: float | None  # from the first lasting fault to the first verdict
+    faults: int  # that fired
+    simulated_s: float
+
+    @property
+    def blamed_innocent(self) -> bool:
+        return any(violation.startswith("blame:") for violation in self.violations)
+
+
+def trial(mode: str, seed: int) -> Result:
+    case = modes.draw(mode, seed)
+    return score(mode, case.label, case.tables)
+
+
+def score(mode: str, label: str, tables: Tables) -> Result:
+    scenario = validate(tables, Scenario, tables["name"])
+    world = play(scenario, over=_ENDINGS.get(mode))
+    run = Run(scenario, world.observer.history)
+    # Triggers are drawn blind, so one that never fires says nothing about the system.
+    found = [text for text in violations(run) if not text.startswith("triggers:")]
+    if mode == "brief":
+        found = [text for text in found if not text.startswith("traffic:")]
+    elif not _training(world):
+        found.append("liveness: the job is not training at the end")
+    real = causes(run, math.inf)
+    began_s = real[0].at_s if real else 0.0
+    verdict_s = run.judgements[0].at_s if run.judgements else None
+    faulty = {host for hit in real if hit.fault.kind != "common_cause" for host in hit.targets}
+    guesses: tuple[str, ...] = ()
+    if faulty and scenario.expect.incidents:
+        end_s = math.inf if verdict_s is None else run.zero_s + verdict_s + HINDSIGHT_S
+        guesses = baselines.guesses(world.trace, run.zero_s + began_s, end_s)
+    return Result(
+        seed=scenario.seed,
+        label=label,
+        violations=found,
+        incidents=len(scenario.expect.incidents),
+        exact=sum(_exact(run)),
+        baselines=tuple(guess in faulty for guess in guesses),
+        verdict_s=None if verdict_s is None else verdict_s - began_s,
+        faults=len(run.faults),
+        simulated_s=world.scheduler.now_s - run.zero_s,
+    )
+
+
+def shrink(mode: str, result: Result) -> tuple[Tables, Result]:
+    """Drops whatever the failure does not need: the same check must still fail first."""
+    tables, check = modes.draw(mode, result.seed).tables, result.violations[0].partition(":")[0]
+    shrunk = mode != "brief"  # each try would take minutes
+    while shrunk:
+        shrunk = False
+        for smaller in _smaller(tables):
+            again = score(mode, result.label, smaller)
+            if again.violations and again.violations[0].startswith(f"{check}:"):
+                tables, result, shrunk = smaller, again, True
+                break
+    return tables, result
+
+
+def _smaller(tables: Tables) -> Iterator[Tables]:
+    faults = tables["fault"]
+    needed = {name for each in tables["expect"].get("incident", ()) for name in each["faults"]}
+    needed.update(fault.get("of") for fault in faults)
+    for fault in reversed(faults):
+        if fault["id"] not in needed:
+            yield tables | {"fault": [other for other in faults if other is not fault]}
+    for key in ("network", "clock"):
+        if key in tables:
+            yield {name: table for name, table in tables.items() if name != key}
+
+
+def _exact(run: Run) -> Iterator[bool]:
+    expect = run.scenario.expect
+    for incident in expect.incidents:
+        alone = type(expect)(incident=[incident])
+        scenario = run.scenario.model_copy(update={"expect": alone})
+        yield not any(expectations_hold(Run(scenario, run.history)))
+
+
+def _training(world: World) -> bool:
+    idle_s = world.scheduler.now_s - world.observer.stepped_s
+    return idle_s < IDLE_STEPS * world.job.timing.step_s
+
+
+def _settled(world: World) -> bool:
+    """No fault is to come, and the whole job has trained for longer than any could hide."""
+    timing, state, observer = world.job.timing, world.state, world.observer
+    if world.injector.wake_at < math.inf or world.nature.busy or state.unproven or state.held():
+        return False
+    return observer.stepped_s - observer.disturbed_s > timing.stall_limit_s + 2 * timing.step_s
+
+
+def _judged(world: World) -> bool:
+    fired, now_s = world.injector.fired, world.scheduler.now_s
+    names = [name for each in world.scenario.expect.incidents for name in each.faults]
+    answered = all(name in fired and fired[name].incident for name in names)
+    return answered and now_s > world.observer.ruled_s + HINDSIGHT_S
+
+
+_ENDINGS: dict[str, Callable[[World], bool]] = {
+    "attribution": _settled,
+    "everything": _settled,
+    "brief": _judged,
+}

@@ -1,0 +1,115 @@
+"""Holds each verdict of a virtual run against the truth.
+
+- Every event in its bundle is one that the named host's agent really made.
+- No root is offered for a symptom that happened before each of that root's faults.
+- Every link of its chain is real.
+- Its bundle gives the same bytes when the events come shuffled and repeated.
+
+That no innocent host is blamed needs no trace, so the checker holds every run to it.
+"""
+
+import random
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from firstfault.attribution.rules import attribute
+from firstfault.attribution.verdict import Finding, Link, to_json
+from firstfault.evidence.batch import unseal
+from firstfault.evidence.events import Event
+from firstfault.job import channels
+from firstfault.sim.checker.run import Judgement, Run
+from firstfault.sim.checker.verdicts import causes
+from firstfault.sim.history import History
+from firstfault.sim.oracle.trace import Trace, Truth
+from firstfault.sim.scenario import Scenario
+
+Truths = dict[tuple[str, int], Truth]
+
+
+def objections(scenario: Scenario, history: History, trace: Trace) -> Iterator[str]:
+    run = Run(scenario, history)
+    urgent = (batch for _, batch in trace.sealed if batch.lane == "urgent")
+    made = {event.id: event for batch in urgent for event in unseal(batch)} if trace.truths else {}
+    for judged, truths in zip(run.judgements, trace.truths, strict=False):
+        for objection in _against(run, judged, trace, truths, made):
+            yield f"verdict {judged.number} {objection}"
+
+
+def _against(
+    run: Run, judged: Judgement, trace: Trace, truths: Truths, made: dict[str, Event]
+) -> Iterator[str]:
+    events = {each.id: each for event in judged.bundle.events for each in (event, *event.relayed)}
+    for event in events.values():
+        if made.get(event.id) != event:
+            yield f"rests on event {event.id}, which no agent made"
+    for finding in judged.verdict.findings:
+        yield from _cause_after_symptom(run, judged, finding, trace, events)
+        for link in finding.chain:
+            if missing := [cited for cited in link.events if cited not in events]:
+                yield f"cites event {missing[0]}, which is not in its bundle"
+            elif flaw := _flaw(link, events, truths):
+                yield f"has a false link, {link.text!r}: {flaw}"
+    if not _replays_in_any_order(judged, random.Random(run.scenario.seed)):
+        yield "changes when its events are shuffled and repeated"
+
+
+def _cause_after_symptom(
+    run: Run, judged: Judgement, finding: Finding, trace: Trace, events: dict[str, Event]
+) -> Iterator[str]:
+    if finding.outcome != "attributed":
+        return
+    onsets = [trace.onsets[hit.fault.id] for hit in causes(run, judged.at_s)]
+    pasts = [
+        trace.past(onset.processes[host], onset.position)
+        for onset in onsets
+        for host in finding.hosts
+        if host in onset.processes
+    ]
+    for name in finding.explains:
+        event = events.get(name)
+        if event is None:
+            yield f"explains event {name}, which is not in its bundle"
+            continue
+        # Storm lines are not in the trace. Two ranks of a host may print one line at one time.
+        prints = trace.symptoms.get((event.host, event.wall_ns, event.text), [])
+        if pasts and prints and all(at < past.get(by, 0) for by, at in prints for past in pasts):
+            yield f"offers {', '.join(finding.hosts)} for {name}, which happened before its fault"
+
+
+def _flaw(link: Link, events: dict[str, Event], truths: Truths) -> str:
+    if link.kind == "record" and not any(events[name].host == link.host for name in link.events):
+        return "it cites no event of that host"
+    if link.kind == "waits":
+        return _false_wait(link, truths)
+    if link.kind == "twin" and link.rank is not None and (link.host, link.rank) not in truths:
+        return f"rank {link.rank} never ran on {link.host}"
+    return ""
+
+
+def _false_wait(link: Link, truths: Truths) -> str:
+    """A wait that has since ended is real if the waiter did get to that operation."""
+    if link.rank is None or link.op is None or (link.host, link.rank) not in truths:
+        return f"rank {link.rank} never ran that operation on {link.host}"
+    op, waiter = link.op, truths[link.host, link.rank].progress
+    members = channels.members(op.channel)
+    if link.rank not in members or (link.on_rank is not None and link.on_rank not in members):
+        return "they do not share that operation"
+    if op not in waiter.pending:
+        never_entered = waiter.done.get(op.channel, op.seq) < op.seq
+        return f"rank {link.rank} has not entered it" if never_entered else ""
+    awaited = truths.get((link.on_host or "", -1 if link.on_rank is None else link.on_rank))
+    if awaited and awaited.progress.view == waiter.view:
+        if awaited.progress.done.get(op.channel, 0) >= op.seq and awaited.alive:
+            return f"rank {link.on_rank} had completed it"
+    return ""
+
+
+def _replays_in_any_order(judged: Judgement, rng: random.Random) -> bool:
+    bundle = judged.bundle
+    events = [*bundle.events, *(event for event in bundle.events if rng.random() < 0.3)]
+    silences = list(bundle.silences)
+    rng.shuffle(events)
+    rng.shuffle(silences)
+    verdict = attribute(replace(bundle, events=tuple(events), silences=tuple(silences)))
+    return verdict is not None and to_json(verdict) == to_json(judged.verdict)

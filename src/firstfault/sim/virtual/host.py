@@ -1,0 +1,229 @@
+"""A host: its kernel, its agent, its ranks and what it keeps on disk."""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from typing import TYPE_CHECKING
+
+from firstfault.agent.contract import Memory, Ping, Pong, Progress
+from firstfault.evidence.batch import Batch
+from firstfault.job.view import View
+from firstfault.sim import history as seen
+from firstfault.sim import lines
+from firstfault.sim.physics import EVERY_GPU, Act
+from firstfault.sim.rank.messages import Message
+from firstfault.sim.storm import Noise
+from firstfault.sim.virtual.agent import AgentProcess
+from firstfault.sim.virtual.rank import RankProcess
+from firstfault.sim.virtual.scheduler import Machine, Process
+
+if TYPE_CHECKING:
+    from firstfault.sim.virtual.world import World
+
+CONNECT_S = 0.5  # a sender keeps trying this long to reach a rank that is not up yet
+MAX_EARLY_MESSAGES = 4096  # that wait on one host for such ranks
+NOISE_TICK_S = 0.05  # noise is printed in lumps at most this often
+
+
+class Kernel(Process):
+    """One boot of a host. Its timer prints the host's noise."""
+
+    def __init__(self, host: Host) -> None:
+        super().__init__(host, f"{host.name}'s kernel")
+        self._host = host
+
+    def tick(self) -> None:
+        host, now_s = self._host, self._host.scheduler.now_s
+        for printed in host.noise.due(now_s, next(iter(host.ranks), 0)):
+            host.world.observer.add(seen.Offered, len(printed.lines))
+            host.print(printed.lines, None, printed.epoch)
+        self.arm(max(host.noise.wake_at, now_s + NOISE_TICK_S) - host.booted_s)
+
+
+class Host(Machine):
+    def __init__(self, world: World, name: str, storm_share: int) -> None:
+        self.rng = world.random(name)
+        super().__init__(world.scheduler, name, self.rng.uniform(100, 10_000))
+        self.world = world
+        self.wall_offset_ns = world.physics.wall_offset_ns(name)
+        self.noise = Noise(world.scenario, name, storm_share, world.scheduler.now_s)
+        self.kernel = Kernel(self)
+        self.agent: AgentProcess | None = None
+        self.ranks: dict[int, RankProcess] = {}  # that are alive
+        self.started: dict[tuple[int, int], RankProcess] = {}  # by the agent, since the boot
+        self.first_ranks: list[RankProcess] = []  # of its first epoch
+        self.view = View()  # the latest that the agent announced
+        self.memory: Memory | None = None
+        self.synced_memory: Memory | None = None
+        self.spool: dict[tuple[int, str, int], Batch] = {}
+        self._settings: list[tuple[int, int, View]] = []  # of the ranks that ran at a power loss
+        self._unread: list[Callable[[], None]] = []  # log lines that wait for an agent
+        self._early: deque[tuple[float, int, Message, str, int]] = deque(maxlen=MAX_EARLY_MESSAGES)
+        self._frozen_s = 0.0
+        self._nudged: AgentProcess | None = None
+
+    def start_agent(self) -> None:
+        if self.agent is None:
+            self.agent = AgentProcess(self)
+            unread, self._unread = self._unread, []
+            for read in unread:
+                read()
+            self.agent.soon(self.agent.tick)
+            self.kernel.soon(self.kernel.tick)
+
+    def kill_agent(self) -> None:
+        if self.agent:
+            self.agent.alive, self.agent = False, None
+
+    def power_off(self) -> None:
+        self._settings = [(p.rank, p.generation, p.core.latest) for p in self.ranks.values()]
+        for process in list(self.ranks.values()):
+            process.alive = False
+            self._bury(process)
+        self.kill_agent()
+        self.kernel.alive = False
+        self.memory, self.backlog = self.synced_memory, None
+        for volatile in (self.spool, self._unread, self._early):
+            volatile.clear()
+        self.world.network.forget(self.name)
+
+    def power_on(self) -> None:
+        """Its init system starts the ranks that it last ran, and the agent knows none of them."""
+        self.booted_s = self.scheduler.now_s
+        self.kernel = Kernel(self)
+        self.started.clear()
+        while self.noise.due(self.scheduler.now_s):
+            pass  # what it would have printed while it was off
+        self.start_agent()
+        for settings in self._settings:
+            self._spawn(*settings)
+
+    def freeze(self) -> None:
+        self._frozen_s = self.scheduler.now_s
+        super().freeze()
+
+    def thaw(self) -> None:
+        if self.backlog is not None:
+            super().thaw()
+            paused_s = self.scheduler.now_s - self._frozen_s
+            for process in list(self.ranks.values()):
+                process.carry_out(process.core.resumed(paused_s, self.now()))
+
+    def suffer(self, act: Act, next_step: int) -> None:
+        struck = [p for p in self.ranks.values() if act.gpu in (p.gpu, EVERY_GPU)]
+        if act.do == "kernel_log":
+            self.print([lines.render(act.what, self.name, self.now().mono_s, act.gpu, 4000)])
+        else:
+            for process in struck:
+                process.suffer(act, next_step)
+
+    def set_pace(self, factor: float) -> None:
+        for process in list(self.ranks.values()):
+            process.carry_out(process.core.slow(factor, self.now()))
+
+    def announce(self, view: View) -> None:
+        self.view = view
+        for process in self.started.values():
+            process.soon(process.learn, view, self.world.trace.position())
+
+    def start_rank(self, rank: int, generation: int) -> None:
+        self.world.observer.add(seen.Started, self.name, (rank,), generation)
+        self.world.observer.cue(self.world.injector.launched)
+        process = self.started[rank, generation] = self._spawn(rank, generation, self.view)
+        if not self.first_ranks or self.first_ranks[0].generation == generation:
+            self.first_ranks.append(process)
+
+    def stop_rank(self, rank: int, generation: int) -> None:
+        process = self.started.get((rank, generation))
+        if process and process.alive:
+            process.kill()
+        else:
+            self.kernel.soon(self._reap, rank, generation, None)
+
+    def progress(self, rank: int, generation: int) -> Progress | None:
+        process = self.started.get((rank, generation))
+        return process.core.progress() if process else None
+
+    def deliver(self, to: list[tuple[str, int]], message: Message, sender: str, sent: int) -> None:
+        for _, rank in to:
+            if process := self.ranks.get(rank):
+                if sent:
+                    self.world.trace.message(sender, sent, process.name)
+                process.receive(message)
+            elif self.kernel.alive:
+                self._early.append((self.scheduler.now_s, rank, message, sender, sent))
+
+    def on_datagram(self, source: str, message: Ping | Pong | None, sent: int) -> None:
+        if agent := self.agent:
+            if message is None:
+                agent.carry_out(agent.core.on_refused(source, self.now()))
+            else:
+                self.world.trace.message(source, sent, self.name)
+                agent.carry_out(agent.core.on_datagram(source, message, self.now()))
+        elif isinstance(message, Ping):
+            self.world.network.probe(self.name, source, None)
+
+    def print(
+        self,
+        text: list[str],
+        by: RankProcess | None = None,
+        epoch: int | None = None,
+        symptom: int | None = None,
+    ) -> None:
+        """`symptom` is the position in the trace of a line that is one."""
+        if by and self.started.get((by.rank, by.generation)) is not by:
+            return  # no agent follows a stray's log
+        if self.agent is None:
+            self._unread.append(partial(self.print, text, by, epoch, symptom))
+            return
+        now, trace = self.now(), self.world.trace
+        if by and symptom is not None:
+            trace.symptoms.setdefault((self.name, now.wall_ns, text[0]), []).append(
+                (by.name, symptom)
+            )
+            trace.message(by.name, symptom + 1, self.name)
+        source = (by.rank, by.generation) if by else None
+        self.agent.carry_out(self.agent.core.on_lines(text, now, source, epoch))
+
+    def nudge_agent(self) -> None:
+        """A rank has news for the agent. One look serves all that have it at this instant."""
+        if self.agent and self._nudged is not self.agent:
+            self._nudged = self.agent
+            self.agent.soon(self._look, self.agent)
+
+    def exited(self, process: RankProcess, code: int) -> None:
+        if self._bury(process) and self.agent:
+            self.agent.soon(self._reap, process.rank, process.generation, code)
+
+    def _look(self, agent: AgentProcess) -> None:
+        self._nudged = None
+        agent.look()
+
+    def _reap(self, rank: int, generation: int, code: int | None) -> None:
+        if self.agent:
+            self.agent.carry_out(self.agent.core.on_exit(rank, generation, code, self.now()))
+
+    def _bury(self, process: RankProcess) -> bool:
+        """Whether it was one that the agent started."""
+        del self.ranks[process.rank]
+        known = self.started.get((process.rank, process.generation)) is process
+        if known:
+            self.world.observer.add(seen.Exited, self.name, (process.rank,), process.generation)
+        return known
+
+    def _spawn(self, rank: int, generation: int, view: View) -> RankProcess:
+        if rank in self.ranks:
+            self.ranks[rank].kill()
+        process = self.ranks[rank] = RankProcess(self, rank, generation, view)
+        process.soon(self._boot, process)
+        return process
+
+    def _boot(self, process: RankProcess) -> None:
+        process.boot()
+        self.world.nature.hold(self)
+        since_s, to = self.scheduler.now_s - CONNECT_S, [(self.name, process.rank)]
+        for at_s, rank, message, sender, sent in list(self._early):
+            if rank == process.rank and at_s >= since_s:
+                self.deliver(to, message, sender, sent)

@@ -1,0 +1,160 @@
+"""Carries out the injector's changes, and the physical model's acts, in virtual time."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+from firstfault.rank import checkpoints
+from firstfault.sim import faults, stale
+from firstfault.sim import history as seen
+from firstfault.sim.injector import Arrival, Change
+from firstfault.sim.physics import Act
+from firstfault.sim.rank import effects, zombie
+from firstfault.sim.virtual.scheduler import Machine, Process
+
+if TYPE_CHECKING:
+    from firstfault.sim.virtual.host import Host
+    from firstfault.sim.virtual.rank import RankProcess
+    from firstfault.sim.virtual.world import World
+
+
+class Nature(Process):
+    def __init__(self, world: World) -> None:
+        super().__init__(Machine(world.scheduler, "nature"), "nature")
+        self._world = world
+        self._armed: dict[str, Change] = {}  # faults that wait for a step phase
+        self._last_act_s = 0.0
+
+    @property
+    def busy(self) -> bool:
+        """Whether a fault that has begun has yet to do all that it does."""
+        return self._world.scheduler.now_s <= self._last_act_s
+
+    def recheck(self) -> None:
+        self.arm(self._world.injector.wake_at)
+
+    def tick(self) -> None:
+        for change in self._world.injector.due(self._world.scheduler.now_s):
+            if isinstance(change, Arrival):
+                self._world.add_hosts(change.hosts)
+            else:
+                self._apply(change)
+        self.recheck()
+
+    def hold(self, host: Host) -> None:
+        """Makes the host's rank stop at the phase that the first armed fault waits for."""
+        for change in self._armed.values():
+            fault = self._world.scenario.fault(change.fault)
+            if fault.step_phase and host.name in change.targets:
+                for process in self._struck(fault, host)[:1]:
+                    process.carry_out(process.core.hold(fault.step_phase, host.now()))
+                return
+
+    def reached(self, host: Host, process: RankProcess, phase: str) -> None:
+        world = self._world
+        for change in list(self._armed.values()):
+            if (
+                host.name in change.targets
+                and world.scenario.fault(change.fault).step_phase == phase
+            ):
+                del self._armed[change.fault]
+                world.injector.reached(change.fault, world.scheduler.now_s)
+        self.tick()
+        process.soon(process.release)
+
+    def _struck(self, fault: faults.Fault, host: Host) -> list[RankProcess]:
+        gpu = fault.gpu if isinstance(fault, faults.RankFault) else None
+        return [process for process in host.ranks.values() if gpu in (None, process.gpu)]
+
+    def _apply(self, change: Change) -> None:
+        world, fault = self._world, self._world.scenario.fault(change.fault)
+        hosts = [world.hosts[name] for name in change.targets if name in world.hosts]
+        world.observer.disturbed_s = world.scheduler.now_s
+        if change.stage == "arm":
+            self._armed[change.fault] = change
+            for host in hosts:
+                host.kernel.soon(self.hold, host)
+            return
+        if change.stage == "begin":
+            world.observer.add(seen.Fired, change.fault, change.targets)
+            world.trace.fault(change.fault, {h.name: self._processes(fault, h) for h in hosts})
+        elif change.stage == "end":
+            world.observer.add(seen.Lifted, change.fault)
+        for host in world.hosts.values() if change.stage == "storm" else hosts:
+            host.noise.apply(change, world.scheduler.now_s)
+            host.kernel.soon(host.kernel.tick)
+        next_step = world.observer.step + 1
+        for act in world.physics.apply(change):
+            if act.after_s:
+                self._last_act_s = max(self._last_act_s, world.scheduler.now_s + act.after_s)
+                self.after(act.after_s, self._act, act, next_step)
+            else:
+                self._act(act, next_step)
+        self._conditions_changed(change, fault, hosts)
+
+    def _processes(self, fault: faults.Fault, host: Host) -> tuple[str, ...]:
+        ranks = tuple(process.name for process in self._struck(fault, host))
+        return ranks if isinstance(fault, faults.RankFault) else (host.name, *ranks)
+
+    def _conditions_changed(self, change: Change, fault: faults.Fault, hosts: list[Host]) -> None:
+        world = self._world
+        for name in change.targets:
+            world.machine(name).wall_offset_ns = world.physics.wall_offset_ns(name)
+        if isinstance(fault, faults.Straggler):
+            for host in hosts:
+                host.kernel.soon(host.set_pace, world.physics.slowdown(host.name))
+        if change.stage == "end":
+            world.network.release()
+            if isinstance(fault, faults.MgmtPartition | faults.SwitchDown):
+                world.reconnect(change.targets, world.scenario.coordinators)
+
+    def _act(self, act: Act, next_step: int) -> None:
+        world = self._world
+        match act.do:
+            case "freeze":
+                world.machine(act.on).freeze()
+            case "thaw":
+                world.machine(act.on).thaw()
+            case "kill_coordinator" if isinstance(act.fault, faults.CoordCrash):
+                world.coordinators[act.on].kill(act.fault)
+            case "start_coordinator":
+                world.coordinators[act.on].start()
+            case "power_off":
+                world.hosts[act.on].power_off()
+            case "power_on":
+                world.hosts[act.on].power_on()
+            case "kill_agent":
+                world.hosts[act.on].kill_agent()
+            case "start_agent":
+                world.hosts[act.on].kernel.soon(world.hosts[act.on].start_agent)
+            case "rejoin" if isinstance(act.fault, faults.StaleRejoin):
+                self._rejoin(world.hosts[act.on], act.fault)
+            case _:
+                host = world.hosts[act.on]
+                if host.kernel.alive and host.backlog is None:
+                    host.suffer(act, next_step)
+                else:
+                    host.kernel.soon(host.suffer, act, next_step)
+
+    def _rejoin(self, host: Host, fault: faults.StaleRejoin) -> None:
+        """The zombies know the job's current view and step, which is the worst case."""
+        world, view, step = self._world, self._world.state.view, self._world.observer.step
+        for action in fault.actions:
+            world.observer.add(seen.StaleAct, host.name, action)
+        for old in host.first_ranks:
+            for effect in zombie.acts(
+                world.job, old.core.sender, host.name, view, step, fault.actions
+            ):
+                if isinstance(effect, effects.Post):
+                    world.network.post(host, old.name, effect.to, effect.message)
+                elif isinstance(effect, checkpoints.Save):
+                    refused = world.checkpoints.refused
+                    world.checkpoints.handle(effect)
+                    accepted = world.checkpoints.refused == refused
+                    world.observer.add(seen.StaleAct, host.name, "commit_step", accepted)
+        ranks = [old.rank for old in host.first_ranks]
+        if ranks:
+            life = stale.Life(host.name, ranks, host.first_ranks[0].generation)
+            incarnation = host.rng.getrandbits(62)
+            for message in stale.reports(world.job, life, fault.actions, incarnation, host.now()):
+                world.network.report(host.name, world.scenario.coordinators, message)

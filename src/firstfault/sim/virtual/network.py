@@ -1,0 +1,122 @@
+"""The two networks.
+
+Rank messages are reliable and in order between two hosts, as over TCP: a cut holds them, and
+they arrive when it ends, unless their sender has lost power. Probes and management messages are
+lost in a cut, and otherwise as the scenario's [network] table says.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from itertools import groupby
+from operator import itemgetter
+from typing import TYPE_CHECKING
+
+from firstfault.agent.contract import Ping, Pong
+from firstfault.evidence.batch import Batch
+from firstfault.sim.rank.messages import Message
+
+if TYPE_CHECKING:
+    from firstfault.sim.virtual.host import Host
+    from firstfault.sim.virtual.world import World
+
+OVERTAKE_S = 0.03  # the most that a reordered message is held back
+
+_Parcel = tuple[list[tuple[str, int]], Message, str, int]  # to whom, what, who sent it, and when
+
+
+class Network:
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._scheduler = world.scheduler
+        self._physics = world.physics
+        self._table = world.scenario.network
+        self._delay_s = self._table.delay_ms / 1000
+        self._random = world.random("network").random
+        self._last_arrival_s: dict[tuple[str, str, bool], float] = {}
+        self._held: dict[tuple[str, str], list[_Parcel]] = {}
+
+    def post(
+        self, source: Host, sender: str, to: Iterable[tuple[str, int]], message: Message
+    ) -> None:
+        """Sends a rank's message. All that go to one host travel together."""
+        world, now_s = self._world, self._scheduler.now_s
+        sent = world.trace.position()
+        for name, ranks in groupby(to, itemgetter(0)):
+            parcel = (list(ranks), message, sender, sent)
+            if name == source.name:
+                self._scheduler.at(now_s, source.kernel, source.deliver, *parcel)
+            elif target := world.hosts.get(name):
+                at_s = self._in_order_s((source.name, name, True))
+                self._scheduler.at(at_s, world.nature, self._arrive, source.name, target, parcel)
+
+    def release(self) -> None:
+        """Lets through whatever is held on paths that are open again."""
+        for source, name in list(self._held):
+            if self._physics.training_open(source, name):
+                for parcel in self._held.pop((source, name)):
+                    self._arrive(source, self._world.hosts[name], parcel)
+
+    def forget(self, source: str) -> None:
+        self._held = {path: held for path, held in self._held.items() if path[0] != source}
+
+    def probe(self, source: str, name: str, message: Ping | Pong | None) -> None:
+        """Sends a datagram between agents. None is the kernel's answer that no agent listens."""
+        target = self._world.hosts.get(name)
+        if target and self._physics.training_open(source, name) and not self._lost():
+            sent = self._world.trace.position()
+            target.kernel.after(self._latency_s(), target.on_datagram, source, message, sent)
+
+    def report(self, host: str, to: Iterable[str], message: object) -> None:
+        """From an agent to coordinators."""
+        if not self._physics.management_open(host):
+            return
+        lag = self._physics.lag(host) if isinstance(message, Batch) else None
+        for name in to:
+            if lag is None:
+                self._manage(host, name, message)
+                continue
+            for _ in range(1 + (self._random() < lag.duplicate)):
+                late_s = lag.lag_s * (0.5 + self._random() if lag.reorder else 1.0)
+                self._manage(host, name, message, late_s)
+
+    def reply(self, coordinator: str, to: Iterable[str], message: object) -> None:
+        """From a coordinator to agents, or to its peers."""
+        physics, peers = self._physics, self._world.coordinators
+        for name in to:
+            if physics.coordinators_open(coordinator, name) if name in peers else (
+                physics.management_open(name)
+            ):  # fmt: skip
+                self._manage(coordinator, name, message)
+
+    def _manage(self, source: str, name: str, message: object, late_s: float = 0.0) -> None:
+        target = self._world.listener(name)
+        if target is None or self._lost():
+            return
+        sent, table = self._world.trace.position(), self._table
+        at_s = self._in_order_s((source, name, False)) + late_s
+        if table.reorder and self._random() < table.reorder:
+            at_s += self._random() * OVERTAKE_S
+        self._scheduler.at(at_s, target, target.receive, source, message, sent)
+        if table.duplicate and self._random() < table.duplicate:
+            again_s = at_s + self._random() * OVERTAKE_S
+            self._scheduler.at(again_s, target, target.receive, source, message, sent)
+
+    def _arrive(self, source: str, target: Host, parcel: _Parcel) -> None:
+        if self._physics.cut and not self._physics.training_open(source, target.name):
+            self._held.setdefault((source, target.name), []).append(parcel)
+        elif target.backlog is None:
+            target.deliver(*parcel)
+        else:
+            target.kernel.soon(target.deliver, *parcel)
+
+    def _lost(self) -> bool:
+        return bool(self._table.loss) and self._random() < self._table.loss
+
+    def _latency_s(self) -> float:
+        return self._delay_s * (0.5 + self._random())
+
+    def _in_order_s(self, path: tuple[str, str, bool]) -> float:
+        at_s = max(self._scheduler.now_s + self._latency_s(), self._last_arrival_s.get(path, 0.0))
+        self._last_arrival_s[path] = at_s
+        return at_s

@@ -1,0 +1,91 @@
+"""Watches a virtual run from outside: writes its history, and cues the injector."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
+
+from firstfault.evidence.batch import Batch
+from firstfault.recovery import records
+from firstfault.sim import history as seen
+from firstfault.sim.rank import effects
+
+if TYPE_CHECKING:
+    from firstfault.sim.virtual.world import World
+
+TOGETHER_S = 0.02  # ranks that apply a step this close together share one observation
+
+_StepKey = tuple[int, int, int, tuple[int, ...]]
+
+
+class Observer:
+    def __init__(self, world: World) -> None:
+        self.history = seen.History()
+        self.step = 0  # the highest applied in the latest lineage
+        self.stepped_s = 0.0  # when that was first applied
+        self.ruled_s = 0.0  # when the latest verdict was first seen
+        self.disturbed_s = 0.0  # when a fault last acted, or the view last changed
+        self._lineage = 0
+        self._world = world
+        self._scheduler = world.scheduler
+        self._injector = world.injector
+        self._slots = 0
+        self._applying: dict[_StepKey, list[tuple[float, int, int, int]]] = {}
+        self._recovered: set[tuple[int, int]] = set()
+
+    def add(self, kind: Callable[..., seen.Observation], *fields: Any) -> None:
+        self.history.add(kind(self._scheduler.now_s, *fields))
+
+    def cue(self, tell: Callable[..., None], *what: Any, **more: Any) -> None:
+        """Calls one of the injector's methods, whose last positional argument is the time."""
+        tell(*what, self._scheduler.now_s, **more)
+        self._world.nature.recheck()
+
+    def chosen(self, coordinator: str, slot: int, value: bytes) -> None:
+        self.add(seen.Chosen, coordinator, slot, value)
+        if slot < self._slots:
+            return
+        self._slots = slot + 1
+        entry = records.decode(value)
+        state, view = self._world.state, self._world.state.view
+        state.apply(entry)
+        if state.view is not view:
+            self.disturbed_s = self._scheduler.now_s
+        if isinstance(entry.record, records.Ruling):
+            self.ruled_s = self._scheduler.now_s
+            self._world.record_truth(entry.record.verdict)
+            self.cue(self._injector.verdict, entry.record.verdict)
+        if plan := records.plan_of(entry.record):
+            self.cue(self._injector.plan, plan)
+
+    def spooled(self, batch: Batch) -> None:
+        self._world.trace.sealed.append((self._scheduler.now_s, batch))
+        self.add(seen.Spooled, batch.count)
+
+    def acknowledged(self, batch: Batch) -> None:
+        self.add(seen.Acked, (seen.receipt(batch),))
+        if batch.lane == "urgent" and any(kind.startswith("hardware/") for kind in batch.kinds):
+            self.cue(self._injector.acked, batch.host)
+
+    def applied(self, step: effects.Applied) -> None:
+        now_s, key = self._scheduler.now_s, (step.lineage, step.view, step.step, step.members)
+        rows = self._applying.get(key)
+        if rows and now_s - rows[0][0] > TOGETHER_S:
+            self._flush(key)
+        self._applying.setdefault(key, []).append((now_s, step.rank, step.generation, step.state))
+        if (step.lineage, step.step) > (self._lineage, self.step):
+            self._lineage, self.step, self.stepped_s = step.lineage, step.step, now_s
+            self.cue(self._injector.first_step)
+            self.flush(before_s=now_s - TOGETHER_S)
+        life = self._world.topology.replica(step.rank), step.generation
+        if life not in self._recovered:
+            self._recovered.add(life)
+            self.cue(self._injector.recovered, *life)
+
+    def flush(self, before_s: float) -> None:
+        for key in [key for key, rows in self._applying.items() if rows[0][0] <= before_s]:
+            self._flush(key)
+
+    def _flush(self, key: _StepKey) -> None:
+        times, ranks, generations, states = zip(*self._applying.pop(key), strict=True)
+        self.history.add(seen.Applied(times[-1], *key, ranks, generations, states))

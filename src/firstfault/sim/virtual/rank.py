@@ -1,0 +1,124 @@
+"""The shell around a simulated rank."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from typing import TYPE_CHECKING
+
+from firstfault.agent.contract import METRIC_PREFIX
+from firstfault.job.view import View
+from firstfault.logs.classify import classify
+from firstfault.rank import checkpoints
+from firstfault.sim import history as seen
+from firstfault.sim.ailments import afflict
+from firstfault.sim.physics import Act
+from firstfault.sim.rank import effects
+from firstfault.sim.rank.messages import Message
+from firstfault.sim.virtual.scheduler import Process
+
+if TYPE_CHECKING:
+    from firstfault.sim.virtual.host import Host
+
+STORAGE_S = 0.005  # one request to the checkpoint store
+
+
+class RankProcess(Process):
+    def __init__(self, host: Host, rank: int, generation: int, view: View) -> None:
+        super().__init__(host, f"{host.name}/{rank}")
+        self._host = host
+        self._world = world = host.world
+        self.rank, self.generation = rank, generation
+        self.gpu = rank % world.job.ranks_per_host
+        self.core = world.cores.rank(
+            world.job,
+            rank,
+            view,
+            generation=generation,
+            process=host.rng.getrandbits(62),
+            host=host.name,
+            now=host.now(),
+            cascade_s=world.scenario.clock.cascade_ms / 1000,
+        )
+        self._state = self.core.state
+        self._noticed_epoch = -1
+        self._applied_view = -1
+
+    def boot(self) -> None:
+        """Takes on whatever already ails this host."""
+        physics, now = self._world.physics, self._host.now()
+        self.carry_out(self.core.slow(physics.slowdown(self._host.name), now))
+        for act in physics.standing(self._host.name, self.gpu):
+            self.suffer(act, self._world.observer.step + 1)
+
+    def suffer(self, act: Act, next_step: int) -> None:
+        if self.alive:
+            self.carry_out(afflict(self.core, act, next_step, self._host.now()))
+
+    def tick(self) -> None:
+        self.carry_out(self.core.tick(self._host.now()))
+
+    def receive(self, message: Message) -> None:
+        self.carry_out(self.core.on_message(message, self._host.now()))
+
+    def learn(self, view: View, sent: int) -> None:
+        self._world.trace.message(self._host.name, sent, self.name)
+        self.carry_out(self.core.on_view(view, self._host.now()))
+        self._host.nudge_agent()
+
+    def release(self) -> None:
+        self.carry_out(self.core.release(self._host.now()))
+        self._world.nature.hold(self._host)
+
+    def kill(self) -> None:
+        """SIGKILL. The kernel resets its connections."""
+        self.carry_out([self.core.resets(), effects.Exit(-9)])
+
+    def carry_out(self, todo: Iterable[effects.Effect]) -> None:
+        for effect in todo:
+            if type(effect) is effects.Post:
+                self._world.network.post(self._host, self.name, effect.to, effect.message)
+            else:
+                self._do(effect)
+        core = self.core
+        if core.state != self._state:
+            self._state = core.state
+            self._host.nudge_agent()
+        self.arm(core.wake_at)
+
+    def _do(self, effect: effects.Effect) -> None:
+        host, world = self._host, self._world
+        match effect:
+            case effects.Log():
+                self._log(effect.text, effect.epoch)
+            case effects.Applied():
+                world.observer.applied(effect)
+                if world.topology.shard(self.rank) == 0:
+                    figures = f"step={effect.step} took_s={effect.took_s:.3f}"
+                    host.print([METRIC_PREFIX + figures], self)
+                if effect.view != self._applied_view:
+                    self._applied_view = effect.view
+                    host.nudge_agent()
+            case effects.ResyncBegan():
+                replica = world.topology.replica(self.rank)
+                world.observer.cue(world.injector.resync, replica, self.generation)
+            case effects.Reached():
+                world.nature.soon(world.nature.reached, host, self, effect.phase)
+            case effects.Exit():
+                self.alive = False
+                host.exited(self, effect.code)
+            case checkpoints.Save() | checkpoints.Load() | checkpoints.Learn():
+                self.after(STORAGE_S, self._stored, world.checkpoints.handle(effect))
+
+    def _stored(self, reply: checkpoints.Reply) -> None:
+        self.carry_out(self.core.on_stored(reply, self._host.now()))
+
+    def _log(self, text: str, epoch: int) -> None:
+        host, world = self._host, self._world
+        position = None
+        if classify(text).role in ("symptom", "link"):
+            position = world.trace.symptom(self.name)
+            world.observer.cue(world.injector.symptom, host.name, epoch=epoch)
+            if epoch > self._noticed_epoch:
+                self._noticed_epoch = epoch
+                world.observer.add(seen.Noticed, host.name, self.rank, epoch)
+        host.print([text], self, epoch, position)

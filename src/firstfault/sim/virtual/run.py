@@ -1,0 +1,90 @@
+"""Runs a scenario in virtual time."""
+
+import gc
+import hashlib
+import traceback
+from collections.abc import Callable
+
+import msgspec
+
+from firstfault.sim import history as seen
+from firstfault.sim.history import History
+from firstfault.sim.oracle.judge import objections
+from firstfault.sim.scenario import Scenario
+from firstfault.sim.virtual.world import Cores, World
+
+STRIDE_S = 0.25  # how often the run looks at whether it is over
+START_LIMIT_S = 120.0  # beyond the job's own times, for its first step
+DRAIN_LIMIT_S = 10.0  # for the last events to be acknowledged
+STORM_LIMIT_S = 120.0  # past the scenario's end, for a storm to finish
+
+
+def run(scenario: Scenario, cores: Cores | None = None) -> History:
+    """The history of the run, with the oracle's objections in it as `Trouble`."""
+    return play(scenario, cores).observer.history
+
+
+def play(
+    scenario: Scenario, cores: Cores | None = None, over: Callable[[World], bool] | None = None
+) -> World:
+    """The same, but returns the whole world as the run left it. `over` can end it sooner."""
+    world = World(scenario, cores)
+    observer = world.observer
+    thresholds = gc.get_threshold()
+    gc.set_threshold(1_000_000)  # a large job is millions of live objects, and few cycles
+    try:
+        _live(world, over or (lambda _: False))
+    except Exception:  # a core that raises is a finding of the run, with a seed that repeats it
+        observer.add(seen.Trouble, f"at {world.scheduler.now_s:.6f} s: {traceback.format_exc()}")
+    finally:
+        gc.set_threshold(*thresholds)
+    observer.flush(before_s=world.scheduler.now_s)
+    _read_back(world)
+    observer.add(seen.Finished, "virtual", 0)
+    for objection in objections(scenario, observer.history, world.trace):
+        observer.add(seen.Trouble, f"oracle: {objection}")
+    return world
+
+
+def digest(history: History) -> str:
+    """Equal for two runs only if they observed the same things at the same times."""
+    return hashlib.sha256(msgspec.msgpack.encode(list(history))).hexdigest()
+
+
+def _live(world: World, over: Callable[[World], bool]) -> None:
+    timing, hosts = world.job.timing, world.hosts.values()
+    patience_s = START_LIMIT_S + 10 * (
+        timing.resync_s + timing.step_s + timing.collective_timeout_s
+    )
+    _run_while(world, lambda: world.injector.origin_s is None, patience_s)
+    if world.injector.origin_s is None:
+        return
+    left_s = world.injector.origin_s + world.scenario.duration_s - world.scheduler.now_s
+    _run_while(world, lambda: not over(world), left_s)
+    _run_while(
+        world, lambda: any(h.noise.storming and h.kernel.alive for h in hosts), STORM_LIMIT_S
+    )
+    world.scheduler.run_until(world.scheduler.now_s + STRIDE_S)  # open batches are sealed
+    owed = [(host, key) for host in hosts for key in host.spool]
+
+    def draining() -> bool:
+        reachable = (pair for pair in owed if world.physics.management_open(pair[0].name))
+        return any(host.agent and host.backlog is None and k in host.spool for host, k in reachable)
+
+    _run_while(world, draining, DRAIN_LIMIT_S)
+
+
+def _run_while(world: World, unfinished: Callable[[], bool], limit_s: float) -> None:
+    scheduler = world.scheduler
+    end_s = scheduler.now_s + limit_s
+    while scheduler.now_s < end_s and unfinished():
+        scheduler.run_until(min(scheduler.now_s + STRIDE_S, end_s))
+
+
+def _read_back(world: World) -> None:
+    """From the coordinators that are up, unless a majority is not: then from every disk."""
+    everyone = list(world.coordinators.values())
+    up = [machine for machine in everyone if machine.process]
+    for machine in up if 2 * len(up) > len(everyone) else everyone:
+        batches = (batch for file in machine.disk.lanes.values() for batch in file.read())
+        world.observer.add(seen.ReadBack, machine.name, tuple(map(seen.receipt, batches)))
