@@ -28,7 +28,7 @@ from firstfault.store.segments import (
 )
 
 # One call's work, in units of about a microsecond.
-PAGE_BUDGET = 60_000
+PAGE_BUDGET = 40_000
 BATCH_COST = 2
 UNPACK_COST = 10
 
@@ -47,6 +47,7 @@ class Query(Struct, frozen=True, kw_only=True):
     roles: tuple[str, ...] = ()
     epoch: int | None = None
     lane: Lane | None = None
+    text: str = ""  # a part of the line, in any case
 
     def wants(self, role: str, kind: str) -> bool:
         return (not self.roles or role in self.roles) and (not self.kinds or kind in self.kinds)
@@ -174,6 +175,7 @@ class _Search:
     def __init__(self, query: Query, limit: int) -> None:
         self.events: list[Event] = []
         self._query, self._hosts, self._limit = query, frozenset(query.hosts), max(1, limit)
+        self._text = query.text.casefold()
         self._budget = PAGE_BUDGET
 
     @property
@@ -186,7 +188,7 @@ class _Search:
         first, skip = (place.batch, place.event) if place.offset == record.start else (0, 0)
         for index in range(first, len(batches)):
             for position, event in enumerate(self._unpack(batches[index])[skip:], skip + 1):
-                if self._query.wants(event.role, event.kind):
+                if self._matches(event):
                     self.events.append(event)
                     if len(self.events) >= self._limit:
                         return _Place(place.segment, record.start, index, position)
@@ -194,6 +196,9 @@ class _Search:
             if self._budget <= 0:
                 return _Place(place.segment, record.start, index + 1)
         return _Place(place.segment, record.end)
+
+    def _matches(self, event: Event) -> bool:
+        return self._query.wants(event.role, event.kind) and self._text in event.text.casefold()
 
     def _unpack(self, batch: Batch) -> list[Event]:
         self._budget -= BATCH_COST

@@ -49,13 +49,20 @@ class Owner(Protocol):
 
 
 class Connection(asyncio.Protocol):
-    def __init__(self, owner: Owner, me: Peer, gate: Gate | None) -> None:
+    def __init__(
+        self,
+        owner: Owner,
+        me: Peer,
+        gate: Gate | None,
+        greeting_timeout_s: float = GREETING_TIMEOUT_S,
+    ) -> None:
         self.peer = Peer("host", "")  # known once it is open
         self.open = False
         self.writable = False
         self._owner, self._me, self._gate = owner, me, gate
         self._deliver = owner.deliver
         self._loop = asyncio.get_running_loop()
+        self._greeting_timeout_s = greeting_timeout_s
         self._ended = False
         self._decode = decoder(Hello).decode
         self._limits = HOST_LIMITS._replace(frame_bytes=MAX_HELLO_BYTES)
@@ -65,7 +72,7 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._timer = self._loop.call_later(GREETING_TIMEOUT_S, self.abort)
+        self._timer = self._loop.call_later(self._greeting_timeout_s, self.abort)
         _notice_death(transport.get_extra_info("socket"))
         self._transport.write(frame(Hello(VERSION, *self._me)))
 

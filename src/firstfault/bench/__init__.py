@@ -1,0 +1,1 @@
+"""Benchmarks that `firstfault bench` runs. Each checks the answers that it times."""

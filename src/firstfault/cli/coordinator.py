@@ -1,0 +1,49 @@
+"""`firstfault coordinator`."""
+
+import sys
+from pathlib import Path
+
+import click
+import structlog
+
+from firstfault.config.cluster import load_config
+from firstfault.config.loading import ConfigError
+from firstfault.coordinator.process import CoordinatorError, run_coordinator
+from firstfault.store.logfile import WrongFormat
+from firstfault.wire.tls import CredentialsError
+
+
+@click.command()
+@click.option(
+    "--config",
+    "path",
+    type=click.Path(path_type=Path),
+    default="firstfault.toml",
+    envvar="FIRSTFAULT_CONFIG",
+    show_default=True,
+    help="The cluster's configuration file.",
+)
+@click.option("--name", help="Which of its coordinators this is. Not needed if it has only one.")
+def coordinator(path: Path, name: str | None) -> None:
+    """Run one coordinator, until SIGTERM or Ctrl-C.
+
+    A new cluster decides nothing until all of its coordinators have started.
+    """
+    structlog.configure(
+        processors=[
+            structlog.processors.TimeStamper(fmt="iso", key="time"),
+            structlog.processors.add_log_level,
+            structlog.processors.format_exc_info,
+            structlog.processors.LogfmtRenderer(key_order=["time", "level", "event"]),
+        ],
+        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+    )
+    try:
+        config = load_config(path)
+        if name is None and len(config.names) == 1:
+            name = config.names[0]
+        if name is None or name not in config.names:
+            raise click.UsageError(f"--name must be one of {', '.join(config.names)}")
+        run_coordinator(config, name)
+    except (ConfigError, CoordinatorError, CredentialsError, WrongFormat, OSError) as error:
+        raise click.ClickException(str(error)) from error

@@ -1,0 +1,82 @@
+"""What the processes of one coordinator say to each other."""
+
+from typing import Literal
+
+from msgspec import Raw, Struct
+
+from firstfault.coordinator.live import Live
+from firstfault.ledger.status import Quorum
+from firstfault.recovery.records import Request
+
+Outcome = Literal["done", "refused", "no_quorum"]
+
+
+class Grant(Struct, frozen=True):
+    """To a gateway: whether it may acknowledge, and the lives that its acks are to carry."""
+
+    caught_up: bool
+    lives: dict[str, int]
+
+
+class StoreStatus(Struct, frozen=True, kw_only=True):
+    """The urgent lane, or one gateway. Counts are since the process started."""
+
+    folder: str
+    size_bytes: int
+    limit_bytes: int
+    trouble: str  # why nothing is being stored, if so
+    stored_events: int
+    missing_events: int  # known to be at a peer and not yet here, so reads here lack them
+    deferred_batches: int  # left for their agents to send again
+    hosts: int  # connected now
+    refusals: int  # connections ended for a bad frame or a forbidden message
+
+
+class Status(Struct, frozen=True):
+    name: str
+    live: Live
+    quorum: Quorum
+    stores: tuple[StoreStatus, ...]  # the urgent lane first
+
+
+class _Call(Struct, frozen=True, tag=True):
+    pass
+
+
+class Look(_Call, frozen=True):
+    pass
+
+
+class Entries(_Call, frozen=True):
+    since: int
+
+
+class Barrier(_Call, frozen=True):
+    pass
+
+
+class Submit(_Call, frozen=True):
+    request: Request
+    request_id: str
+    actor: str
+
+
+class Recover(_Call, frozen=True):
+    actor: str
+
+
+Call = Look | Entries | Barrier | Submit | Recover
+
+
+class Question(Struct, frozen=True):
+    """From the API process. Each gets one Answer, after `wait_s` at the latest."""
+
+    number: int
+    call: Call
+    wait_s: float
+
+
+class Answer(Struct, frozen=True):
+    number: int
+    outcome: Outcome
+    value: Raw  # the result if done, else the reason

@@ -1,0 +1,83 @@
+"""The API process's handle on its coordinator."""
+
+import asyncio
+import socket
+from collections.abc import Callable
+from itertools import count
+from typing import Any
+
+from firstfault.config.cluster import Config
+from firstfault.coordinator import calls
+from firstfault.coordinator.calls import Status
+from firstfault.coordinator.decider import Refused
+from firstfault.coordinator.poster import Poster
+from firstfault.evidence.batch import Batch
+from firstfault.recovery.records import Request
+from firstfault.wire.frames import decoder, frame
+from firstfault.wire.network import Network
+from firstfault.wire.pipe import Pipe
+
+__all__ = ["LocalClient", "NoQuorum", "Refused", "Status"]
+
+PATIENCE_S = 10.0  # beyond a call's own wait, for a deciding process that is busy or frozen
+
+
+class NoQuorum(Exception):
+    """A majority did not answer in time. The message says why, as far as is known."""
+
+
+class LocalClient:
+    def __init__(self, config: Config, network: Network, on_close: Callable[[], None]) -> None:
+        self._pipe = Pipe(calls.Answer, self._on_answer, on_close)
+        self._poster = Poster(config, network)
+        self._numbers = count()
+        self._asked: dict[int, asyncio.Future[calls.Answer]] = {}
+
+    async def open(self, sock: socket.socket) -> None:
+        await self._pipe.open(sock)
+
+    async def status(self) -> Status:
+        status: Status = await self._ask(calls.Look(), 0.0, Status)
+        return status
+
+    async def entries(self, since: int, wait_s: float = 0.0) -> list[bytes]:
+        """Some of the ledger's values from this index on; none if none comes within `wait_s`."""
+        values: list[bytes] = await self._ask(calls.Entries(since), wait_s, list[bytes])
+        return values
+
+    async def barrier(self, timeout_s: float) -> int:
+        """A count of entries that covers all that any client had seen by the time of this call."""
+        return int(await self._ask(calls.Barrier(), timeout_s, int))
+
+    async def request(self, request: Request, request_id: str, actor: str, timeout_s: float) -> int:
+        """The index of the entry that records it. Raises Refused or NoQuorum."""
+        return int(await self._ask(calls.Submit(request, request_id, actor), timeout_s, int))
+
+    async def recover(self, actor: str) -> None:
+        await self._ask(calls.Recover(actor), 0.0, None)
+
+    async def post(self, batch: Batch, timeout_s: float) -> None:
+        """Returns once a majority has synced it. Raises NoQuorum."""
+        try:
+            await asyncio.wait_for(self._poster.post(batch), timeout_s)
+        except TimeoutError:
+            raise NoQuorum("A majority of coordinators did not store the events in time.") from None
+
+    async def _ask(self, call: calls.Call, wait_s: float, result: Any) -> Any:
+        number = next(self._numbers)
+        self._asked[number] = asyncio.get_running_loop().create_future()
+        self._pipe.send(frame(calls.Question(number, call, wait_s)))
+        try:
+            answer = await asyncio.wait_for(self._asked[number], wait_s + PATIENCE_S)
+        except TimeoutError:
+            raise NoQuorum("This coordinator's deciding process does not answer.") from None
+        finally:
+            del self._asked[number]
+        if answer.outcome == "done":
+            return decoder(result).decode(answer.value)
+        reason = decoder(str).decode(answer.value)
+        raise Refused(reason) if answer.outcome == "refused" else NoQuorum(reason)
+
+    def _on_answer(self, answer: calls.Answer) -> None:
+        if (future := self._asked.get(answer.number)) and not future.done():
+            future.set_result(answer)

@@ -1,0 +1,230 @@
+"""Starts one coordinator's processes: the one that decides, its gateways, and its API.
+
+They live and die together. Every start is treated as a return from a crash, so there is no
+orderly shutdown to get wrong, and an unexpected error ends the coordinator rather than leaving
+it to vote in an unknown state.
+"""
+
+import asyncio
+import ctypes
+import fcntl
+import gc
+import os
+import resource
+import signal
+import socket
+import sys
+import time
+import traceback
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+from typing import IO, Any
+
+import structlog
+import uvloop
+
+from firstfault.config.cluster import Config, CoordinatorTable
+from firstfault.coordinator.gateway import Gateway
+from firstfault.coordinator.local import LocalClient
+from firstfault.coordinator.machine import Machine
+from firstfault.coordinator.server import Server
+from firstfault.store.disk import make_folder
+from firstfault.wire.network import Network, bind
+from firstfault.wire.peers import Address, Peer
+
+LOCK_WAIT_S = 5.0  # for the last processes of a coordinator that was just killed
+API_RETRY_S = 1.0
+GATEWAY_NICENESS = 5  # when cores are short, deciding comes before bulk
+_PR_SET_PDEATHSIG = 1
+
+_log = structlog.get_logger()
+
+Ending = asyncio.Future[None]
+Main = Callable[[Ending], Awaitable[None]]
+
+
+class CoordinatorError(Exception):
+    """The coordinator cannot start, or cannot go on."""
+
+
+def run_coordinator(config: Config, name: str, machine: Callable[[], Machine] = Machine) -> None:
+    """Blocks until SIGTERM or SIGINT. `machine` is called in each process, in its event loop."""
+    me = config.coordinator(name)
+    Network(Peer("coordinator", name), config.credentials)  # fails now if they are unusable
+    allow_many_files()
+    with ExitStack() as stack:
+        stack.enter_context(_lock(me.data))
+        _check_gateways(me)
+        _bind(me.api_address).close()
+        addresses = [Address(me.host, port) for port in (me.port, *me.bulk_ports)]
+        urgent, *bulk = [stack.enter_context(_bind(address)) for address in addresses]
+        mains = [
+            partial(_gateway, config, name, shard, machine, sock) for shard, sock in enumerate(bulk)
+        ]
+        gc.freeze()  # so that the children's collections leave the shared pages shared
+        pipes: list[socket.socket] = []
+        for index, main in enumerate([*mains, partial(_api, config, name, machine)]):
+            ours, theirs = socket.socketpair()
+            pipes.append(stack.enter_context(ours))
+            others = [urgent, *pipes, *bulk[:index], *bulk[index + 1 :]]
+            with theirs:
+                stack.callback(_end, _fork(partial(main, theirs), others))
+        for sock in bulk:
+            sock.close()
+        _run(partial(_decide, config, name, machine, urgent, pipes))
+
+
+def allow_many_files() -> None:
+    """Each host has a connection, and the usual soft limit is 1,024."""
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+
+
+async def _decide(
+    config: Config,
+    name: str,
+    machine: Callable[[], Machine],
+    sock: socket.socket,
+    pipes: list[socket.socket],
+    ending: Ending,
+) -> None:
+    for signum in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signum, _finish, ending)
+
+    def on_lost(child: str) -> None:
+        _finish(ending, CoordinatorError(f"{child} of coordinator {name} has ended"))
+
+    server = Server(config, name, machine(), on_lost)
+    gc.freeze()
+    await server.open(sock, pipes[:-1], pipes[-1])
+    _log.info("listening", coordinator=name, address=str(config.coordinator(name).urgent_address))
+
+
+async def _gateway(
+    config: Config,
+    name: str,
+    shard: int,
+    machine: Callable[[], Machine],
+    sock: socket.socket,
+    parent: socket.socket,
+    ending: Ending,
+) -> None:
+    os.nice(GATEWAY_NICENESS)
+    await Gateway(config, name, shard, machine(), partial(_finish, ending)).run(sock, parent)
+
+
+async def _api(
+    config: Config, name: str, machine: Callable[[], Machine], parent: socket.socket, ending: Ending
+) -> None:
+    from firstfault.api.server import serve  # here, so that the other processes stay small
+
+    # The same query or record may break every coordinator's API. Deciding must outlive that.
+    asyncio.get_running_loop().set_exception_handler(None)
+    network = Network(Peer("coordinator", name), config.credentials, machine().gate)
+    local = LocalClient(config, network, partial(_finish, ending))
+    await local.open(parent)
+    while True:
+        try:
+            await serve(config, name, local)
+        except ExceptionGroup:
+            _log.exception("the API failed, and starts again")
+        await asyncio.sleep(API_RETRY_S)
+
+
+def _run(main: Main) -> None:
+    async def until_ended() -> None:
+        loop = asyncio.get_running_loop()
+        ending: Ending = loop.create_future()
+        loop.set_exception_handler(lambda _, context: _on_error(ending, context))
+        task = asyncio.ensure_future(main(ending))
+        task.add_done_callback(lambda task: task.cancelled() or task.result())
+        await ending
+
+    # A disk thread that has finished a sync should not wait 5 ms for the interpreter. And a storm
+    # allocates much, in no cycles, so young collections are made rare and full ones rarer.
+    sys.setswitchinterval(0.001)
+    gc.set_threshold(20_000, 20, 1000)
+    uvloop.run(until_ended())
+
+
+def _on_error(ending: Ending, context: dict[str, Any]) -> None:
+    error = context.get("exception")
+    if error is None or (isinstance(error, OSError) and "transport" in context):
+        _log.warning(context["message"], error=str(error))  # one connection's trouble
+    else:
+        _finish(ending, error)
+
+
+def _finish(ending: Ending, error: BaseException | None = None) -> None:
+    if ending.done():
+        return
+    if error is None:
+        ending.set_result(None)
+    else:
+        ending.set_exception(error)
+
+
+def _fork(main: Main, others: Iterable[socket.socket]) -> int:
+    parent = os.getpid()
+    if child := os.fork():
+        return child
+    status = 1
+    try:
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        for signum in (signal.SIGTERM, signal.SIGINT):
+            signal.signal(signum, signal.SIG_IGN)  # sent to the group; the parent ends us
+        for sock in others:
+            sock.close()
+        if os.getppid() == parent:
+            _run(main)
+        status = 0
+    except (OSError, ValueError) as error:
+        _log.error("cannot go on", error=str(error))
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(status)
+
+
+def _end(child: int) -> None:
+    os.kill(child, signal.SIGKILL)
+    os.waitpid(child, 0)
+
+
+def _bind(address: Address) -> socket.socket:
+    try:
+        return bind(address)
+    except OSError as error:
+        reason = os.strerror(error.errno) if error.errno and error.errno > 0 else error
+        raise CoordinatorError(f"cannot listen on {address}: {reason}") from error
+
+
+def _lock(data: Path) -> IO[bytes]:
+    """The children inherit it, so it is held until the last writer is gone."""
+    make_folder(data)
+    file = (data / "lock").open("ab")
+    deadline_s = time.monotonic() + LOCK_WAIT_S
+    while time.monotonic() < deadline_s:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            time.sleep(0.02)
+        else:
+            return file
+    file.close()
+    raise CoordinatorError(f"another coordinator is using {data}")
+
+
+def _check_gateways(me: CoordinatorTable) -> None:
+    """With another number of gateways, hosts would map to other folders than their events."""
+    marker = me.data / f"gateways-{len(me.bulk_ports)}"
+    for found in me.data.glob("gateways-*"):
+        if found != marker:
+            raise CoordinatorError(
+                f"{me.data} was written with {found.name.partition('-')[2]} bulk_ports, and the "
+                f"configuration lists {len(me.bulk_ports)}. To start the bulk lane afresh, move "
+                f"{found.name} and the bulk-* folders out of it."
+            )
+    marker.touch()
