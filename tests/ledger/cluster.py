@@ -37,13 +37,14 @@ class Cluster:
         self.disks: dict[str, list[bytes]] = {name: [] for name in self.names}
         self.decided: list[bytes] = []  # the first value that anyone saw in each slot
         self.wanted: dict[str, list[bytes]] = {name: [] for name in self.names}
-        self.delay_s: Callable[[str, str], float] = lambda sender, to: 0.001
+        self.delay_s: Callable[[str, str, object], float] = lambda sender, to, body: 0.001
         self.sync_s: Callable[[str], float] = lambda name: 0.002
         self.cut: set[tuple[str, str]] = set()  # (sender, receiver)
         self.full: set[str] = set()  # whose writes fail
         self.sent: list[tuple[str, str, Envelope]] = []
         self.sent_bytes = 0
         self._member = member
+        self._flushes = 0
         self._checked: dict[str, int] = {}
         self._events: list[tuple[float, int, Callable[[], None]]] = []
         self._order = itertools.count()
@@ -73,6 +74,9 @@ class Cluster:
         for name in names:
             del self.nodes[name]
             self.wanted[name] = []
+
+    def drop_in_flight(self) -> None:
+        self._flushes += 1
 
     def want(self, name: str, value: bytes) -> None:
         """The member proposes this, slot after slot, until it is chosen."""
@@ -139,7 +143,11 @@ class Cluster:
         self.sent.append((sender, to, envelope))
         self.sent_bytes += len(data)
         if (sender, to) not in self.cut:
-            self._after(self.delay_s(sender, to), lambda: self._deliver(sender, to, data))
+            flushes = self._flushes
+            self._after(
+                self.delay_s(sender, to, envelope.body),
+                lambda: flushes == self._flushes and self._deliver(sender, to, data),
+            )
 
     def _deliver(self, sender: str, to: str, data: bytes) -> None:
         if (node := self.nodes.get(to)) and sender in node.member.peers:

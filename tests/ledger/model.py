@@ -1,0 +1,232 @@
+"""An exhaustive search over production ledger members, for two values in one slot.
+
+The network is the set of all messages ever sent, and any of them can be delivered at any time, so
+loss, repetition and reordering are all covered. A state is skipped if the same members were
+already seen with more messages in flight, since that one can do all that this one can.
+
+Run `python -m tests.ledger.model` for the worlds that take too long for the test suite.
+"""
+
+import copy
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+import msgspec
+
+from firstfault.effects import Broadcast
+from firstfault.ledger import messages
+from firstfault.ledger.member import NONCE_BITS, Member
+from firstfault.ledger.memory import Memory
+from firstfault.ledger.messages import Envelope, Write
+from tests.ledger.cluster import NoEvidence
+
+FIRST_LIFE = 1 << NONCE_BITS | 50
+
+
+@dataclass(frozen=True)
+class World:
+    """What may happen, each at any moment or never."""
+
+    size: int
+    proposals: dict[str, int]  # member -> how many times it may start an attempt
+    restarts: dict[str, tuple[str, ...]] = field(default_factory=dict)  # intact, old or empty
+    slow_disks: tuple[str, ...] = ()  # these sync as a step of its own; the rest, at once
+    reach: dict[str, tuple[str, ...]] = field(default_factory=dict)  # whom a proposer can reach
+    slots: int = 1
+    own_vote_lags: bool = False  # messages to itself take the network, as they never really do
+
+
+@dataclass
+class Node:
+    member: Member
+    disk: tuple[bytes, ...] = ()
+    proposed: int = 0
+    restarted: int = 0
+
+
+@dataclass
+class Result:
+    states: int
+    decided: set[tuple[bytes, ...]]  # every history that some run reached
+    trace: list[str] | None  # the steps to a contradiction, if there is one
+
+
+def freeze(value: object) -> object:
+    if isinstance(value, dict):
+        return tuple(sorted((key, freeze(item)) for key, item in value.items()))
+    if isinstance(value, list | tuple):
+        return tuple(map(freeze, value))
+    if isinstance(value, msgspec.Struct):
+        return type(value).__name__, freeze(msgspec.structs.astuple(value))
+    return freeze(vars(value)) if hasattr(value, "__dict__") else value
+
+
+def bits(mask: int) -> Iterator[int]:
+    while mask:
+        low = mask & -mask
+        yield low.bit_length() - 1
+        mask ^= low
+
+
+class Search:
+    """Numbers each member state and message, so that the production code runs once for each pair."""
+
+    def __init__(self, world: World, member: type[Member]) -> None:
+        self.world, self.member = world, member
+        self.names = tuple(f"c{i}" for i in range(world.size))
+        self.nodes: list[Node] = []
+        self.messages: list[tuple[str, Envelope]] = []
+        self.inbox = dict.fromkeys(self.names, 0)  # as bit masks of message numbers
+        self._numbers: dict[object, int] = {}
+        self._local: dict[int, list[tuple[str, int, int]]] = {}
+        self._delivered: dict[tuple[int, int], tuple[str, int, int]] = {}
+        self._moves: dict[tuple[int, int], tuple[int, list[tuple[str, int, int]]]] = {}
+
+    def run(self) -> Result:
+        start = (tuple(self._settled(name) for name in self.names), ())
+        seen: dict[object, list[int]] = {start: [0]}
+        queue, states, decided = deque([(start, 0, None)]), 0, set()
+        while queue:
+            state, network, trail = queue.popleft()
+            if network not in seen[state]:
+                continue
+            states += 1
+            nodes, history = state
+            decided.add(history)
+            network, moves = self._saturate(nodes, network)
+            for index, steps in enumerate(moves):
+                for label, node, sent in steps:
+                    chosen = tuple(self.nodes[node].member.memory.chosen)
+                    if chosen[: len(history)] != history[: len(chosen)]:
+                        return Result(states, decided, _unwind((label, trail)))
+                    after = ((*nodes[:index], node, *nodes[index + 1 :]), max(history, chosen))
+                    grown, known = network | sent, seen.get(after, ())
+                    if not any(grown | other == other for other in known):
+                        seen[after] = [other for other in known if grown | other != grown] + [grown]
+                        queue.append((after, grown, (label, trail)))
+        return Result(states, decided, None)
+
+    def _saturate(self, nodes: tuple[int, ...], network: int) -> tuple[int, list]:
+        """Sends all that members can send without changing, then lists the steps that change one."""
+        while True:
+            before, moves = network, []
+            for name, node in zip(self.names, nodes, strict=True):
+                sent, steps = self._moves_of(node, network & self.inbox[name])
+                network |= sent
+                moves.append(steps)
+            if network == before:
+                return network, moves
+
+    def _moves_of(self, node: int, inbox: int) -> tuple[int, list[tuple[str, int, int]]]:
+        if (node, inbox) not in self._moves:
+            idle, steps = 0, {}
+            for step in [*self._local_steps(node), *(self._deliver(node, m) for m in bits(inbox))]:
+                if step[1] == node:
+                    idle |= step[2]
+                else:
+                    steps.setdefault(step[1:], step)
+            self._moves[node, inbox] = idle, list(steps.values())
+        return self._moves[node, inbox]
+
+    def _deliver(self, number: int, message: int) -> tuple[str, int, int]:
+        if (number, message) not in self._delivered:
+            node, (sender, envelope) = copy.deepcopy(self.nodes[number]), self.messages[message]
+            node.member.receive(sender, envelope)
+            self._delivered[number, message] = self._finish(
+                node, f"gets {envelope.body} from {sender}"
+            )
+        return self._delivered[number, message]
+
+    def _local_steps(self, number: int) -> list[tuple[str, int, int]]:
+        if number not in self._local:
+            self._local[number] = [
+                self._finish(*step) for step in self._choices(self.nodes[number])
+            ]
+        return self._local[number]
+
+    def _choices(self, before: Node) -> Iterator[tuple[Node, str]]:
+        world, name = self.world, before.member.name
+        undecided = len(before.member.memory.chosen) < world.slots
+        if not before.member.caught_up:
+            node = copy.deepcopy(before)
+            node.member.send(node.member.peers, messages.Hello())
+            node.member.send(node.member.peers, messages.Want())
+            yield node, "says hello"
+        elif undecided and before.proposed < world.proposals.get(name, 0):
+            node = copy.deepcopy(before)
+            node.proposed += 1
+            node.member.propose(f"{name}.{node.proposed}".encode())
+            yield node, "proposes"
+        if before.member.outbox.writing:
+            node = copy.deepcopy(before)
+            self._sync(node)
+            yield node, "syncs"
+        for damage in world.restarts.get(name, ())[before.restarted :][:1]:
+            whole = len(before.disk)
+            for kept in {"intact": [whole], "empty": [0], "old": range(whole + 1)}[damage]:
+                disk = before.disk[:kept]
+                # With an empty disk, its first guess at a life can fall either side of the last.
+                for guess in (-1, 1) if not disk else (1,):
+                    life = FIRST_LIFE + guess * (before.restarted + 1)
+                    member = self.member(
+                        name, self.names, Memory(self.names, disk), NoEvidence(), life
+                    )
+                    node = Node(member, disk, before.proposed, before.restarted + 1)
+                    yield node, f"restarts with {kept} of {whole} records"
+
+    def _sync(self, node: Node) -> None:
+        node.disk += node.member.outbox.writing.records
+        node.member.outbox.synced()
+
+    def _finish(self, node: Node, label: str) -> tuple[str, int, int]:
+        member, world, sent = node.member, self.world, 0
+        while effects := member.outbox.take() if world.own_vote_lags else member.take_effects():
+            for effect in effects:
+                if not isinstance(effect, Write):
+                    for to in effect.to if isinstance(effect, Broadcast) else [effect.to]:
+                        sent |= self._post(member.name, to, effect.message)
+                elif member.name not in world.slow_disks:
+                    self._sync(node)
+        # A disk matters only to a later restart, and the order of its records only to an old one.
+        ahead = world.restarts.get(member.name, ())[node.restarted :]
+        disk = node.disk if "old" in ahead else "intact" in ahead and Memory(self.names, node.disk)
+        key = freeze((member, disk, node.proposed, node.restarted))
+        if key not in self._numbers:
+            self._numbers[key] = len(self.nodes)
+            self.nodes.append(node)
+        return f"{member.name} {label}", self._numbers[key], sent
+
+    def _post(self, sender: str, to: str, envelope: Envelope) -> int:
+        leads = isinstance(envelope.body, messages.Prepare | messages.Accept | messages.Chosen)
+        if leads and to not in self.world.reach.get(sender, self.names):
+            return 0
+        key = (sender, to, freeze(envelope))
+        if key not in self._numbers:
+            self._numbers[key] = len(self.messages)
+            self.inbox[to] |= 1 << len(self.messages)
+            self.messages.append((sender, envelope))
+        return 1 << self._numbers[key]
+
+    def _settled(self, name: str) -> int:
+        """A member of a new cluster that has heard from all the others."""
+        node = Node(self.member(name, self.names, Memory(self.names), NoEvidence(), FIRST_LIFE))
+        report = messages.Report(False, (), b"")
+        lives = dict.fromkeys(self.names, FIRST_LIFE)
+        for peer in node.member.peers:
+            node.member.receive(peer, Envelope(lives, 0, node.member.memory.digests[0], report))
+        node.member.take_effects()
+        self._sync(node)
+        return self._finish(node, "")[1]
+
+
+def _unwind(trail: tuple | None) -> list[str]:
+    steps = []
+    while trail:
+        label, trail = trail
+        steps.append(label)
+    return steps[::-1]
+
+
+def check(world: World, member: type[Member] = Member) -> Result:
+    return Search(world, member).run()

@@ -1,0 +1,31 @@
+"""Members with one safety rule taken out. Every check of the ledger must catch each of them."""
+
+from firstfault.effects import Send
+from firstfault.ledger import messages
+from firstfault.ledger.member import Member
+
+
+class TrustsItsDisk(Member):
+    """Votes at once after a start, as a Raft member does."""
+
+    def check_caught_up(self) -> None:
+        self.caught_up = True
+
+
+class RepliesBeforeSync(Member):
+    def vouch(self, to: str, body: messages.Body) -> None:
+        self.outbox.ready.append(Send(to, self._seal(body)))
+
+
+class NoCrashVector(Member):
+    """Counts a vote from a life that is over."""
+
+    def is_current(self, name: str, life: int) -> bool:
+        return True
+
+
+class CatchesUpFromAnyone(Member):
+    """Takes a peer that is itself catching up for one that has."""
+
+    def _adopt(self, peer: str, life: int, count: int, report: messages.Report) -> None:
+        super()._adopt(peer, life, count, messages.Report(True, report.votes, report.inventory))

@@ -1,0 +1,236 @@
+"""The ledger, the urgent store and the decider together, with agents played by the test."""
+
+import heapq
+import itertools
+import math
+
+import msgspec
+import pytest
+
+from firstfault.coordinator.core import CoordinatorCore, Forbidden, FromPeer
+from firstfault.effects import Broadcast, Now, Send
+from firstfault.evidence.batch import BadBatch, Batch, seal
+from firstfault.evidence.events import Event
+from firstfault.job.spec import Job
+from firstfault.ledger.messages import Write
+from firstfault.recovery import records
+from firstfault.store.messages import Load, Store
+from firstfault.wire.messages import Ack, Heartbeat, Orders, Unheard
+
+JOB = Job(dp=2, ranks_per_host=1, hosts=("h0", "h1"))
+NAMES = ("c0", "c1", "c2")
+
+
+def batch(seq: int = 1, host: str = "h0", lane: str = "urgent") -> Batch:
+    return seal([Event(host, 7, lane, seq, seq, 0, 0, 0, 0, "benign", "note", "text")])
+
+
+class Site:
+    def __init__(self) -> None:
+        self.now_s = 0.0
+        self.cores: dict[str, CoordinatorCore] = {}
+        self.logs: dict[str, list[bytes]] = {name: [] for name in NAMES}
+        self.batches: dict[str, list[Batch]] = {name: [] for name in NAMES}
+        self.told: list[tuple[str, object]] = []  # what hosts were sent, and by whom
+        self.orders: Orders | None = None
+        self.failing_stores: set[str] = set()
+        self._events: list = []
+        self._order = itertools.count()
+        self.start(*NAMES)
+        self.run(2)
+
+    @property
+    def now(self) -> Now:
+        return Now(self.now_s, int(self.now_s * 1e9))
+
+    def start(self, *names: str) -> None:
+        for name in names:
+            urgent, bulk = (
+                [b for b in self.batches[name] if b.lane == lane] for lane in ("urgent", "bulk")
+            )
+            self.cores[name] = CoordinatorCore(
+                name,
+                NAMES,
+                JOB,
+                self.now,
+                nonce=next(self._order),
+                log=self.logs[name],
+                urgent=urgent,
+                bulk=bulk,
+            )
+            self.call(name, "tick")
+
+    def call(self, name: str, method: str, *args: object) -> None:
+        if core := self.cores.get(name):
+            for effect in getattr(core, method)(*args, self.now):
+                self._later(lambda e=effect: self._carry_out(name, core, e))
+
+    def run(self, for_s: float) -> None:
+        for _ in range(round(for_s * 10)):
+            slot, begun = (self.orders.slot, self.orders.begun) if self.orders else (0, 0)
+            for name, host in itertools.product(NAMES, JOB.hosts):
+                self.call(name, "on_host", host, Heartbeat(7, slot, begun, 0, (), True))
+            self._run_until(self.now_s + 0.1)
+
+    def _run_until(self, end_s: float) -> None:
+        while True:
+            wake_at, name = min((core.wake_at, name) for name, core in self.cores.items())
+            event_at = self._events[0][0] if self._events else math.inf
+            self.now_s = max(self.now_s, min(wake_at, event_at, end_s))
+            if min(wake_at, event_at) > end_s:
+                return
+            if event_at <= wake_at:
+                heapq.heappop(self._events)[2]()
+            else:
+                self.call(name, "tick")
+                assert self.cores[name].wake_at > self.now_s, "a tick must move the next wake on"
+
+    def _later(self, event) -> None:
+        heapq.heappush(self._events, (self.now_s + 0.001, next(self._order), event))
+
+    def _carry_out(self, name: str, core: CoordinatorCore, effect: object) -> None:
+        if self.cores.get(name) is not core:
+            return
+        match effect:
+            case Write():
+                self.logs[name] += effect.records
+                self.call(name, "on_written")
+            case Store():
+                if ok := name not in self.failing_stores:
+                    self.batches[name] += effect.batches
+                self.call(name, "on_stored", effect, ok)
+            case Load():
+                self.call(
+                    name,
+                    "on_loaded",
+                    effect,
+                    [b for b in self.batches[name] if b.lane == effect.lane],
+                    None,
+                )
+            case Send() | Broadcast():
+                for to in effect.to if isinstance(effect, Broadcast) else [effect.to]:
+                    self._deliver(name, to, effect.message)
+
+    def _deliver(self, name: str, to: str, message: object) -> None:
+        if to in NAMES:
+            decoded = msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=FromPeer)
+            self.call(to, "on_peer", name, decoded)
+            return
+        self.told.append((name, message))
+        if isinstance(message, Orders) and (not self.orders or message.slot > self.orders.slot):
+            self.orders = message
+
+    def ackers(self) -> set[str]:
+        return {name for name, message in self.told if isinstance(message, Ack)}
+
+    def records(self, name: str) -> list[str]:
+        return [type(records.decode(value).record).__name__ for value in self.cores[name].entries]
+
+    def wipe(self, name: str) -> None:
+        self.logs[name], self.batches[name] = [], []
+
+
+def test_the_job_begins_once_and_the_agents_are_told():
+    site = Site()
+    assert [site.records(name) for name in NAMES] == [["Begin"]] * 3
+    assert site.orders.job == JOB
+
+
+def test_a_request_to_any_coordinator_is_recorded_once_however_often_it_is_made():
+    site = Site()
+    for name in ("c2", "c1"):
+        site.call(name, "request", records.Pause("why"), "request-1", "ana")
+    site.run(1)
+    assert site.records("c0") == ["Begin", "Pause"]
+    assert site.cores["c2"].decider.outcome("request-1") == 1
+
+
+@pytest.mark.parametrize(
+    ("method", "sender", "message", "error"),
+    [
+        ("on_host", "h1", batch(host="h0"), Forbidden),
+        ("on_host", "h0", Unheard({"h1": 99.0}), Forbidden),
+        ("on_peer", "h0", Unheard({"h1": 99.0}), Forbidden),
+        ("on_peer", "c0", Unheard({"h1": 99.0}), Forbidden),
+        ("on_peer", "c1", batch(), Forbidden),
+        ("on_host", "h0", msgspec.structs.replace(batch(), payload=b"junk"), BadBatch),
+    ],
+)
+def test_a_sender_speaks_only_for_itself_and_in_its_own_role(method, sender, message, error):
+    site = Site()
+    with pytest.raises(error):
+        site.call("c0", method, sender, message)
+    site.run(0.5)
+    assert not site.ackers() and not site.batches["c0"]
+
+
+@pytest.mark.parametrize("lane", ["urgent", "bulk"])
+def test_an_ack_names_every_life_and_a_restart_outdates_it(lane):
+    site = Site()
+    site.call("c0", "on_host", "h0", batch(lane=lane))
+    site.run(0.1)
+    site.wipe("c0")
+    site.start("c0")
+    site.run(0.1)
+    site.call("c1", "on_host", "h0", batch(lane=lane))
+    site.run(0.1)
+    first, second = [message.lives for _, message in site.told if isinstance(message, Ack)]
+    assert set(first) == set(NAMES) and second["c0"] > first["c0"]
+
+
+def test_a_wiped_coordinator_acknowledges_nothing_until_it_holds_the_urgent_evidence_again():
+    site = Site()
+    for name in ("c0", "c1"):
+        site.call(name, "on_host", "h0", batch(1))
+    site.run(0.1)
+    site.told.clear()
+    site.wipe("c0")
+    site.failing_stores.add("c0")
+    site.start("c0")
+    site.run(8)
+    assert not site.cores["c0"].caught_up
+    site.failing_stores.clear()
+    site.call("c0", "on_host", "h0", batch(2))
+    while not site.ackers() and site.now_s < 20:
+        site.run(0.1)
+    assert site.ackers() == {"c0"} and batch(1) in site.batches["c0"]
+
+
+def test_recover_is_recorded_with_its_operator():
+    site = Site()
+    del site.cores["c0"]
+    site.start("c1")
+    site.run(3)
+    assert "firstfault recover" in site.cores["c2"].live(site.now).waiting_for
+    site.call("c1", "recover", "ana")
+    site.run(2)
+    entry = records.decode(site.cores["c2"].entries[-1])
+    assert site.records("c2") == ["Begin", "Note"]
+    assert (entry.record.topic, entry.actor) == ("recover", "ana") and "c0" in entry.record.text
+    assert site.cores["c1"].decider.active
+
+
+@pytest.mark.parametrize("kept", ["nothing", "the first record"])
+def test_agents_that_are_ahead_of_every_disk_stop_the_ledger_until_an_operator_acts(kept):
+    site = Site()
+    backup = {name: list(log) if kept != "nothing" else [] for name, log in site.logs.items()}
+    for spare in ("s0", "s1"):
+        site.call("c0", "request", records.AddSpares((spare,)), spare, "ana")
+        site.run(0.5)
+    site.logs = backup
+    site.start(*NAMES)
+    site.run(30)
+    quorum = site.cores["c1"].quorum(site.now)
+    assert quorum.slot == (kept != "nothing") and quorum.needs_recover
+    assert "has seen 3 records" in quorum.waiting_for
+    site.call("c1", "recover", "ana")
+    site.run(3)
+    assert site.records("c0")[1:3] == ["Note", "Note"]
+    assert all(core.decider.active for core in site.cores.values())
+
+
+def test_one_agents_word_cannot_stop_a_running_ledger():
+    site = Site()
+    site.call("c0", "on_host", "h0", Heartbeat(7, 10**9, 1, 0, (), True))
+    site.run(0.5)
+    assert site.cores["c0"].decider.active and not site.cores["c0"].quorum(site.now).waiting_for
