@@ -4,11 +4,14 @@ Much of a verdict quotes logs, which anyone on a host can write to. Everything h
 text with no control characters, so a log line cannot move the cursor or forge another line.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 
+from firstfault.api.words import count as count
+from firstfault.api.words import numbers as numbers
+from firstfault.api.words import plan_line as plan_line
+from firstfault.api.words import seconds as seconds
 from firstfault.attribution.verdict import Finding, Link, Verdict
 from firstfault.job import hostlist
-from firstfault.recovery.records import Plan
 
 MAX_FINDINGS = 3  # shown unless the whole verdict is asked for
 MAX_WAITS = 3
@@ -30,23 +33,6 @@ def clip(text: str, length: int = MAX_LINE_LENGTH) -> str:
 
 def hosts(names: Iterable[str]) -> str:
     return inert(hostlist.brief(names)) or "none"
-
-
-def numbers(values: Iterable[int]) -> str:
-    """Ranks or replicas as ranges: 0-7,16."""
-    return hostlist.brief(map(str, values)).strip("[]") or "none"
-
-
-def count(number: int, noun: str) -> str:
-    return f"{number:,} {noun}{'' if number == 1 else 's'}"
-
-
-def seconds(value: float) -> str:
-    if value < 1:
-        return f"{value * 1000:.0f} ms"
-    if value < 120:
-        return f"{value:.1f} s"
-    return f"{value / 60:.0f} min" if value < 7200 else f"{value / 3600:.1f} h"
 
 
 def by_kind(counts: Mapping[str, int]) -> str:
@@ -95,22 +81,3 @@ def _finding_lines(finding: Finding, full: bool) -> list[str]:
 def _link_line(link: Link) -> str:
     where = f"{link.host}: " if link.host and link.host not in link.text else ""
     return f"  {link.kind:<8} {where}{link.text}"
-
-
-def plan_line(plan: Plan) -> str:
-    """What a plan does, in one sentence."""
-    if plan.scope == "full":
-        start = f"the checkpoint of step {plan.restore.step}" if plan.restore else "step 0"
-        acts = [f"full restart from {start} ({plan.escalation})"]
-    else:
-        started = [replica for replica in plan.replicas if replica not in plan.parked]
-        acts = [f"restart {replicas(started)}"] if started else []
-    if arrivals := [host for host in plan.moves.values() if host]:
-        acts.append(f"bring in {hosts(arrivals)}")
-    if plan.parked:
-        acts.append(f"park {replicas(plan.parked)} until a spare arrives")
-    return f"epoch {plan.epoch}: {', '.join(acts)}"
-
-
-def replicas(values: Sequence[int]) -> str:
-    return f"replica{'' if len(values) == 1 else 's'} {numbers(values)}"

@@ -1,0 +1,13 @@
+"""How a request can fail. Kept apart so that the command line can name them cheaply."""
+
+
+class Unreachable(Exception):
+    """No coordinator answered, or none had a quorum. Trying again may work."""
+
+
+class Rejected(Exception):
+    """The request is wrong, or the job's state does not allow it."""
+
+
+class NotFound(Rejected):
+    pass

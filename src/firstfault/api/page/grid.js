@@ -1,0 +1,171 @@
+// The job as a grid: a column for each replica, and a cell for each of its hosts. Columns wrap
+// into bands. It is one canvas, because 16,384 elements would not redraw smoothly.
+
+import { byId, el, number, show } from "./dom.js";
+
+const MIN_CELL = 4;
+const MAX_CELL_WIDTH = 110;
+const MAX_CELL_HEIGHT = 26;
+const BAND_HEIGHT = 140;
+const LABEL_WIDTH = 52;
+const LABEL_HEIGHT = 16;
+
+// What a host is doing -> the style sheet's colour for it.
+const COLOURS = {
+  training: "ok",
+  stalled: "wait",
+  suspected: "bad",
+  blamed: "bad",
+  down: "bad",
+  unheard: "silent",
+  loading: "heal",
+  ready: "heal",
+  healing: "heal",
+  "swapped in": "swapped",
+};
+
+export class Grid {
+  constructor(canvas) {
+    this.canvas = canvas;
+    this.layout = { begun: -1, places: [], stages: [], hosts: [] };
+    canvas.addEventListener("mousemove", (event) => this.hover(event));
+    canvas.addEventListener("mouseleave", () => (byId("tip").hidden = true));
+    canvas.addEventListener("click", (event) => {
+      const host = this.cellAt(event)?.host;
+      if (host) location.hash = `host=${encodeURIComponent(host)}`;
+    });
+    addEventListener("resize", () => this.draw());
+  }
+
+  update(layout, grid, status) {
+    this.layout = layout;
+    this.moved = grid.moved;
+    this.running = !["waiting", "ended"].includes(status.condition);
+    this.healing = new Set(status.healing);
+    this.parked = new Set(status.parked);
+    this.marks = new Map();
+    for (const [what, hosts] of Object.entries(grid.marks)) {
+      for (const host of hosts) this.marks.set(host, what);
+    }
+    this.draw();
+  }
+
+  cell(replica, row) {
+    const place = this.layout.places[replica]?.[row];
+    if (place === undefined) return null;
+    const host = this.moved[place] ?? this.layout.hosts[place];
+    let doing = this.marks.get(host) ?? (place in this.moved ? "swapped in" : "training");
+    if (this.healing.has(replica) && !this.marks.has(host)) doing = "healing";
+    if (this.parked.has(replica)) doing = "parked";
+    return { replica, row, host, doing: this.running ? doing : "idle" };
+  }
+
+  measure() {
+    const replicas = this.layout.places.length;
+    const rows = Math.max(...this.layout.places.map((places) => places.length));
+    const room = Math.max(MIN_CELL, this.canvas.clientWidth - LABEL_WIDTH);
+    const bands = Math.ceil(replicas / Math.floor(room / MIN_CELL));
+    const columns = Math.ceil(replicas / bands);
+    const width = Math.min(MAX_CELL_WIDTH, room / columns);
+    const fitting = Math.floor(BAND_HEIGHT / rows / Math.min(bands, 2));
+    const height = Math.max(MIN_CELL, Math.min(MAX_CELL_HEIGHT, fitting));
+    return { rows, bands, columns, width, height, band: LABEL_HEIGHT + rows * height + 4 };
+  }
+
+  draw() {
+    byId("live").hidden = !this.layout.places.length;
+    if (byId("live").hidden) return;
+    const size = (this.size = this.measure());
+    const { canvas } = this;
+    canvas.style.height = `${size.bands * size.band}px`;
+    canvas.width = canvas.clientWidth * devicePixelRatio;
+    canvas.height = size.bands * size.band * devicePixelRatio;
+    const pen = canvas.getContext("2d");
+    pen.scale(devicePixelRatio, devicePixelRatio);
+    pen.font = "11px system-ui, sans-serif";
+    pen.textBaseline = "middle";
+    const style = getComputedStyle(canvas);
+    const colour = (name) => style.getPropertyValue(`--${name}`);
+    const groups = this.groups();
+    for (const [doing, cells] of groups) this.paint(pen, cells, colour, COLOURS[doing] ?? "idle");
+    this.ring(pen, groups, colour("bad"));
+    this.label(pen, colour("dim"));
+    const key = ([doing, cells]) =>
+      el("span", { class: `key ${COLOURS[doing] ?? "idle"}` }, `${number(cells.length)} ${doing}`);
+    show(byId("legend"), [...groups].map(key));
+  }
+
+  groups() {
+    const { columns, width, height, band } = this.size;
+    const groups = new Map();
+    this.layout.places.forEach((places, replica) => {
+      places.forEach((_, row) => {
+        const cell = this.cell(replica, row);
+        cell.x = LABEL_WIDTH + (replica % columns) * width;
+        cell.y = Math.floor(replica / columns) * band + LABEL_HEIGHT + row * height;
+        if (!groups.has(cell.doing)) groups.set(cell.doing, []);
+        groups.get(cell.doing).push(cell);
+      });
+    });
+    return groups;
+  }
+
+  paint(pen, cells, colour, name) {
+    const { width, height } = this.size;
+    const gap = width > 20 ? 2 : 1;
+    pen.fillStyle = colour(name);
+    for (const { x, y } of cells) {
+      pen.fillRect(Math.round(x), y, Math.round(x + width) - Math.round(x) - gap, height - gap);
+    }
+    if (width < 56 || height < 16) return;
+    pen.fillStyle = colour("card");
+    for (const { x, y, host } of cells) pen.fillText(host, x + 6, y + height / 2, width - 12);
+  }
+
+  // One red cell among thousands is easy to miss.
+  ring(pen, groups, colour) {
+    const { width, height } = this.size;
+    if (width > 20) return;
+    pen.strokeStyle = colour;
+    pen.lineWidth = 2;
+    const cells = ["suspected", "blamed"].flatMap((doing) => groups.get(doing) ?? []);
+    for (const { x, y } of cells.slice(0, 64)) pen.strokeRect(x - 4, y - 4, width + 7, height + 7);
+  }
+
+  label(pen, colour) {
+    const { rows, bands, columns, width, height, band } = this.size;
+    const every = (cell, room) => 2 ** Math.max(0, Math.ceil(Math.log2(room / cell)));
+    pen.fillStyle = colour;
+    for (let index = 0; index < bands; index++) {
+      const top = index * band;
+      pen.fillText("replica", 0, top + LABEL_HEIGHT / 2);
+      for (let row = 0; row < rows; row += every(height, 14)) {
+        const y = top + LABEL_HEIGHT + row * height + Math.max(height, 11) / 2;
+        pen.fillText(`stage ${this.layout.stages[row] ?? ""}`, 0, y, LABEL_WIDTH - 4);
+      }
+      const last = Math.min(columns, this.layout.places.length - index * columns);
+      for (let column = 0; column < last; column += every(width, 44)) {
+        pen.fillText(index * columns + column, LABEL_WIDTH + column * width, top + LABEL_HEIGHT / 2);
+      }
+    }
+  }
+
+  cellAt({ offsetX, offsetY }) {
+    const { columns, width, height, band } = this.size;
+    const column = Math.floor((offsetX - LABEL_WIDTH) / width);
+    if (column < 0 || column >= columns) return null;
+    const row = Math.floor(((offsetY % band) - LABEL_HEIGHT) / height);
+    return this.cell(Math.floor(offsetY / band) * columns + column, row);
+  }
+
+  hover(event) {
+    const tip = byId("tip");
+    const cell = this.cellAt(event);
+    tip.hidden = !cell;
+    if (!cell) return;
+    const where = `replica ${cell.replica}, stage ${this.layout.stages[cell.row] ?? "?"}`;
+    tip.textContent = `${cell.host || "vacant"}: ${cell.doing} (${where})`;
+    tip.style.left = `${event.clientX + 12}px`;
+    tip.style.top = `${event.clientY + 14}px`;
+  }
+}

@@ -1,0 +1,150 @@
+// One incident: what broke, why we believe it, what was done, and what it cost.
+
+import { count, el, hostLink, hostLinks, number, pill, seconds, svg, time } from "./dom.js";
+
+const MAX_FINDINGS = 6;
+const MAX_HOPS = 4;
+const MAX_STORM_KINDS = 6;
+const ROW_HEIGHT = 22;
+
+const RELATIONS = {
+  root: "the root",
+  candidate: "a candidate",
+  chain: "waits on the chain",
+  waits: "waits, further down",
+  unrelated: "not shown to wait",
+};
+const STAGES = {
+  notice: "noticing on the host",
+  acknowledge: "syncing the evidence",
+  decide: "applying the rules",
+  commit: "committing the verdict",
+  deliver: "reaching every host",
+  regroup: "regrouping",
+};
+
+export function incidentView(detail) {
+  const { incident, verdict } = detail;
+  const hidden = verdict.findings.length - MAX_FINDINGS;
+  return [
+    el("h2", {}, `Incident ${incident.number}`, pill(incident.outcome), pill(incident.status),
+      el("span", { class: "dim" }, time(incident.wall_ns))),
+    el("p", { class: "verdict" }, verdict.summary),
+    verdict.refines && el("p", {}, "It refines ",
+      el("a", { href: `#incident=${verdict.refines}` }, `incident ${verdict.refines}`), "."),
+    el("h3", {}, "Why we believe it"),
+    verdict.findings.slice(0, MAX_FINDINGS).map((one) => finding(one, verdict.findings.length > 1)),
+    hidden > 0 && el("p", { class: "dim" }, `${count(hidden, "more finding")}: `,
+      el("code", {}, `firstfault explain ${incident.number} --full`)),
+    el("div", { class: "panels" },
+      panel("order", "Clock order beside causal order", orders(detail.ordering), cleared(verdict)),
+      el("div", {},
+        panel("plan", "What was done", plan(detail)),
+        panel("spent", "Where the lost time went", spent(detail.spent_s)),
+        panel("storm", "The storm, by kind", storm(detail.storm)))),
+  ];
+}
+
+const panel = (id, title, ...children) => el("div", { id }, el("h3", {}, title), children);
+
+function finding(one, several) {
+  const line = (link) =>
+    el("li", {}, el("span", { class: "kind" }, link.kind),
+      el("span", { class: link.kind === "record" ? "log" : "" }, link.text));
+  return el("div", { class: "finding" },
+    several && el("p", {}, el("b", {}, one.summary)),
+    chain(one),
+    el("ol", { class: "links" }, one.chain.map(line),
+      one.check && line({ kind: "check", text: one.check })));
+}
+
+// The root, then each wait that leads away from it, then everyone who waits in the end.
+function chain({ hosts, outcome, rule, chain: links, waiting_ranks: waiting, symptoms }) {
+  const node = (kind, title, note) =>
+    el("div", { class: `node ${kind}` }, el("b", {}, title), el("small", {}, note));
+  const arrow = (label) => el("div", { class: "arrow" }, el("small", {}, label));
+  const waits = links.filter((link) => link.kind === "waits");
+  const hop = ({ op, host, rank }) => [
+    arrow(op ? `${op[2]} #${op[1]}` : "blocks"),
+    node("waiter", hostLink(host), `rank ${rank} waits${op ? ` in ${op[0].split("@")[0]}` : ""}`),
+  ];
+  const logged = Object.values(symptoms).reduce((sum, each) => sum + each, 0);
+  const skipped = waits.length - MAX_HOPS;
+  return el("div", { class: "chain" },
+    node(outcome, hosts.length ? hostLinks(hosts, 3) : "no host", `rule: ${rule}`),
+    waits.slice(0, MAX_HOPS).map(hop),
+    waiting > 0 && [
+      arrow(skipped > 0 ? count(skipped, "more link") : "blocks"),
+      node("crowd", `${count(waiting, "rank")} in all`, `${count(logged, "symptom")} in evidence`),
+    ]);
+}
+
+function orders({ hosts, sightings }) {
+  if (hosts < 2) {
+    return el("p", { class: "dim" }, "The verdict came before a second host had logged anything.");
+  }
+  const timed = sightings.filter((one) => one.clock_order !== null);
+  timed.sort((a, b) => a.clock_order - b.clock_order);
+  const entry = (one, before, after) =>
+    el("li", { class: one.relation, title: one.text },
+      el("span", { class: "dim place" }, before), hostLink(one.host), el("span", { class: "dim" }, after));
+  const y = (row) => (row + 0.5) * ROW_HEIGHT;
+  const thread = (one, row) => {
+    const [from, to] = [y(row), y(sightings.indexOf(one))];
+    return svg("path", { class: one.relation, d: `M0 ${from} C 35 ${from} 35 ${to} 70 ${to}` });
+  };
+  return el("div", { class: "orders" },
+    el("small", {}, `First errors of ${count(hosts, "host")}, by clock`), el("span"),
+    el("small", {}, "By cause"),
+    el("ol", {}, timed.map((one) => entry(one, `#${number(one.clock_order)}`, `+${seconds(one.after_ms / 1000)}`))),
+    svg("svg", { width: 70, height: sightings.length * ROW_HEIGHT }, timed.map(thread)),
+    el("ol", {}, sightings.map((one) =>
+      entry(one, "", RELATIONS[one.relation] + (one.clock_order === null ? ", logged nothing" : "")))));
+}
+
+const cleared = (verdict) =>
+  verdict.cleared.map(({ host, suspected_as: as, because }) =>
+    el("p", { class: "cleared" }, hostLink(host), ` was the ${as.replace("_", " ")}: ${because}`));
+
+function plan({ incident, plan: done, would_plan: would, milestones, replacing }) {
+  const phases = Object.values(replacing);
+  const ready = phases.filter((phase) => phase !== "loading" && phase !== "down").length;
+  const step = ({ name, after_s: after }) =>
+    el("li", { class: after === null ? "" : "reached" }, name,
+      el("small", {}, after === null ? "pending" : `+${seconds(after)}`));
+  return [
+    el("p", {}, el("b", {}, incident.action[0].toUpperCase() + incident.action.slice(1))),
+    (done ?? would) && el("p", { class: "dim" }, (done ?? would).reason),
+    milestones.length > 1 && el("ol", { class: "steps" }, milestones.map(step)),
+    phases.length > 0 && el("p", {}, `${ready} of ${count(phases.length, "host")} caught up`),
+  ];
+}
+
+function bars(entries, spell) {
+  const most = Math.max(...entries.map(([, value]) => value)) || 1;
+  const bar = ([label, value, kind = ""]) => [
+    el("span", { title: label }, label),
+    el("span", {}, el("i", { class: kind, style: { width: `${(100 * value) / most}%` } })),
+    el("span", { class: "figure" }, spell(value)),
+  ];
+  return el("div", { class: "bars" }, entries.map(bar));
+}
+
+function spent(stages) {
+  const entries = Object.entries(stages).map(([stage, value]) => [STAGES[stage] ?? stage, value]);
+  if (!entries.length) return el("p", { class: "dim" }, "This coordinator did not time it.");
+  const total = entries.reduce((sum, [, value]) => sum + value, 0);
+  return [bars(entries, seconds), el("p", { class: "dim" }, `${seconds(total)} in all`)];
+}
+
+function storm(kinds) {
+  const ranked = Object.entries(kinds).sort((a, b) => b[1] - a[1]);
+  if (!ranked.length) return el("p", { class: "dim" }, "No event of its epoch is stored here.");
+  // The one record that matters is the rarest, so it is kept among the common ones.
+  const shown = ranked.filter(([kind], place) => place < MAX_STORM_KINDS || kind.startsWith("hardware/"));
+  const total = ranked.reduce((sum, [, value]) => sum + value, 0);
+  return [
+    bars(shown.map(([kind, value]) => [kind, value, kind.split("/")[0]]), number),
+    el("p", { class: "dim" }, `${count(total, "event")} of ${count(ranked.length, "kind")} in its epoch`),
+  ];
+}

@@ -1,0 +1,127 @@
+"""The job at a glance: how it is doing, and whether anyone needs to act."""
+
+from collections.abc import Sequence
+
+from firstfault.api import hosts, incidents, words
+from firstfault.api.history import History
+from firstfault.api.models import Condition, Status
+from firstfault.coordinator.calls import StoreStatus
+from firstfault.coordinator.live import Live
+from firstfault.job import hostlist
+from firstfault.ledger.status import Quorum
+from firstfault.recovery.state import JobState
+
+MAX_SUSPECTS = 20
+
+
+def status(
+    history: History, live: Live | None, quorum: Quorum | None, stores: Sequence[StoreStatus]
+) -> Status:
+    """`live` and `quorum` are None for a data directory, which shows only the ledger."""
+    state = history.state
+    job, view = state.job, state.view
+    condition = _condition(state, live)
+    training = len(view.members(job)) if state.running else 0
+    return Status(
+        coordinator=quorum.name if quorum else "",
+        job=job.name if state.begun else "",
+        condition=condition,
+        headline=_headline(state, live, condition, training),
+        attention=tuple(_attention(state, quorum, stores)),
+        notes=tuple(_notes(state, live, quorum)),
+        slot=state.slot,
+        epoch=view.epoch,
+        view=view.number,
+        step=live.step if live else 0,
+        checkpoint=state.checkpoint,
+        ranks=job.ranks if state.begun else 0,
+        hosts=len(job.hosts),
+        replicas=job.dp if state.begun else 0,
+        training=training,
+        healing=view.healing,
+        parked=view.parked,
+        paused=state.paused,
+        observe_only=job.policy.observe_only,
+        suspects=live.suspects[:MAX_SUSPECTS] if live else (),
+        stalled_hosts=len(live.stalled) if live else 0,
+        unheard=tuple(live.unheard_s) if live else (),
+        spares=tuple(state.pool()),
+        ready_spares=live.ready_spares if live else (),
+        aside=tuple(hosts.rows(history, live, state.aside)),
+        incidents=len(state.incidents),
+        last_incident=incidents.row(state.incidents[-1]) if state.incidents else None,
+        quorum=quorum,
+    )
+
+
+def _condition(state: JobState, live: Live | None) -> Condition:
+    if not state.running:
+        return "ended" if state.begun else "waiting"
+    if state.view.stopping:
+        return "stopping"
+    if live.stalled if live else state.held():
+        return "stalled"
+    if state.unproven.issuperset(state.view.members(state.job)):
+        return "starting"
+    return "degraded" if state.view.healing or state.view.parked else "training"
+
+
+def _headline(state: JobState, live: Live | None, condition: Condition, training: int) -> str:
+    job, view = state.job, state.view
+    match condition:
+        case "waiting":
+            return "No job has begun."
+        case "ended":
+            return f"The job has ended ({state.ended})."
+        case "stopping":
+            return "The job is saving a checkpoint, and will then stop."
+        case "starting":
+            return f"The job is starting from step {view.restore.step if view.restore else 0}."
+        case "stalled":
+            named = [incident.verdict.hosts for incident in state.held()]
+            named += [suspect.hosts for suspect in live.suspects] if live else []
+            waited_on = hostlist.brief(host for some in named for host in some)
+            return f"The job is waiting on {waited_on}." if waited_on else "The job is stalled."
+        case "training":
+            return f"All {job.dp} replicas are training." if job.dp > 1 else "The job is training."
+        case "degraded":
+            out = [f"{words.replicas(view.healing)} healing"] if view.healing else []
+            out += [f"{words.replicas(view.parked)} parked"] if view.parked else []
+            return f"{training} of {job.dp} replicas are training; {', '.join(out)}."
+
+
+def _attention(state: JobState, quorum: Quorum | None, stores: Sequence[StoreStatus]) -> list[str]:
+    found = []
+    if quorum and not quorum.has_quorum:
+        found.append(quorum.waiting_for)
+        if quorum.needs_recover:
+            found.append(f"The risk of `firstfault recover`: {quorum.risk}")
+    for trouble in dict.fromkeys(store.trouble for store in stores if store.trouble):
+        found.append(f"This coordinator cannot store evidence: {trouble}.")
+    for incident in state.held():
+        # A root that may yet resume gets its plan at the job's time-out, with nobody's help.
+        if not all(finding.may_resume for finding in incident.verdict.findings):
+            found.append(f"Incident {incident.number} has no plan: {incident.held}.")
+    if state.paused:
+        found.append("Plans are paused, so no fault is repaired. Run `firstfault resume`.")
+    if state.running and state.view.parked:
+        found.append(
+            f"No host is free for {words.replicas(state.view.parked)}. "
+            "Run `firstfault spares add`, or `firstfault release` a repaired host."
+        )
+    return found
+
+
+def _notes(state: JobState, live: Live | None, quorum: Quorum | None) -> list[str]:
+    found = [live.waiting_for] if live and live.waiting_for else []
+    if state.job.policy.observe_only:
+        found.append("Observe-only: plans are shown, and not carried out.")
+    for member in quorum.members if quorum else ():
+        if member.state != "voting":
+            cause = member.trouble or member.state.replace("_", " ")
+            found.append(f"Coordinator {member.name} is not voting: {cause}.")
+    if live and state.running and state.job.spares and not live.ready_spares:
+        found.append("No spare is ready: the next hardware fault will park a replica.")
+    if state.aside:
+        found.append(f"Set aside: {hostlist.brief(state.aside)}. Release each once it is sound.")
+    return found

@@ -1,0 +1,42 @@
+"""Counts, ranges and plans in words, shared by the API and the command line."""
+
+from collections.abc import Iterable, Sequence
+
+from firstfault.job import hostlist
+from firstfault.recovery.records import Plan
+
+
+def count(number: int, noun: str) -> str:
+    return f"{number:,} {noun}{'' if number == 1 else 's'}"
+
+
+def seconds(value: float) -> str:
+    if value < 1:
+        return f"{value * 1000:.0f} ms"
+    if value < 120:
+        return f"{value:.1f} s"
+    return f"{value / 60:.0f} min" if value < 7200 else f"{value / 3600:.1f} h"
+
+
+def numbers(values: Iterable[int]) -> str:
+    """Ranks or replicas as ranges: 0-7,16."""
+    return hostlist.brief(map(str, values)).strip("[]") or "none"
+
+
+def replicas(values: Sequence[int]) -> str:
+    return f"replica{'' if len(values) == 1 else 's'} {numbers(values)}"
+
+
+def plan_line(plan: Plan) -> str:
+    """What a plan does, in one sentence."""
+    if plan.scope == "full":
+        start = f"the checkpoint of step {plan.restore.step}" if plan.restore else "step 0"
+        acts = [f"full restart from {start} ({plan.escalation})"]
+    else:
+        started = [replica for replica in plan.replicas if replica not in plan.parked]
+        acts = [f"restart {replicas(started)}"] if started else []
+    if arrivals := [host for host in plan.moves.values() if host]:
+        acts.append(f"bring in {hostlist.brief(arrivals)}")
+    if plan.parked:
+        acts.append(f"park {replicas(plan.parked)} until a spare arrives")
+    return f"epoch {plan.epoch}: {', '.join(acts)}"

@@ -1,0 +1,189 @@
+"""`firstfault doctor`: finds, before a fault does, what would keep the system from working."""
+
+from __future__ import annotations
+
+import os
+import resource
+import shutil
+import socket
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Literal
+
+import click
+from msgspec import Struct
+
+from firstfault.api.errors import Rejected, Unreachable
+from firstfault.api.models import Status
+from firstfault.api.words import count
+from firstfault.cli import render
+from firstfault.cli.connect import (
+    DEFAULT_CONFIG,
+    EXIT_REFUSED,
+    config_option,
+    connect,
+    json_option,
+    print_json,
+)
+from firstfault.job.spec import Job
+from firstfault.job.topology import Topology
+from firstfault.wire import tls
+from firstfault.wire.peers import Peer, is_loopback
+
+if TYPE_CHECKING:
+    from firstfault.config.cluster import Config, CoordinatorTable
+
+EXPIRY_WARNING_DAYS = 30
+SPARE_FILES = 1024  # that a coordinator may need beyond one for each host
+
+Level = Literal["ok", "warn", "FAIL"]
+_COLOURS = {"ok": "green", "warn": "yellow", "FAIL": "red"}
+
+
+class Check(Struct, frozen=True):
+    level: Level
+    about: str
+    text: str
+
+
+@click.command()
+@config_option
+@click.option("--offline", is_flag=True, help="Do not ask the coordinators.")
+@json_option
+def doctor(config: Path | None, offline: bool, as_json: bool) -> None:
+    """Check a configuration, this machine and the coordinators. Exits with 1 if a check fails."""
+    checks = []
+    for check in _checks(config or DEFAULT_CONFIG, offline):
+        checks.append(check)
+        if not as_json:
+            level = click.style(f"{check.level:<4}", fg=_COLOURS[check.level])
+            click.echo(f"{level}  {check.about:<13} {render.inert(check.text)}")
+    if as_json:
+        print_json(checks)
+    raise SystemExit(EXIT_REFUSED if any(check.level == "FAIL" for check in checks) else 0)
+
+
+def _checks(path: Path, offline: bool) -> Iterator[Check]:
+    from firstfault.config.cluster import load_config
+    from firstfault.config.loading import ConfigError
+
+    try:
+        config = load_config(path)
+    except ConfigError as error:
+        yield from (Check("FAIL", str(path), problem) for problem in error.problems)
+        return
+    yield Check("ok", "configuration", f"{path} is valid")
+    yield from _sizing(config, config.job_spec())
+    me = {socket.gethostname(), socket.gethostname().partition(".")[0]}
+    local = [table for table in config.coordinators if is_loopback(table.host) or table.host in me]
+    hosts = sorted(me.intersection(config.job.hosts + config.job.spares)) if config.job else []
+    if config.credentials:
+        peers = [Peer("coordinator", table.name) for table in local]
+        yield from _credentials(config.credentials, peers + [Peer("host", host) for host in hosts])
+    for table in local:
+        yield from _as_coordinator(config, table)
+    if hosts:
+        yield from _as_host(config)
+    if not offline:
+        yield from _cluster(path, config)
+
+
+def _sizing(config: Config, job: Job | None) -> Iterator[Check]:
+    machines = {table.host for table in config.coordinators}
+    if len(machines) < 3:
+        where = count(len(machines), "machine")
+        yield Check("warn", "coordinators", f"they are on {where}; use five to survive losing two")
+    if job is None:
+        return
+    topology = Topology(job)
+    tied = topology.closure([0])
+    places = {place for replica in tied for place in topology.places_of(replica)}
+    if not job.elastic or job.dp - len(tied) < job.min_replicas:
+        yield Check("warn", "job", "with this shape, every fault restarts the whole job")
+    else:
+        yield Check(
+            "ok", "job", f"a fault restarts {len(places)} of {count(len(job.hosts), 'host')}"
+        )
+    if not job.spares:
+        yield Check("warn", "spares", "there are none, so a broken host cannot be replaced")
+    elif len(job.spares) < len(places):
+        yield Check("warn", "spares", f"with under {len(places)}, only the root itself is swapped")
+    if job.timing.collective_timeout_s <= job.timing.step_s:
+        yield Check("warn", "timing", "collective_timeout_s is no longer than a step")
+
+
+def _credentials(folder: Path, peers: list[Peer]) -> Iterator[Check]:
+    from cryptography import x509
+
+    for peer in peers:
+        path = tls.certificate_path(folder, peer)
+        try:
+            tls.client_context(folder, peer)
+            expiry = x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc
+        except ValueError as error:
+            yield Check("FAIL", "credentials", str(error))
+            continue
+        days = (expiry - datetime.now(UTC)).days
+        level: Level = "FAIL" if days < 0 else "warn" if days < EXPIRY_WARNING_DAYS else "ok"
+        yield Check(level, "credentials", f"{peer}'s certificate is valid until {expiry:%Y-%m-%d}")
+        if path.stat().st_mode & 0o007:
+            yield Check("warn", "credentials", f"any user can read {path}, which holds a key")
+
+
+def _as_coordinator(config: Config, table: CoordinatorTable) -> Iterator[Check]:
+    folder = next(path for path in (table.data, *table.data.absolute().parents) if path.exists())
+    free_gib = shutil.disk_usage(folder).free / (1 << 30)
+    kept_gib = config.retention.urgent_gib + config.retention.bulk_gib
+    if not os.access(folder, os.W_OK):
+        yield Check("FAIL", table.name, f"this user cannot write to {folder}")
+    elif free_gib < kept_gib:
+        room = f"{folder} has {free_gib:.0f} GiB free, and [retention] allows {kept_gib:.0f}"
+        yield Check("warn", table.name, room)
+    needed = SPARE_FILES + (len(config.job.hosts + config.job.spares) if config.job else 0)
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    if 0 <= limit < needed:
+        yield Check("FAIL", table.name, f"it may open {limit} files, and needs {needed}")
+    if config.hooks.drain and not shutil.which(config.hooks.drain[0]):
+        yield Check("FAIL", table.name, f"hooks.drain: there is no program {config.hooks.drain[0]}")
+
+
+def _as_host(config: Config) -> Iterator[Check]:
+    agent = config.agent
+    try:
+        agent.kernel_log.open("rb").close()
+        yield Check("ok", "agent", f"{agent.kernel_log} is readable")
+    except OSError as error:
+        effect = "so device faults would show only as exits and stalls"
+        yield Check("warn", "agent", f"cannot read {agent.kernel_log} ({error.strerror}), {effect}")
+    for key, command in (("command", agent.command), ("health_check", agent.health_check)):
+        if command and not shutil.which(command[0]):
+            yield Check("FAIL", "agent", f"agent.{key}: there is no program {command[0]}")
+
+
+def _cluster(path: Path, config: Config) -> Iterator[Check]:
+    from concurrent.futures import ThreadPoolExecutor
+
+    def ask(table: CoordinatorTable) -> Status | str:
+        try:
+            return connect(path, [str(table.api_address)], None).status()
+        except (Unreachable, Rejected, ValueError) as error:
+            return str(error).split("\n")[-1].strip()
+
+    with ThreadPoolExecutor(len(config.coordinators)) as pool:
+        answers = dict(zip(config.names, pool.map(ask, config.coordinators), strict=True))
+    for name, answer in answers.items():
+        if isinstance(answer, str):
+            yield Check("FAIL", name, answer)
+        elif answer.coordinator != name:
+            yield Check("FAIL", name, f"its address is answered by {answer.coordinator}")
+        elif answer.quorum and answer.quorum.waiting_for:
+            yield Check("FAIL", name, answer.quorum.waiting_for)
+        else:
+            yield Check("ok", name, f"it votes, and holds {count(answer.slot, 'ledger slot')}")
+    if found := [answer for answer in answers.values() if isinstance(answer, Status)]:
+        status = max(found, key=lambda answer: answer.slot)
+        yield Check("ok" if status.condition == "training" else "warn", "job", status.headline)
+        yield from (Check("warn", "job", text) for text in status.attention + status.notes)
+        if status.unheard:
+            yield Check("warn", "agents", f"not heard from: {render.hosts(status.unheard)}")

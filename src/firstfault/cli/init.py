@@ -1,0 +1,140 @@
+"""`firstfault init`. It never replaces a file, so running it again only adds credentials."""
+
+from __future__ import annotations
+
+from collections import Counter
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, get_args
+
+import click
+from click.core import ParameterSource
+
+from firstfault.api.words import count
+from firstfault.cli.connect import DEFAULT_CONFIG, Failure, read_hosts
+from firstfault.job import hostlist
+from firstfault.job.spec import Layout
+
+if TYPE_CHECKING:
+    from firstfault.config.cluster import Config
+
+PORTS_APART = 10  # between coordinators that share a machine
+
+_POSITIVE = click.IntRange(min=1)
+
+
+@click.command(context_settings={"show_default": True})
+@click.option("--out", "-o", type=click.Path(file_okay=False, path_type=Path), default=".")
+@click.option("--hosts", multiple=True, metavar="HOSTLIST", help="The job's hosts, in rank order.")
+@click.option("--spares", multiple=True, metavar="HOSTLIST")
+@click.option(
+    "--coordinators", multiple=True, metavar="HOSTLIST",
+    help="3 or 5 machines, as hosts reach them.  [default: three on loopback]",
+)  # fmt: skip
+@click.option("--port", type=click.IntRange(1, 65_000), default=7400, help="The first of six.")
+@click.option("--name", default="job")
+@click.option("--tp", type=_POSITIVE, default=1, help="Tensor-parallel size.")
+@click.option("--pp", type=_POSITIVE, default=1, help="Pipeline stages.")
+@click.option("--dp", type=_POSITIVE, help="Replicas.  [default: as many as the hosts hold]")
+@click.option("--ranks-per-host", type=_POSITIVE, default=8)
+@click.option("--layout", type=click.Choice(get_args(Layout)), default="replica_major")
+@click.option("--step-s", type=float, default=10.0, help="A normal step's time.")
+@click.option("--collective-timeout-s", type=float, default=600.0, help="The job's own time-out.")
+@click.option("--resync-s", type=float, default=120.0, help="A replacement's time to get ready.")
+@click.option("--observe-only", is_flag=True, help="Give verdicts, but carry out no plan.")
+@click.option("--add-hosts", multiple=True, metavar="HOSTLIST", help="Certify these hosts too.")
+@click.argument("command", nargs=-1)
+def init(out: Path, add_hosts: tuple[str, ...], **options: Any) -> None:
+    """Write a cluster's configuration and credentials. Each rank will run COMMAND.
+
+    Where the configuration exists, only the credentials that are missing are written.
+
+    \b
+    firstfault init --hosts 'gpu[0001-3072]' --spares 'gpu[3073-3104]' \\
+        --coordinators 'mgmt[1-5]' --tp 8 --pp 16 -- python train.py
+    """
+    from firstfault.config.cluster import Config, dump_config, load_config
+    from firstfault.config.loading import validate
+
+    path, context = out / DEFAULT_CONFIG, click.get_current_context()
+    given = any(
+        context.get_parameter_source(key) != ParameterSource.DEFAULT
+        for key in options
+        if options[key]
+    )
+    more_hosts = read_hosts(add_hosts)
+    try:
+        if path.exists():
+            if given:
+                raise Failure(
+                    f"{path} exists, and is left as it is: edit it, or choose another --out"
+                )
+            _certify(load_config(path), more_hosts)
+            click.echo(f"Every host and coordinator of {path} has its credentials.")
+            return
+        data = _tables(**options)
+        config = validate(data, Config, "the configuration that these options give", out)
+        _certify(config, more_hosts)
+        with path.open("x", encoding="utf-8") as file:
+            file.write(dump_config(data))
+    except (OSError, ValueError) as error:
+        raise Failure(error) from error
+    _say_what_is_next(path, config)
+
+
+def _tables(
+    hosts: tuple[str, ...],
+    spares: tuple[str, ...],
+    coordinators: tuple[str, ...],
+    port: int,
+    dp: int | None,
+    observe_only: bool,
+    command: tuple[str, ...],
+    **rest: Any,
+) -> dict[str, Any]:
+    if not (names := read_hosts(hosts)):
+        raise click.UsageError("Pass the job's hosts, as in --hosts 'gpu[001-016]'.")
+    timing = {key: rest.pop(key) for key in ("step_s", "collective_timeout_s", "resync_s")}
+    ranks, replica = len(names) * rest["ranks_per_host"], rest["tp"] * rest["pp"]
+    if dp is None and ranks % replica:
+        raise click.UsageError(
+            f"{count(len(names), 'host')} hold {ranks} ranks, which is not a whole number of "
+            f"replicas of {replica} (tp * pp)."
+        )
+    job = {**rest, "dp": dp or ranks // replica, "hosts": hostlist.compress(names)}
+    members, earlier = [], Counter[str]()
+    for index, host in enumerate(read_hosts(coordinators) or ["127.0.0.1"] * 3):
+        members.append(
+            {"name": f"c{index}", "host": host, "port": port + PORTS_APART * earlier[host]}
+        )
+        earlier[host] += 1
+    return {
+        "credentials": "credentials",
+        "coordinator": members,
+        "job": job | {"spares": hostlist.compress(read_hosts(spares))},
+        "timing": timing,
+        "policy": {"observe_only": observe_only},
+        "agent": {"command": list(command)},
+    }
+
+
+def _certify(config: Config, more_hosts: list[str]) -> None:
+    from firstfault.wire.credentials import write_credentials
+
+    if config.credentials is None:
+        raise Failure("the configuration names no credentials folder, so there is nothing to add")
+    hosts = [*config.job.hosts, *config.job.spares, *more_hosts] if config.job else more_hosts
+    addresses = {table.name: table.host for table in config.coordinators}
+    with click.progressbar(hosts, label="Certifying hosts", hidden=len(hosts) < 1000) as each:
+        write_credentials(config.credentials, addresses, each)
+
+
+def _say_what_is_next(path: Path, config: Config) -> None:
+    click.echo(f"Wrote {path} and {config.credentials}. Check [timing] against the job, then run:")
+    for table in config.coordinators:
+        click.echo(
+            f"  firstfault coordinator --config {path} --name {table.name}  # on {table.host}"
+        )
+    command = "" if config.agent.command else " -- python train.py"
+    click.echo(f"  firstfault agent --config {path}{command}  # on every host and spare")
+    click.echo(f"  firstfault doctor --config {path}")
+    click.echo("Give each machine only its own credentials. ca.key and tokens/ stay off the hosts.")

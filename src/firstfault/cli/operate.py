@@ -1,0 +1,239 @@
+"""The commands that change something. Each becomes a ledger entry, under the operator's name.
+
+One that can cost training time asks first, and follows the work until it is done. Interrupting
+that wait cancels nothing.
+"""
+
+from __future__ import annotations
+
+import getpass
+import socket
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from firstfault.api import words
+from firstfault.api.errors import Rejected
+from firstfault.api.models import Done, Status
+from firstfault.cli import render
+from firstfault.cli.connect import (
+    EXIT_ATTENTION,
+    EXIT_TIMED_OUT,
+    Failure,
+    interactive,
+    print_json,
+    read_hosts,
+    with_client,
+)
+from firstfault.job import hostlist
+
+if TYPE_CHECKING:
+    from firstfault.api.client import Client
+
+POLL_S = 0.25
+REMIND_EVERY_S = 10.0
+
+_hosts_argument = click.argument("hostlists", nargs=-1, required=True)
+_yes_option = click.option("--yes", "-y", is_flag=True, help="Do not ask first.")
+_reason_option = click.option("--reason", default="", help="For the history.")
+_wait_option = click.option(
+    "--wait", "wait_s", type=click.FloatRange(min=0), default=900, show_default=True,
+    metavar="SECONDS", help="How long to follow the work. 0 returns once it is recorded.",
+)  # fmt: skip
+
+
+def _actor() -> str:
+    try:
+        user = getpass.getuser()
+    except (KeyError, OSError):  # a container's user may have no name
+        user = "unknown"
+    return f"{user}@{socket.gethostname()}"[:200]
+
+
+def _confirm(harm: str, yes: bool) -> None:
+    if yes:
+        return
+    if not interactive():
+        raise click.UsageError(f"{render.inert(harm)} Pass --yes to go ahead.")
+    click.confirm(f"{render.inert(harm)} Go ahead?", abort=True, err=True)
+
+
+def _act(client: Client, as_json: bool, verb: str, **fields: Any) -> Done:
+    done = client.act(verb, actor=_actor(), **fields)
+    if as_json:
+        print_json(done)
+    else:
+        click.echo(f"Recorded in slot {done.entry.slot}: {render.inert(done.entry.text)}")
+    return done
+
+
+def _follow(client: Client, done: Done, wait_s: float, finished: Callable[[Status], bool]) -> None:
+    began, said, said_at = time.monotonic(), "", 0.0
+    while wait_s:
+        found, elapsed_s = client.status(), time.monotonic() - began
+        if found.slot > done.entry.slot:
+            if found.headline != said or elapsed_s - said_at >= REMIND_EVERY_S:
+                said, said_at = found.headline, elapsed_s
+                click.echo(f"[{elapsed_s:5.1f} s] {render.inert(said)}", err=True)
+            if finished(found):
+                return
+            if found.condition == "ended":
+                raise Failure("the job ended before this was done", EXIT_ATTENTION)
+        if elapsed_s >= wait_s:
+            causes = "\n  ".join(["", *found.attention, *found.notes])
+            raise Failure(f"not done after {wait_s:g} s, but it goes on{causes}", EXIT_TIMED_OUT)
+        time.sleep(POLL_S)
+
+
+def _trains(found: Status) -> bool:
+    return found.condition in ("training", "degraded") and not found.healing
+
+
+def _from_checkpoint(found: Status) -> str:
+    if found.checkpoint:
+        return f"from the checkpoint of step {found.checkpoint.step:,}"
+    return "from step 0, as there is no checkpoint"
+
+
+@click.command()
+@click.argument("job_file", type=click.Path(path_type=Path), required=False)
+@click.option("--fresh", is_flag=True, help="Begin at step 0, not at the latest checkpoint.")
+@_wait_option
+@_yes_option
+@with_client
+def start(
+    client: Client, job_file: Path | None, fresh: bool, wait_s: float, yes: bool, as_json: bool
+) -> None:
+    """Start the job in JOB_FILE, or the last job again.
+
+    The file has [job], [timing] and [policy] tables; a cluster's file will do. The hosts, shape
+    and code may differ from the last job's. Epochs, quarantine and history carry over.
+    """
+    from firstfault.config.job import load_job
+
+    job = load_job(job_file) if job_file else None
+    if fresh and (checkpoint := client.status().checkpoint):
+        _confirm(f"This leaves the checkpoint of step {checkpoint.step:,} unused.", yes)
+    _follow(client, _act(client, as_json, "start", job=job, fresh=fresh), wait_s, _trains)
+
+
+@click.command()
+@click.option("--now", is_flag=True, help="End it with no new checkpoint, as a stuck job needs.")
+@_wait_option
+@_yes_option
+@with_client
+def stop(client: Client, now: bool, wait_s: float, yes: bool, as_json: bool) -> None:
+    """Checkpoint the job at its next step, then end it. Nobody is blamed."""
+    found = client.status()
+    if found.condition in ("waiting", "ended"):
+        raise Rejected("no job is running")
+    loss = f" A new job would start {_from_checkpoint(found)}." if now else ""
+    _confirm(f"This ends {found.job} on {words.count(found.hosts, 'host')}.{loss}", yes)
+    done = _act(client, as_json, "stop", now=now)
+    _follow(client, done, wait_s, lambda later: later.condition == "ended")
+
+
+@click.command()
+@_reason_option
+@with_client
+def pause(client: Client, reason: str, as_json: bool) -> None:
+    """Hold plans until `resume`. Verdicts go on, and so does a healthy job."""
+    _act(client, as_json, "pause", reason=reason)
+
+
+@click.command()
+@with_client
+def resume(client: Client, as_json: bool) -> None:
+    """Let plans go on, after `pause` or after too many full restarts."""
+    _act(client, as_json, "resume")
+
+
+@click.command()
+@_hosts_argument
+@_reason_option
+@_wait_option
+@_yes_option
+@with_client
+def evict(
+    client: Client, hostlists: tuple[str, ...], reason: str, wait_s: float, yes: bool, as_json: bool
+) -> None:
+    """Move the job off hosts, for maintenance. They stay out until `release`."""
+    listed = _listed(hostlists)
+    if replicas := sorted({replica for row in client.hosts(listed) for replica in row.replicas}):
+        found = client.status()
+        _confirm(
+            f"Evicting {listed} restarts {words.replicas(replicas)} of {found.replicas} and any "
+            f"tied to them, with {words.count(len(found.ready_spares), 'spare')} ready. If too "
+            f"few replicas remain, the whole job restarts {_from_checkpoint(found)}.",
+            yes,
+        )
+    done = _act(client, as_json, "evict", hosts=(listed,), reason=reason)
+    if done.plan:
+        _follow(client, done, wait_s, _trains)
+
+
+@click.command()
+@_hosts_argument
+@with_client
+def release(client: Client, hostlists: tuple[str, ...], as_json: bool) -> None:
+    """Return quarantined, suspect or evicted hosts to the spare pool, and clear their strikes."""
+    _act(client, as_json, "release", hosts=(_listed(hostlists),))
+
+
+@click.group()
+def spares() -> None:
+    """Manage the spare pool. `firstfault hosts --standing spare` lists it."""
+
+
+@spares.command()
+@_hosts_argument
+@with_client
+def add(client: Client, hostlists: tuple[str, ...], as_json: bool) -> None:
+    """Add hosts to the pool. Each is used once its agent reports it healthy."""
+    _act(client, as_json, "spares", hosts=(_listed(hostlists),))
+
+
+def _listed(hostlists: tuple[str, ...]) -> str:
+    if not (names := read_hosts(hostlists)):
+        raise click.UsageError("The hostlist names no host.")
+    return hostlist.brief(names)
+
+
+@click.command()
+@click.option("--full", is_flag=True, help="Required: it says that you mean every rank.")
+@click.option("--reason", required=True, help="For the history.")
+@_wait_option
+@_yes_option
+@with_client
+def restart(
+    client: Client, full: bool, reason: str, wait_s: float, yes: bool, as_json: bool
+) -> None:
+    """Restart the whole job from its last checkpoint."""
+    if not full:
+        raise click.UsageError("Pass --full. To restart only one host's replica, `evict` the host.")
+    found = client.status()
+    ranks = words.count(found.ranks, "rank")
+    _confirm(f"This restarts {ranks}, now at step {found.step:,}, {_from_checkpoint(found)}.", yes)
+    _follow(client, _act(client, as_json, "restart", reason=reason), wait_s, _trains)
+
+
+@click.command()
+@_yes_option
+@with_client
+def recover(client: Client, yes: bool, as_json: bool) -> None:
+    """Resume deciding after a majority of coordinators was down together.
+
+    Bringing every coordinator back is the safe way. Use this only if some cannot return.
+    """
+    quorum = client.status().quorum
+    if quorum is None or quorum.has_quorum:
+        raise Rejected("the coordinators have a quorum, so there is nothing to recover")
+    _confirm(f"{quorum.waiting_for} {quorum.risk}", yes)
+    found = client.recover(_actor())
+    if as_json:
+        print_json(found)
+    else:
+        click.echo(f"The coordinators decide again. {render.inert(found.headline)}")

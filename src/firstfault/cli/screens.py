@@ -1,0 +1,131 @@
+"""The API's answers, laid out for people. Everything quoted from the cluster is made inert."""
+
+from collections.abc import Iterable
+
+import click
+
+from firstfault.api import words
+from firstfault.api.models import EventRow, HostRow, IncidentDetail, IncidentRow, Status, Why
+from firstfault.cli import render
+from firstfault.cli.connect import stamp, table
+from firstfault.cli.render import clip, inert
+
+_COLOURS = {"training": "green", "stalled": "red", "degraded": "yellow"}
+MAX_STORM_KINDS = 4
+
+
+def status(found: Status) -> list[str]:
+    headline = inert(f"{found.job}: {found.headline}" if found.job else found.headline)
+    lines = [click.style(headline, fg=_COLOURS.get(found.condition), bold=True)]
+    lines += [click.style(f"ACT NOW: {inert(one)}", fg="red", bold=True) for one in found.attention]
+    if not found.coordinator:
+        lines.append("This is the last state in a data directory, not a live view.")
+    elif not found.attention:
+        lines.append("Nothing needs you now.")
+    facts = [*_job_facts(found), *_trouble_facts(found)]
+    if quorum := found.quorum:
+        members = ", ".join(f"{m.name} {m.state.replace('_', ' ')}" for m in quorum.members)
+        facts.append(
+            ("Quorum", f"{'yes' if quorum.has_quorum else 'NO'}, says {quorum.name}: {members}")
+        )
+    facts += [("Note", note) for note in found.notes]
+    return [*lines, "", *(f"{label:<10}{clip(inert(text), 400)}" for label, text in facts)]
+
+
+def _job_facts(found: Status) -> Iterable[tuple[str, str]]:
+    if not found.job:
+        return
+    size = f"{words.count(found.ranks, 'rank')} on {words.count(found.hosts, 'host')}"
+    yield "Job", f"{size}, {found.training} of {found.replicas} replicas training"
+    step = f"step {found.step:,}, " if found.coordinator and found.condition != "ended" else ""
+    saved = f"checkpoint of step {found.checkpoint.step:,}" if found.checkpoint else "no checkpoint"
+    yield "Progress", f"{step}{saved}, epoch {found.epoch}, view {found.view}"
+    ready = f", {len(found.ready_spares)} ready" if found.coordinator else ""
+    listed = f": {render.hosts(found.spares)}" if found.spares else ""
+    yield "Spares", f"{len(found.spares)} in the pool{ready}{listed}"
+
+
+def _trouble_facts(found: Status) -> Iterable[tuple[str, str]]:
+    for suspect in found.suspects:
+        yield "Suspect", f"{render.hosts(suspect.hosts)}: {suspect.because}"
+    if found.stalled_hosts:
+        yield "Stalled", words.count(found.stalled_hosts, "host")
+    if found.unheard:
+        yield "Unheard", render.hosts(found.unheard)
+    if last := found.last_incident:
+        yield "Incident", f"{last.number} at {stamp(last.wall_ns)}, {last.status}: {last.summary}"
+        yield "", f"{last.action} (see `firstfault explain {last.number}`)"
+
+
+def incidents(rows: Iterable[IncidentRow]) -> list[str]:
+    return table(
+        ["#", "TIME", "OUTCOME", "HOSTS", "STATUS", "SUMMARY AND ACTION"],
+        [
+            (r.number, stamp(r.wall_ns), r.outcome, clip(render.hosts(r.hosts), 30), r.status,
+             f"{clip(r.summary, 100)} -> {clip(r.action, 100)}")
+            for r in rows
+        ],
+    )  # fmt: skip
+
+
+def incident(found: IncidentDetail, *, full: bool) -> list[str]:
+    row = found.incident
+    lines = [f"Incident {row.number} at {stamp(row.wall_ns)}: {row.status}"]
+    lines += render.verdict_lines(found.verdict, full=full)
+    facts = [f"Action: {row.action}"]
+    if plan := found.plan or found.would_plan:
+        facts.append(f"  because  {plan.reason}")
+    if steps := found.milestones[1:]:
+        reached = (
+            f"{m.name} pending" if m.after_s is None else f"{m.name} +{words.seconds(m.after_s)}"
+            for m in steps
+        )
+        facts.append(f"  progress {', '.join(reached)}")
+    if found.spent_s:
+        spent = (f"{stage} {words.seconds(value)}" for stage, value in found.spent_s.items())
+        facts.append(f"  time     {', '.join(spent)}")
+    if found.storm:
+        ranked = sorted(found.storm.items(), key=lambda item: -item[1])
+        shown = dict(ranked if full else ranked[:MAX_STORM_KINDS])
+        rest = ", ..." if len(shown) < len(ranked) else ""
+        total = words.count(sum(found.storm.values()), "event")
+        facts.append(f"Storm: {total} in its epoch: {render.by_kind(shown)}{rest}")
+    return lines + [inert(fact) if full else clip(inert(fact)) for fact in facts]
+
+
+def why(found: Why) -> list[str]:
+    row = found.host
+    where = f"holds place {row.place} in {words.replicas(row.replicas)}"
+    now = f"Now: {'holds no place' if row.place is None else where}"
+    lines = [found.answer, f"{now}, {row.doing}" if row.doing else now]
+    lines += [f"Incident {m.incident}, {m.part}: {m.because}" for m in found.mentions]
+    return [inert(line) for line in lines]
+
+
+def hosts(rows: Iterable[HostRow], *, long: bool) -> list[str]:
+    if long:
+        return table(
+            ["HOST", "STANDING", "DOING", "PLACE", "REPLICAS", "STRIKES", "REASON"],
+            [
+                (r.host, r.standing, r.doing or "-", "-" if r.place is None else r.place,
+                 words.numbers(r.replicas) if r.replicas else "-", r.strikes, r.reason)
+                for r in rows
+            ],
+        )  # fmt: skip
+    alike: dict[tuple[str, str, int, str], list[str]] = {}
+    for row in rows:
+        alike.setdefault((row.standing, row.doing, row.strikes, row.reason), []).append(row.host)
+    return table(
+        ["STANDING", "DOING", "STRIKES", "COUNT", "HOSTS"],
+        [
+            (standing, doing or "-", strikes, len(names),
+             render.hosts(names) + (f"  ({clip(reason, 120)})" if reason else ""))
+            for (standing, doing, strikes, reason), names in sorted(alike.items())
+        ],
+    )  # fmt: skip
+
+
+def event(row: EventRow) -> str:
+    source = row.host if row.rank is None else f"{row.host} rank {row.rank}"
+    when = stamp(row.wall_ns, "milliseconds")
+    return inert(f"{when} e{row.epoch} {source} {row.role}/{row.kind}: {row.text}")
