@@ -55,7 +55,7 @@ def _symptoms(case: Case) -> list[Event]:
 def _arose_in(case: Case, event: Event, nodes: set[Node]) -> bool:
     """Whether the rank that logged this was then in the operation that it still waits in."""
     then = position_in(event, event.rank)
-    node = case.graph.node_of[event.rank] if then and case.facts.positions[event.rank] else None
+    node = case.graph.node_of[event.rank] if event.rank in case.facts.ranks_on(event.host) else None
     if then is None or node is None or node not in nodes or not then.pending:
         return False
     op = then.pending[0]

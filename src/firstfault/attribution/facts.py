@@ -140,8 +140,5 @@ class Facts:
 
 
 def _distinct(events: Iterable[Event]) -> list[Event]:
-    distinct: dict[tuple[str, int, str, int], Event] = {}
-    for event in events:
-        for each in (event, *event.relayed):
-            distinct[each.host, each.incarnation, each.lane, each.seq] = each
+    distinct = {(event.host, event.incarnation, event.lane, event.seq): event for event in events}
     return sorted(distinct.values(), key=host_order)

@@ -56,6 +56,8 @@ class WaitGraph:
                 key = (position.view, op.channel, op.seq)
                 node = nodes.get(key)
                 if node is None:
+                    if not channels.is_within(op.channel, facts.job.ranks):
+                        continue
                     node = nodes[key] = Node(position.view, op)
                 node.waiters.append(position)
                 self.node_of[position.rank] = node

@@ -117,7 +117,8 @@ def _ask_members_to_probe(case: Case, sink: Node) -> None:
         return
     for waiter in sink.waiters:
         host = facts.host(waiter.rank)
-        if targets := set(facts.hosts(waiter.awaits) if hinted else hosts) - {host}:
+        awaited = (rank for rank in waiter.awaits if 0 <= rank < facts.job.ranks)
+        if targets := set(facts.hosts(awaited) if hinted else hosts) - {host}:
             case.want_probe.setdefault(host, set()).update(targets)
 
 

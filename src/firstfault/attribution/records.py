@@ -30,6 +30,7 @@ def own_exception(case: Case) -> None:
         for event in facts.faults
         if event.fault and event.fault.cause == "exception"
         for rank in event.fault.ranks
+        if rank in facts.ranks_on(event.host)
     }
     raisers: dict[str, set[int]] = {}
     for rank, event in raised.items():
@@ -57,7 +58,8 @@ def _signature(event: Event) -> str:
 def _claim(case: Case, rule: str, event: Event, links: list[Link]) -> Claim:
     facts, cause = case.facts, event.fault.cause if event.fault else "device"
     same_host = [each for each in facts.faults if each.host == event.host and each.fault]
-    ranks = sorted({rank for each in same_host if each.fault for rank in each.fault.ranks})
+    named = {rank for each in same_host if each.fault for rank in each.fault.ranks}
+    ranks = [rank for rank in facts.ranks_on(event.host) if rank in named]
     ends = _not_victims(case, event)
     summary = _SUMMARY[cause].format(
         host=event.host, kind=event.kind, ranks=name_ranks(ranks) if ranks else "a rank"

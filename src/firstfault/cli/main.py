@@ -18,6 +18,7 @@ COMMANDS = {
     "explain": ("read", "Show an incident's verdict and evidence chain."),
     "why": ("read", "Say why a host was or was not blamed."),
     "hosts": ("read", "List hosts and their standing."),
+    "history": ("read", "Show every decision and operator action."),
     "events": ("read", "Filter, page through or follow the stored events."),
     "export": ("read", "Save an incident's evidence bundle or trace."),
     "start": ("operate", "Start or resubmit the job."),

@@ -7,6 +7,7 @@ import click
 from firstfault.attribution import bundle as bundles
 from firstfault.attribution.rules import attribute
 from firstfault.attribution.verdict import to_json
+from firstfault.cli.render import verdict_lines
 
 
 @click.command()
@@ -27,9 +28,7 @@ def replay(bundle: Path, as_json: bool) -> None:
     if as_json:
         click.echo(to_json(verdict), nl=False)
     else:
-        from firstfault.cli.render import print_verdict
-
-        print_verdict(verdict)
+        click.echo("\n".join(verdict_lines(verdict)))
     recorded = file.with_name("verdict.json")
     if recorded.exists() and recorded.read_bytes() != to_json(verdict):
         raise click.ClickException(f"this verdict differs from the one recorded in {recorded}")

@@ -96,7 +96,7 @@ class Incidents:
         since = self._held_at_step.setdefault(incident.number, step)
         if step <= since + 1 or any(finding.rule in BY_RECORD for finding in verdict.findings):
             return False
-        open_on = [each.hosts for each in (*case.claims, *case.leads)] if case else []
+        open_on = [hosts for hosts, _ in _open_ends(case)] if case else []
         return all(set(hosts).isdisjoint(verdict.hosts) for hosts in open_on)
 
     def _sit_out(self, case: Case) -> Record | None:
@@ -104,10 +104,7 @@ class Incidents:
         allowed = job.policy.sit_out and job.elastic and not job.policy.observe_only
         if not allowed or state.paused or not all(lead.local for lead in case.leads):
             return None
-        leads = [
-            *((l.hosts, l.because) for l in case.leads),
-            *((c.hosts, c.summary) for c in case.claims),
-        ]
+        leads = _open_ends(case)
         places = {
             state.places[host] for hosts, _ in leads for host in hosts if host in state.places
         }
@@ -123,3 +120,8 @@ class Incidents:
             return None
         reason = "; ".join(f"{hosts[0]}: {because}" for hosts, because in leads[:3] if hosts)
         return records.SitOut(tuple(sorted(replicas)), reason, bundles.encode(case.facts.bundle))
+
+
+def _open_ends(case: Case) -> list[tuple[tuple[str, ...], str]]:
+    claims = [(claim.hosts, claim.summary) for claim in case.claims]
+    return claims + [(lead.hosts, lead.because) for lead in case.leads]

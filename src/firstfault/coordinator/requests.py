@@ -12,7 +12,6 @@ from firstfault.recovery.planner import Hold, Planner
 from firstfault.recovery.records import Record, Request
 from firstfault.recovery.state import JobState
 
-
 _T = TypeVar("_T")
 
 

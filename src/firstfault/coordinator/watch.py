@@ -4,9 +4,7 @@ A snapshot goes into a bundle only while its host's heartbeats show that it is t
 late report must read as missing, never as a host that still holds still.
 """
 
-from collections.abc import Callable
-
-from msgspec.structs import replace
+from itertools import islice
 
 from firstfault.attribution.facts import STOPPED, is_live_fault
 from firstfault.coordinator.roster import Roster
@@ -15,6 +13,7 @@ from firstfault.evidence.positions import Snapshot
 from firstfault.recovery.state import JobState
 
 MAX_FAULTS_PER_HOST = 64
+RELAYS_NEEDED = 2
 
 
 class Watch:
@@ -30,19 +29,20 @@ class Watch:
 
     @property
     def quiet(self) -> bool:
-        return not (self.stalled or self.cut_off or self._faults)
+        return not (self.stalled or self.cut_off or self._faults or self.lagging_since_s)
 
     def add(self, event: Event) -> bool:
         """Returns whether it is a new record of a fault."""
-        fresh = False
-        for each in (event, *event.relayed):
-            known = self._faults.get(each.host, {})
-            if each.fault and each.id not in known and len(known) < MAX_FAULTS_PER_HOST:
-                self._faults.setdefault(each.host, {})[each.id] = each
-                fresh = True
         if event.snapshot:
             self._add_snapshot(event, event.snapshot)
-        return fresh
+        return self._add_fault(event)
+
+    def _add_fault(self, event: Event) -> bool:
+        known = self._faults.get(event.host, {})
+        if not event.fault or event.id in known or len(known) >= MAX_FAULTS_PER_HOST:
+            return False
+        self._faults.setdefault(event.host, {})[event.id] = event
+        return True
 
     def _add_snapshot(self, event: Event, snapshot: Snapshot) -> None:
         host, roster = event.host, self._roster
@@ -104,21 +104,37 @@ class Watch:
             _mark(self.stalled, host, snapshot is not None and snapshot.view >= regroup)
 
     def events(self, now_s: float) -> list[Event]:
-        events = self._live_faults()
         regroup, beats = self._state.view.regroup, self._roster.beats
+        reports: list[Event] = []
         for host, event in self._latest.items():
             snapshot = event.snapshot
             if snapshot is None or (snapshot.view < regroup and not snapshot.probes):
                 continue
-            if not self.is_current(host, now_s) or event.incarnation != beats[host].incarnation:
-                continue
-            if any(each.fault and not self._is_live(each) for each in (event, *event.relayed)):
-                event = _without_handled_faults(event, self._is_live)
-            events.append(event)
-            symptom = self._first_symptom.get(host, event)
-            if symptom.id != event.id and symptom.snapshot and symptom.snapshot.view >= regroup:
-                events.append(symptom)
-        return events
+            if self.is_current(host, now_s) and event.incarnation == beats[host].incarnation:
+                reports.append(event)
+                first = self._first_symptom.get(host, event)
+                if first.seq != event.seq and first.snapshot and first.snapshot.view >= regroup:
+                    reports.append(first)
+        for event in self._corroborated(reports, now_s):
+            self._add_fault(event)
+            reports.append(event)
+        return self._live_faults() + [event for event in reports if not event.fault]
+
+    def _corroborated(self, reports: list[Event], now_s: float) -> list[Event]:
+        """Relayed events that two hosts pass on alike, as no one agent may speak for another."""
+        copies: dict[str, list[tuple[str, Event]]] = {}
+        for report in reports:
+            for event in report.relayed:
+                copies.setdefault(event.id, []).append((report.host, event))
+        if not copies:
+            return []
+        in_touch = (host for host in self._state.known if self.is_current(host, now_s))
+        needed = len(list(islice(in_touch, RELAYS_NEEDED)))
+        return [
+            relays[0][1]
+            for relays in copies.values()
+            if len({host for host, event in relays if event == relays[0][1]}) >= needed
+        ]
 
     def _live_faults(self) -> list[Event]:
         live: list[Event] = []
@@ -144,12 +160,6 @@ class Watch:
             quarantined = aside is not None and aside.standing == "quarantined"
             return not quarantined and event.slot >= state.released.get(host, 0)
         return is_live_fault(event, state.topology, state.view, state.places.get(host))
-
-
-def _without_handled_faults(event: Event, is_live: Callable[[Event], bool]) -> Event:
-    """Keeps the snapshots of an event and of those it relays, but not a verdict's old cause."""
-    relayed = tuple(_without_handled_faults(each, is_live) for each in event.relayed)
-    return replace(event, fault=event.fault if is_live(event) else None, relayed=relayed)
 
 
 def _mark(hosts: dict[str, None], host: str, present: bool) -> None:

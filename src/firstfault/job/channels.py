@@ -30,6 +30,16 @@ def label(channel: str) -> str:
     return channel.rpartition("@")[0]
 
 
+def is_within(channel: str, ranks: int) -> bool:
+    """Whether the name is well formed, and lists only ranks of a job of this size."""
+    try:
+        listed = members(channel)
+    except ValueError:
+        return False
+    extremes = (listed[0], listed[-1]) if listed and isinstance(listed, range) else listed
+    return bool(extremes) and min(extremes) >= 0 and max(extremes) < ranks
+
+
 @lru_cache(maxsize=1 << 17)
 def members(channel: str) -> Sequence[int]:
     """Raises ValueError for a malformed name."""

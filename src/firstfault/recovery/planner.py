@@ -130,7 +130,7 @@ class Planner:
         if (running := job.dp - len(placement.parked)) < needed:
             return Hold(
                 f"a full restart is needed, as {_WHY[escalation]}, but the healthy hosts make "
-                f"only {running} of the {needed} replicas that it takes; add spares or release hosts"
+                f"only {running} of the {needed} replicas needed; add spares or release hosts"
             )
         self._replace_doubtful(placement, list(placement.holders))
         return self._plan(placement, replicas, trigger, f"{_WHY[escalation]}: {reason}", escalation)

@@ -1,0 +1,223 @@
+"""One test for each case that the rules must tell apart."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from firstfault.attribution import bundle as bundles
+from firstfault.attribution.rules import attribute, examine
+from firstfault.attribution.verdict import to_json
+from firstfault.evidence.positions import Op, Outage
+from firstfault.job.view import View
+from tests.attribution.scene import LONG, SHORT, Scene, dp, recv
+
+SILENT, ANSWERED, REFUSED = ("silent", 5.0), ("answered", 5.0), ("refused", 5.0)
+
+
+@pytest.fixture
+def scene():
+    return Scene()
+
+
+@pytest.mark.parametrize("cause", ["device", "killed", "lost"])
+def test_a_fatal_record_convicts_at_once(scene, cause):
+    scene.fault(2, cause)
+    assert scene.answer() == ("attributed", "h2")
+    assert scene.verdict().findings[0].sound_hardware == (cause == "killed")
+
+
+def test_the_earliest_timestamp_is_cleared(scene):
+    symptom = scene.report(3, recv(2, 3), state="failed", noticed=True, role="symptom", wall_ns=1)
+    scene.fault(2, "device", wall_ns=40_000_000)
+    verdict = scene.verdict()
+    assert verdict.hosts == ("h2",)
+    assert verdict.findings[0].explains == (symptom.id,)
+    assert [(c.host, c.suspected_as) for c in verdict.cleared] == [("h3", "earliest")]
+
+
+def test_a_fault_after_a_symptom_is_a_root_that_explains_nothing(scene):
+    scene.report(3, recv(2, 3), state="failed", noticed=True, role="symptom")
+    scene.fault(2, "device", dp(0), noticed=True)
+    (finding,) = scene.verdict().findings
+    assert (finding.hosts, finding.explains, finding.waiting_ranks) == (("h2",), (), 0)
+
+
+def test_a_fenced_generations_crash_convicts_nobody(scene):
+    scene.view = View(number=1, epoch=1, regroup=1, generations={1: 1})
+    scene.fault(2, "killed")
+    assert scene.answer() is None
+
+
+def test_an_exception_waits_for_a_twin_to_get_past_it(scene):
+    scene.fault(2, "exception", signature="KeyError")
+    assert scene.answer() is None
+    assert examine(scene.bundle()).want_report == {"h0", "h4"}
+    scene.report(0, still_s=0.0, enqueued=3)
+    assert scene.answer() == ("attributed", "h2")
+
+
+def test_an_exception_that_twins_share_is_job_wide(scene):
+    for rank in (0, 2, 4):
+        scene.fault(rank, "exception", signature="KeyError")
+    assert scene.answer() == ("unattributed",)
+
+
+@pytest.mark.parametrize(("still_s", "answer"), [(LONG, ("attributed", "h2")), (SHORT, None)])
+def test_a_rank_that_waits_on_nobody_is_hung_only_past_the_limit(scene, still_s, answer):
+    scene.report(2, still_s=still_s, enqueued=2)
+    scene.others_wait_on_rank_2()
+    assert scene.answer() == answer
+
+
+def test_a_hang_inside_a_long_time_out_may_resume():
+    scene = Scene(timeout_s=600)
+    scene.report(2, still_s=50.1, enqueued=2)
+    scene.others_wait_on_rank_2(50.0)
+    (finding,) = scene.verdict().findings
+    assert (finding.hosts, finding.may_resume, finding.waiting_ranks) == (("h2",), True, 5)
+
+
+def test_ranks_stuck_alike_blame_nobody(scene):
+    for rank in range(6):
+        scene.report(rank, enqueued=0)
+    assert scene.answer() == ("unattributed",)
+
+
+def test_a_rank_left_behind_by_a_regroup_keeps_its_age(scene):
+    scene.view = View(number=1, epoch=1, regroup=1, healing=(0,), generations={0: 1})
+    scene.report(2, dp(0))
+    for rank in (3, 4, 5):
+        scene.report(rank, Op("regroup@0:6:1", 1, "all_reduce"), view=1, still_s=1.5)
+    assert scene.answer() == ("attributed", "h2")
+
+
+@pytest.mark.parametrize(
+    ("probe", "silent_s", "seen_alive", "answer"),
+    [
+        (SILENT, LONG, False, ("attributed", "h2")),
+        (SILENT, SHORT, False, None),
+        (SILENT, 60.0, True, None),  # cut off from the coordinators for long, paused only briefly
+        (ANSWERED, 60.0, True, None),
+        (None, 60.0, False, None),
+    ],
+)
+def test_silence_convicts_only_with_failed_probes(scene, probe, silent_s, seen_alive, answer):
+    scene.silence(2, silent_s, seen_alive=seen_alive)
+    scene.others_wait_on_rank_2(probes=probe and {"h2": probe})
+    assert scene.answer() == answer
+
+
+def test_a_dead_agent_is_not_blamed_for_a_hang_elsewhere(scene):
+    scene.silence(3, 60.0)
+    scene.report(2, enqueued=2)
+    for rank in (0, 4, 1, 5):
+        scene.report(rank, dp(rank % 2), probes={"h3": REFUSED})
+    assert scene.answer() == ("attributed", "h2")
+
+
+def test_a_rack_that_falls_silent_shares_one_verdict(scene):
+    scene.silence(2), scene.silence(3, LONG - 0.3)
+    for rank in (0, 4, 1, 5):
+        scene.report(rank, dp(rank % 2), probes={"h2": SILENT, "h3": SILENT})
+    assert scene.answer() is None
+    scene.silences.pop(), scene.silence(3)
+    assert scene.answer() == ("attributed", "h2", "h3")
+    assert "rack 1" in scene.verdict().summary
+
+
+def stuck_receive(scene, probe, **more):
+    """Rank 2 sent, and rank 3 never finished receiving."""
+    third_party = {"h2": ANSWERED, "h3": ANSWERED}
+    scene.report(3, recv(2, 3), probes=probe and {"h2": probe}, **more)
+    scene.report(2, recv(3, 2), done=[recv(2, 3)])
+    for rank in (0, 4, 1, 5):
+        scene.report(rank, dp(rank % 2), probes=third_party)
+
+
+@pytest.mark.parametrize(
+    ("probe", "answer"),
+    [(None, None), (ANSWERED, ("attributed", "h3")), (SILENT, ("ambiguous", "h2", "h3"))],
+)
+def test_probes_tell_a_stuck_device_from_a_dead_path(scene, probe, answer):
+    stuck_receive(scene, probe)
+    assert scene.answer() == answer
+
+
+@pytest.mark.parametrize(("down_s", "answer"), [(LONG, ("attributed", "h3")), (SHORT, None)])
+def test_a_port_that_is_down_convicts_only_past_the_limit(scene, down_s, answer):
+    stuck_receive(scene, SILENT, port_down_s=down_s)
+    assert scene.answer() == answer
+
+
+def test_a_rank_that_gave_up_after_a_passing_cause_is_not_blamed(scene):
+    stuck_receive(scene, ANSWERED, state="failed", noticed=True)
+    assert scene.answer() == ("unattributed",)
+
+
+def test_a_host_that_woke_too_late_is_blamed(scene):
+    scene.report(2, dp(0), still_s=2.0, outage=Outage("paused", 9.0))
+    scene.report(3, recv(2, 3), state="failed", noticed=True)
+    assert scene.answer() == ("attributed", "h2")
+
+
+def test_the_odd_operation_out_is_blamed(scene):
+    for rank, name in ((0, "all_reduce"), (2, "broadcast"), (4, "all_reduce")):
+        scene.report(rank, dp(0, name))
+    assert scene.answer() == ("attributed", "h2")
+
+
+def test_a_mismatch_of_two_is_ambiguous(scene):
+    scene.report(0, Op("tp@0:2:1", 3, "all_reduce"))
+    scene.report(1, Op("tp@0:2:1", 3, "broadcast"))
+    assert scene.answer() == ("ambiguous", "h0", "h1")
+
+
+def test_a_rank_alone_in_a_cycle_is_blamed(scene):
+    scene.report(0, dp(0)), scene.report(4, dp(0))
+    scene.report(2, Op("other@0:6:2", 1, "barrier"))
+    assert scene.answer() == ("attributed", "h2")
+
+
+def test_independent_ends_explain_only_their_own_waiters(scene):
+    scene.report(2, enqueued=2), scene.report(3, recv(2, 3), enqueued=1)
+    scene.report(4, enqueued=3), scene.report(5, recv(4, 5), enqueued=1)
+    scene.report(0, dp(0)), scene.report(1, dp(1))
+    findings = scene.verdict().findings
+    assert [(f.hosts, f.waiting_ranks) for f in findings] == [(("h2",), 1), (("h4",), 1)]
+
+
+def test_a_job_that_stays_stuck_gets_a_verdict_that_says_what_is_missing(scene):
+    scene.others_wait_on_rank_2()
+    assert scene.verdict(stalled_s=10.0) is None
+    verdict = scene.verdict(stalled_s=20.0)
+    assert verdict.outcome == "unattributed"
+    assert "h2" in verdict.findings[0].check
+
+
+def test_a_held_verdict_is_not_given_twice(scene):
+    scene.fault(2, "device")
+    assert (
+        scene.verdict(ruled=(bundles.Ruled("fatal_record", "attributed", ("h2",), False),)) is None
+    )
+    assert scene.verdict(ruled=(bundles.Ruled("hang", "attributed", ("h2",), True),)).hosts == (
+        "h2",
+    )
+
+
+def test_replay_ignores_order_and_repeats(scene):
+    scene.report(2, enqueued=2)
+    scene.others_wait_on_rank_2()
+    bundle, rng = scene.bundle(), random.Random(1)
+    for _ in range(20):
+        events = [*bundle.events, *rng.choices(bundle.events, k=4)]
+        rng.shuffle(events)
+        stored = bundles.decode(bundles.encode(replace(bundle, events=tuple(events))))
+        assert to_json(attribute(stored)) == to_json(attribute(bundle))
+
+
+def test_a_bundle_from_another_release_is_refused_with_the_reason(scene):
+    with pytest.raises(ValueError, match="rules version 99"):
+        scene.verdict(rules_version=99)
+    with pytest.raises(ValueError, match="bundle format 99"):
+        bundles.decode(bundles.encode(scene.bundle(format=99)))
