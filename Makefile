@@ -26,5 +26,5 @@ $(VENV)/.installed: pyproject.toml | $(BIN)/pip
 	touch $@
 
 $(VENV)/.installed-test: pyproject.toml | $(BIN)/pip
-	$(BIN)/pip install -q -e ".[test,lint,torch]"
+	$(BIN)/pip install -q -e ".[test,lint,torch,etcd]"
 	touch $@
