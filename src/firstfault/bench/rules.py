@@ -3,13 +3,14 @@
 import random
 import time
 from dataclasses import dataclass
+from typing import get_args
 
 from firstfault.attribution import bundle as bundles
 from firstfault.attribution.rules import attribute
 from firstfault.evidence.events import Event
 from firstfault.evidence.positions import Op, Position, Snapshot
 from firstfault.job.channels import group_channel, pair_channel
-from firstfault.job.spec import Job, Timing
+from firstfault.job.spec import Job, Layout, Timing
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 
@@ -28,8 +29,8 @@ def measure(ranks: int, seed: int) -> Sample:
     """One hang at a random rank. Raises RuntimeError if the verdict names another host."""
     rng = random.Random(seed)
     hosts = tuple(f"h{place}" for place in range(ranks // TP))
-    layout = rng.choice(("replica_major", "stage_major"))
-    job = Job(tp=TP, pp=PP, dp=ranks // (TP * PP), layout=layout, hosts=hosts, timing=_TIMING)  # type: ignore[arg-type]
+    layout: Layout = rng.choice(get_args(Layout))
+    job = Job(tp=TP, pp=PP, dp=ranks // (TP * PP), layout=layout, hosts=hosts, timing=_TIMING)
     root = rng.randrange(job.ranks)
     events = [_report(Topology(job), place, root, rng) for place in range(len(hosts))]
     rng.shuffle(events)
@@ -49,16 +50,11 @@ def measure(ranks: int, seed: int) -> Sample:
 def _report(topology: Topology, place: int, root: int, rng: random.Random) -> Event:
     still_s = rng.uniform(6.0, 7.0)
     positions = tuple(_position(topology, rank, root, still_s) for rank in topology.ranks_at(place))
-    header = (f"h{place}", rng.getrandbits(63), "urgent", 1, 1, 1, rng.getrandbits(60), 0, 1)
     return Event(
-        *header,
-        "symptom",
-        "collective_timeout",
-        "",
-        positions[0].rank,
-        None,
-        Snapshot(0, 99.0, positions),
-    )  # type: ignore[arg-type]
+        f"h{place}", rng.getrandbits(63), "urgent", seq=1, order=1, hlc=1,
+        wall_ns=rng.getrandbits(60), epoch=0, slot=1, role="symptom", kind="collective_timeout",
+        text="", rank=positions[0].rank, snapshot=Snapshot(0, 99.0, positions),
+    )  # fmt: skip
 
 
 def _position(topology: Topology, rank: int, root: int, still_s: float) -> Position:
