@@ -1,0 +1,92 @@
+"""The load of an ingest benchmark: who sends how much, and when. It all follows from the seed.
+
+The load is open-loop: nothing here depends on how fast the coordinators answer. A run is a number
+of equal *rounds*. A storm's round opens with a GPU's death; a steady run is one long round.
+"""
+
+import random
+from dataclasses import dataclass
+from functools import cached_property
+from math import gcd
+
+from firstfault.evidence.events import Role
+from firstfault.job.spec import Job, Timing
+
+LOUD_HOSTS = 8
+LOUD_SHARE = 0.5
+BURST_S, BURST_SHARE = 5.0, 0.6
+STORM_S = 15.0  # a real storm's tail takes a minute; this one has the same events
+STORM_EVENTS_PER_HOST = 2_400_000 / 3072
+SPARES = 32
+PROBES_PER_S = 40  # records in the urgent lane from random hosts, to time its acknowledgement
+
+Line = tuple[Role, str, str]  # role, kind and text
+
+
+@dataclass(frozen=True)
+class Traffic:
+    seed: int
+    hosts: int
+    storms: int  # 0 for a steady rate
+    events_per_s: float  # of a steady run
+    steady_s: float
+    lines: tuple[Line, ...]
+
+    @property
+    def rounds(self) -> int:
+        return self.storms or 1
+
+    @property
+    def round_s(self) -> float:
+        return STORM_S if self.storms else self.steady_s
+
+    @cached_property
+    def job(self) -> Job:
+        stages = gcd(self.hosts, 16)
+        stages = stages if self.hosts // stages > self.storms else 1
+        return Job(
+            tp=8,
+            pp=stages,
+            dp=self.hosts // stages,
+            hosts=tuple(f"h{index}" for index in range(self.hosts)),
+            spares=tuple(f"spare{index}" for index in range(SPARES + self.storms)),
+            timing=Timing(step_s=2.0, collective_timeout_s=6.0, resync_s=15.0),
+        )
+
+    @cached_property
+    def shares(self) -> dict[str, float]:
+        """A few hosts send half. The others' shares are log-normal."""
+        draw = random.Random(self.seed)
+        loud = draw.sample(self.job.hosts, max(1, min(LOUD_HOSTS, self.hosts // 4)))
+        weights = {host: draw.lognormvariate(0, 1) for host in self.job.hosts if host not in loud}
+        scale = (1 - LOUD_SHARE) / sum(weights.values())
+        shares = {host: weight * scale for host, weight in weights.items()}
+        return shares | dict.fromkeys(loud, LOUD_SHARE / len(loud))
+
+    @cached_property
+    def roots(self) -> list[str]:
+        """The host that fails in each storm, each in a replica of its own."""
+        draw, job = random.Random(self.seed + 1), self.job
+        replicas = draw.sample(range(job.dp), self.storms)
+        return [job.hosts[replica * job.pp + draw.randrange(job.pp)] for replica in replicas]
+
+    @cached_property
+    def probes(self) -> list[tuple[float, str]]:
+        """When, and from which host. In storms they fall inside the bursts."""
+        draw = random.Random(self.seed + 2)
+        span_s = BURST_S if self.storms else self.steady_s
+        return sorted(
+            (index * self.round_s + draw.uniform(0, span_s), draw.choice(self.job.hosts))
+            for index in range(self.rounds)
+            for _ in range(round(PROBES_PER_S * span_s))
+        )
+
+    def offered(self, at_s: float) -> float:
+        """Bulk events from all hosts, up to this time."""
+        at_s = min(at_s, self.rounds * self.round_s)
+        if not self.storms:
+            return self.events_per_s * at_s
+        whole, into_s = divmod(at_s, STORM_S)
+        burst = BURST_SHARE * min(into_s / BURST_S, 1)
+        tail = (1 - BURST_SHARE) * max(into_s - BURST_S, 0) / (STORM_S - BURST_S)
+        return STORM_EVENTS_PER_HOST * self.hosts * (whole + burst + tail)

@@ -1,0 +1,149 @@
+"""`firstfault bench`."""
+
+import os
+import random
+import secrets
+import tempfile
+from collections.abc import Sequence
+from math import ceil
+from pathlib import Path
+from typing import get_args
+
+import click
+
+from firstfault.bench import ingest as ingest_bench
+from firstfault.bench.traffic import Line, Traffic
+from firstfault.config.cluster import DEFAULT_GATEWAYS, MAX_GATEWAYS
+from firstfault.logs.classify import classify
+from firstfault.sim import lines
+
+MIN_SAMPLES_FOR_P99 = 300
+DISTINCT_LINES = 20_000
+HOSTS_PER_DRIVER = 1500  # at ten connections each, well inside the usual limit on open files
+
+_DELAYS = {
+    "root": "fatal record acknowledged",
+    "probe": "urgent record acknowledged",
+    "report": "first symptom acknowledged",
+    "bulk": "bulk batch acknowledged",
+    "orders": "fatal record to plan at every host",
+    "query": "operator query",
+}
+
+
+@click.group()
+def bench() -> None:
+    """Measure the main job, ingest and the rules. Every run checks its answers."""
+
+
+@bench.command()
+@click.option("--hosts", type=click.IntRange(16, 65_536), default=3072, show_default=True)
+@click.option("--coordinators", type=click.Choice(["1", "3", "5"]), default="5", show_default=True)
+@click.option(
+    "--gateways", type=click.IntRange(1, MAX_GATEWAYS), default=DEFAULT_GATEWAYS, show_default=True
+)
+@click.option(
+    "--rate",
+    type=click.IntRange(1),
+    default=1_050_000,
+    show_default=True,
+    help="Events a second, from all hosts.",
+)
+@click.option("--seconds", type=click.IntRange(1), default=60, show_default=True)
+@click.option(
+    "--storms",
+    type=click.IntRange(0, 15),
+    default=0,
+    help="Send this many 15 s storms, each after a GPU's death, instead of a steady rate.",
+)
+@click.option(
+    "--lose",
+    type=click.Choice(get_args(ingest_bench.Loss)),
+    default="none",
+    help="Kill or freeze the largest minority of coordinators for 5 s, in each storm or once.",
+)
+@click.option("--drivers", type=click.IntRange(1, 256), help="Processes that stand in for agents.")
+@click.option("--seed", type=int, help="Fresh by default.")
+@click.option(
+    "--dir",
+    "parent",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    default=".",
+    help="Where the coordinators write, for the length of the run. It should be a real disk.",
+)
+def ingest(
+    hosts: int,
+    coordinators: str,
+    gateways: int,
+    rate: int,
+    seconds: int,
+    storms: int,
+    lose: ingest_bench.Loss,
+    drivers: int | None,
+    seed: int | None,
+    parent: Path,
+) -> None:
+    """Send events to real coordinators over TLS, then read them all back."""
+    seed = secrets.randbits(32) if seed is None else seed
+    cores = len(os.sched_getaffinity(0))
+    drivers = min(
+        hosts, drivers or max(min(cores // 2, hosts // 192), hosts // HOSTS_PER_DRIVER + 1)
+    )
+    traffic = Traffic(seed, hosts, storms, rate, seconds, _storm_lines(seed))
+    connections = 2 * int(coordinators) * (hosts + len(traffic.job.spares))
+    click.echo(
+        f"{hosts:,} hosts as {connections:,} TLS connections from {drivers} processes; "
+        f"{coordinators} coordinators with {gateways} gateways each; {cores} cores; seed {seed}"
+    )
+    try:
+        with tempfile.TemporaryDirectory(prefix="firstfault-bench-", dir=parent) as folder:
+            result = ingest_bench.run(
+                traffic, Path(folder).absolute(), int(coordinators), gateways, drivers, lose
+            )
+    except (ingest_bench.BenchError, OSError) as error:
+        raise click.ClickException(str(error)) from error
+    _show(result)
+    if result.problems:
+        raise click.ClickException("; ".join(dict.fromkeys(result.problems)))
+    click.echo(f"every coordinator holds all {result.offered:,} events, once each")
+
+
+def spread_ms(samples_s: Sequence[float]) -> str:
+    """A p99 is given only when there are enough samples to mean something."""
+    ranked = sorted(samples_s)
+    shares = {"p50": 0.5, "p99": 0.99} if len(ranked) >= MIN_SAMPLES_FOR_P99 else {"p50": 0.5}
+    parts = [
+        f"{label} {1000 * ranked[ceil(share * len(ranked)) - 1]:.1f}"
+        for label, share in (shares | {"worst": 1.0}).items()
+    ]
+    return f"{', '.join(parts)} ms (n={len(ranked):,})"
+
+
+def _show(result: ingest_bench.Result) -> None:
+    per_s = result.acknowledged / result.elapsed_s if result.elapsed_s else 0.0
+    rows = {
+        "acknowledged": f"{result.acknowledged:,} of {result.offered:,} events, in "
+        f"{result.batches:,} batches, in {result.elapsed_s:.2f} s: {per_s:,.0f} events/s",
+        **{
+            label: spread_ms(result.delays_s[kind])
+            for kind, label in _DELAYS.items()
+            if kind in result.delays_s
+        },
+        "drivers behind, at worst": f"{1000 * result.driver_behind_s:.0f} ms",
+        "gaps filled, after the load": f"{result.refill_s:.1f} s",
+        "cores, one coordinator": ", ".join(f"{k} {v:.2f}" for k, v in result.cores.items()),
+        "memory, largest coordinator": f"{max(result.memory_mib.values()):.0f} MiB",
+        "disk, each coordinator": f"{result.disk_mib:.0f} MiB",
+    }
+    for label, text in rows.items():
+        click.echo(f"  {label:<36}{text}")
+
+
+def _storm_lines(seed: int) -> tuple[Line, ...]:
+    draw, made = random.Random(seed), []
+    for _ in range(DISTINCT_LINES):
+        gpu, pid, serial = draw.randrange(8), draw.randrange(1 << 17), draw.randrange(10**9)
+        text = lines.render(draw.choice(lines.STORM), "host", 0.0, gpu, pid, gpu, serial)
+        reading = classify(text)
+        made.append((reading.role, reading.kind, text))
+    return tuple(made)
