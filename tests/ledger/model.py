@@ -1,4 +1,4 @@
-"""An exhaustive search over production ledger members, for two values in one slot.
+"""An exhaustive search over production ledger members, in small worlds.
 
 The network is the set of all messages ever sent, and any of them can be delivered at any time, so
 loss, repetition and reordering are all covered. A state is skipped if the same members were
@@ -8,6 +8,8 @@ Run `python -m tests.ledger.model` for the worlds that take too long for the tes
 """
 
 import copy
+import sys
+import time
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -230,3 +232,41 @@ def _unwind(trail: tuple | None) -> list[str]:
 
 def check(world: World, member: type[Member] = Member) -> Result:
     return Search(world, member).run()
+
+
+RIVALS = {"c0": 1, "c2": 1}
+THROUGH_C1 = {"c0": ("c0", "c1"), "c2": ("c1", "c2")}
+
+SMALL = {
+    "two rivals": World(3, RIVALS),
+    "a proposer loses its disk": World(3, {"c0": 2}, {"c0": ("empty",)}),
+    "the shared voter loses its disk": World(3, RIVALS, {"c1": ("empty",)}, reach=THROUGH_C1),
+    "the shared voter's disk is old, and own votes lag": World(
+        3, RIVALS, {"c1": ("old",)}, reach=THROUGH_C1, own_vote_lags=True
+    ),
+    "a lone member loses power": World(1, {"c0": 3}, {"c0": ("intact",) * 2}, ("c0",), slots=2),
+}
+LARGE = {
+    "three rivals": World(3, {"c0": 1, "c1": 1, "c2": 1}),
+    "two rivals, every sync a step": World(3, RIVALS, slow_disks=("c0", "c1", "c2")),
+    "any voter's disk is old": World(3, RIVALS, {"c1": ("old",)}),
+    "two slots": World(3, {"c0": 2, "c2": 1}, reach=THROUGH_C1, slots=2),
+    "five members, one lost disk": World(
+        5,
+        {"c0": 1, "c4": 1},
+        {"c2": ("empty",)},
+        reach={"c0": ("c0", "c1", "c2"), "c4": ("c2", "c3", "c4")},
+    ),
+    "a majority loses power, and one its disk": World(
+        3, {"c0": 2}, {"c0": ("empty",), "c1": ("intact",)}, ("c1",), THROUGH_C1
+    ),
+}
+
+if __name__ == "__main__":
+    for title, world in (SMALL | LARGE).items():
+        began_s, result = time.monotonic(), check(world)
+        print(
+            f"{title}: {result.states:,} states in {time.monotonic() - began_s:.0f} s", flush=True
+        )
+        if result.trace:
+            sys.exit("\n".join(["A contradiction:", *result.trace]))

@@ -22,10 +22,3 @@ class NoCrashVector(Member):
 
     def is_current(self, name: str, life: int) -> bool:
         return True
-
-
-class CatchesUpFromAnyone(Member):
-    """Takes a peer that is itself catching up for one that has."""
-
-    def _adopt(self, peer: str, life: int, count: int, report: messages.Report) -> None:
-        super()._adopt(peer, life, count, messages.Report(True, report.votes, report.inventory))

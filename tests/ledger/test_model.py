@@ -1,0 +1,44 @@
+"""The exhaustive and the random search find nothing in the ledger, and find each planted bug."""
+
+import pytest
+
+from tests.ledger import planted
+from tests.ledger.chaos import Chaos
+from tests.ledger.cluster import Contradiction
+from tests.ledger.model import SMALL, check
+
+
+@pytest.mark.parametrize("title", SMALL)
+def test_no_order_of_events_gives_a_contradiction(title):
+    result = check(SMALL[title])
+    assert result.trace is None, "\n".join(result.trace)
+    winners = {history[0] for history in result.decided if history}
+    assert len(winners) >= 2, "a world in which only one value can win proves nothing"
+
+
+@pytest.mark.parametrize(
+    ("bug", "title"),
+    [
+        (planted.TrustsItsDisk, "the shared voter loses its disk"),
+        (planted.RepliesBeforeSync, "a lone member loses power"),
+        (planted.NoCrashVector, "the shared voter's disk is old, and own votes lag"),
+    ],
+)
+def test_the_exhaustive_search_catches(bug, title):
+    assert check(SMALL[title], bug).trace
+
+
+@pytest.mark.parametrize("size", [3, 5])
+def test_random_faults_give_no_contradiction_and_the_ledger_recovers(size):
+    runs = [Chaos(size, seed) for seed in range(60)]
+    assert sum(len(chaos.run().decided) for chaos in runs) > 60 * 2 * size
+    assert sum(chaos.restarts for chaos in runs) > 60 * 10
+
+
+@pytest.mark.parametrize(
+    "bug", [planted.TrustsItsDisk, planted.RepliesBeforeSync, planted.NoCrashVector]
+)
+def test_the_random_search_catches(bug):
+    with pytest.raises(Contradiction):
+        for seed in range(300):
+            Chaos(5, seed, bug).run()
