@@ -67,7 +67,7 @@ class Applied(_Observation, frozen=True):
     view: int  # the tag of the gradients
     step: int  # how many steps the state now holds, from 1
     members: tuple[int, ...]  # the replicas whose gradients were summed
-    # Three columns, with one entry for each rank. `at_s` is when the last of them applied it.
+    # Three columns, with one entry for each rank. `at_s` is when the first of them applied it.
     ranks: tuple[int, ...]
     generations: tuple[int, ...]
     states: tuple[int, ...]  # a rank's state afterwards

@@ -1,0 +1,102 @@
+"""What a scenario itself asks for: that its faults fire, and its `[expect]` table."""
+
+import math
+from collections.abc import Iterator, Sequence
+
+from firstfault.attribution.verdict import Finding
+from firstfault.sim import targets
+from firstfault.sim.checker.run import Run
+from firstfault.sim.checker.verdicts import causes
+from firstfault.sim.faults import CommonCause
+
+
+def every_trigger_fired(run: Run) -> Iterator[str]:
+    for fault in run.scenario.faults:
+        hit = run.faults.get(fault.id)
+        if hit is None:
+            yield f"fault {fault.id!r} never fired"
+        elif fault.until and fault.for_s is None and hit.until_s == math.inf:
+            yield f"the trigger that ends fault {fault.id!r} never fired"
+
+
+def expectations_hold(run: Run) -> Iterator[str]:
+    expect = run.scenario.expect
+    yield from _within("plans", len(run.plans), expect.plans)
+    full = sum(plan.scope == "full" for _, plan in run.plans)
+    yield from _within("full restarts", full, expect.full_restarts)
+    if expect.restarts is not None:
+        bounds = {int(replica): pair for replica, pair in expect.restarts.items()}
+        for replica in sorted({*bounds, *run.restarts}):
+            times = run.restarts.get(replica, 0)
+            yield from _within(f"restarts of replica {replica}", times, bounds.get(replica, (0, 0)))
+    if expect.final_replicas not in (None, len(run.final_replicas)):
+        yield f"{len(run.final_replicas)} replicas train at the end, not {expect.final_replicas}"
+    for incident in expect.incidents:
+        yield from _answered(run, incident.faults, incident.accept)
+        leaving = {
+            host for word in incident.must_leave for host in _hosts(run, word, incident.faults)
+        }
+        if stayed := sorted(leaving.intersection(run.holders.values())):
+            yield f"{', '.join(stayed)} should have left the job"
+
+
+def _within(what: str, found: int, bounds: Sequence[int] | None) -> Iterator[str]:
+    if bounds is not None and not bounds[0] <= found <= bounds[1]:
+        yield f"{what}: {found}, where {bounds[0]} to {bounds[1]} were expected"
+
+
+def _answered(run: Run, names: Sequence[str], accept: Sequence[str]) -> Iterator[str]:
+    """The answer is every finding about these faults, whether one verdict gave them or several."""
+    findings = _findings_about(run, names)
+    roots = {host for found in findings if found.outcome == "attributed" for host in found.hosts}
+    answers = {(found.outcome, frozenset(found.hosts)) for found in findings}
+    answers = {answer for answer in answers if answer[0] != "attributed"}
+    if roots:
+        answers.add(("attributed", frozenset(roots)))
+    accepted = {_parse(run, text, names) for text in accept}
+    if accept and not (answers and answers <= accepted):
+        given = "; ".join(sorted(f"{kind} {','.join(sorted(hosts))}" for kind, hosts in answers))
+        yield f"{', '.join(names)}: got {given.strip() or 'no verdict'}, not {' or '.join(accept)}"
+
+
+def _findings_about(run: Run, names: Sequence[str]) -> list[Finding]:
+    """A finding is about the faults on its hosts, or about the latest one if it names none."""
+    refined = {judged.verdict.refines for judged in run.judgements}
+    findings = []
+    for judged in run.judgements:
+        so_far = [hit for hit in run.faults.values() if hit.at_s <= judged.at_s]
+        real = causes(run, judged.at_s)
+        for finding in judged.verdict.findings:
+            if judged.number in refined and finding.outcome != "attributed":
+                continue
+            about = [
+                hit
+                for hit in so_far
+                if not isinstance(hit.fault, CommonCause)
+                and not set(hit.targets).isdisjoint(finding.hosts)
+            ]
+            if not any(hit in real for hit in about):
+                about += [hit for hit in real if isinstance(hit.fault, CommonCause)] or real[-1:]
+            if any(hit.fault.id in names for hit in about):
+                findings.append(finding)
+    return findings
+
+
+def _parse(run: Run, text: str, names: Sequence[str]) -> tuple[str, frozenset[str]]:
+    kind, _, listed = text.partition(":")
+    words = filter(None, map(str.strip, listed.split(",")))
+    hosts = frozenset(host for word in words for host in _hosts(run, word, names))
+    return "attributed" if kind == "root" else kind, hosts
+
+
+def _hosts(run: Run, word: str, names: Sequence[str]) -> Sequence[str]:
+    """`holder:h5` and `donor:h5` mean whomever they resolved to when a fault named them."""
+    if ":" not in word:
+        return targets.hosts(word, run.scenario.racks)
+    hits = [hit for hit in run.faults.values() if word in hit.fault.target]
+    hits = [hit for hit in hits if hit.fault.id in names] or hits
+    found: list[str] = []
+    for hit in hits:
+        one_each = len(hit.targets) == len(hit.fault.target)
+        found += [hit.targets[hit.fault.target.index(word)]] if one_each else hit.targets
+    return found or [word]

@@ -1,0 +1,110 @@
+"""The promises about plans: one for each epoch, touching only dependents, and by a quorum."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from firstfault.job.view import View
+from firstfault.recovery import records
+from firstfault.sim import faults
+from firstfault.sim.checker.run import Run
+from firstfault.sim.history import Chosen, Started
+
+# A record that was chosen just before the quorum was lost may reach a client this much later.
+DELIVERY_S = 1.0
+
+
+def one_history(run: Run) -> Iterator[str]:
+    first: dict[int, Chosen] = {}
+    for chosen in run.history.of(Chosen):
+        earlier = first.setdefault(chosen.slot, chosen)
+        if earlier.value != chosen.value:
+            yield f"{earlier.coordinator} and {chosen.coordinator} disagree on slot {chosen.slot}"
+    if run.unfoldable:
+        yield f"the records make no sense at {run.unfoldable}"
+
+
+def one_plan_for_each_failure(run: Run) -> Iterator[str]:
+    plans: dict[int, list[records.Plan]] = {}
+    for value in dict.fromkeys(chosen.value for chosen in run.history.of(Chosen)):
+        plan = records.plan_of(records.decode(value).record)
+        if plan and plan not in plans.setdefault(plan.epoch, []):
+            plans[plan.epoch].append(plan)
+    for epoch, rivals in plans.items():
+        if len(rivals) > 1:
+            yield f"epoch {epoch} has {len(rivals)} plans"
+    answers = Counter(number for _, plan in run.plans for number in plan.incidents)
+    for number, times in answers.items():
+        if times > 1:
+            yield f"verdict {number} was answered by {times} plans"
+
+
+def only_dependents_are_touched(run: Run) -> Iterator[str]:
+    for made, plan in run.plans:
+        if plan.scope == "full":
+            if not plan.escalation or not plan.reason:
+                yield f"the full restart of epoch {plan.epoch} has no recorded reason"
+            continue
+        judged = (each for each in run.judgements if each.number in plan.incidents)
+        roots = set().union(*(_served(run, each.before, each.verdict.hosts) for each in judged))
+        if isinstance(made.record, records.Evict):
+            roots |= _served(run, made.before, made.record.hosts)
+        roots.update(made.before.parked)
+        if plan.trigger == "stalled_healing":
+            roots.update(made.before.healing)
+        if extra := sorted(set(plan.replicas) - run.topology.closure(roots)):
+            yield f"epoch {plan.epoch} restarts replicas {extra}, which depend on no root"
+        for place in plan.moves:
+            if run.topology.replicas_at(place).isdisjoint(plan.replicas):
+                yield f"epoch {plan.epoch} moves place {place}, whose replica it does not restart"
+    for view in run.views.values():
+        holders = [view.holder(run.job, place) for place in range(len(run.job.hosts))]
+        for host, places in Counter(filter(None, holders)).items():
+            if places > 1:
+                yield f"{host} holds {places} places in view {view.number}"
+
+
+def no_survivor_restarts(run: Run) -> Iterator[str]:
+    ordered = {plan.epoch: set(plan.replicas) for _, plan in run.plans}
+    ordered[0] = set(range(run.job.dp))
+    starts: Counter[tuple[int, int]] = Counter()
+    for started in run.history.of(Started):
+        generation = started.generation
+        for rank in started.ranks:
+            starts[rank, generation] += 1
+            if run.topology.replica(rank) not in ordered.get(generation, ()):
+                yield f"{started.host} started ranks in generation {generation} with no plan for it"
+            elif starts[rank, generation] > 1:
+                yield f"{started.host} started ranks of generation {generation} a second time"
+
+
+def nothing_without_a_quorum(run: Run) -> Iterator[str]:
+    everyone = run.scenario.coordinators
+    for made in run.decisions:
+        out = {
+            name
+            for hit in run.faults.values()
+            if isinstance(hit.fault, faults.CoordCrash | faults.CoordStall)
+            and hit.at_s + DELIVERY_S < made.at_s < hit.until_s
+            for name in hit.targets
+        }
+        if 2 * len(out) >= len(everyone):
+            yield f"slot {made.slot} was decided while {', '.join(sorted(out))} could not vote"
+        for hit in run.faults.values():
+            split = isinstance(hit.fault, faults.CoordPartition) and _is_even(hit.fault, everyone)
+            if split and hit.at_s + DELIVERY_S < made.at_s < hit.until_s:
+                yield f"slot {made.slot} was decided while no side had a majority"
+
+
+def _is_even(partition: faults.CoordPartition, everyone: tuple[str, ...]) -> bool:
+    """Whether every coordinator is on a side, and no side is a majority."""
+    if any("all" in side for side in partition.sides):
+        return False
+    named = sum(word != "rest" for side in partition.sides for word in side)
+    rest = len(everyone) - named
+    sizes = [len(side) + (rest - 1 if "rest" in side else 0) for side in partition.sides]
+    return sum(sizes) == len(everyone) and 2 * max(sizes) <= len(everyone)
+
+
+def _served(run: Run, view: View, hosts: tuple[str, ...]) -> set[int]:
+    places = view.places(run.job)
+    return set().union(*(run.topology.replicas_at(places[h]) for h in hosts if h in places))

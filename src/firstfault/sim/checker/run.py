@@ -1,0 +1,209 @@
+"""A history, digested into the facts that the checks and outcome.json share.
+
+Every time here is on the scenario's clock: seconds since the first committed step.
+"""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import cached_property
+
+from firstfault.attribution import bundle
+from firstfault.attribution.verdict import Verdict
+from firstfault.job.topology import Topology
+from firstfault.job.view import View
+from firstfault.recovery import records
+from firstfault.recovery.state import JobState
+from firstfault.sim import history as seen
+from firstfault.sim.faults import Fault
+from firstfault.sim.rank import model
+from firstfault.sim.scenario import Scenario
+
+
+@dataclass(frozen=True)
+class Injected:
+    fault: Fault
+    targets: tuple[str, ...]
+    at_s: float
+    until_s: float  # infinite for one that was never lifted
+
+
+@dataclass(frozen=True)
+class Decision:
+    """One ledger record, as clients first saw it."""
+
+    slot: int
+    at_s: float
+    record: records.Record
+    before: View
+
+
+@dataclass(frozen=True)
+class Judgement:
+    number: int
+    at_s: float
+    epoch: int  # that its plan opened; without one, the epoch in which it was decided
+    verdict: Verdict
+    packed: bytes
+    before: View
+
+    @cached_property
+    def bundle(self) -> bundle.Bundle:
+        return bundle.decode(self.packed)
+
+
+@dataclass(frozen=True)
+class Step:
+    """A step that at least one rank applied."""
+
+    lineage: int
+    step: int
+    at_s: float
+    members: tuple[int, ...]
+
+
+class Run:
+    def __init__(self, scenario: Scenario, history: seen.History) -> None:
+        self.scenario, self.history = scenario, history
+        self.job = scenario.spec()
+        self.topology = Topology(self.job)
+        self.zero_s = history.zero_s
+        lifted = {end.fault: end.at_s - self.zero_s for end in history.of(seen.Lifted)}
+        self.faults = {
+            fired.fault: Injected(
+                scenario.fault(fired.fault),
+                fired.targets,
+                fired.at_s - self.zero_s,
+                lifted.get(fired.fault, math.inf),
+            )
+            for fired in reversed(history.of(seen.Fired))  # so that the first report wins
+        }
+        self.decisions: list[Decision] = []
+        self.views = {0: View()}
+        self.view = View()
+        self.unfoldable = ""  # why the records after `decisions` make no sense, if they do not
+        self._fold()
+
+    def _fold(self) -> None:
+        first: dict[int, seen.Chosen] = {}
+        for chosen in self.history.of(seen.Chosen):
+            first.setdefault(chosen.slot, chosen)
+        state = JobState()
+        while state.slot in first:
+            chosen = first[state.slot]
+            try:
+                entry = records.decode(chosen.value)
+                at_s = chosen.at_s - self.zero_s
+                self.decisions.append(Decision(chosen.slot, at_s, entry.record, state.view))
+                state.apply(entry)
+            except (ValueError, IndexError) as error:
+                self.unfoldable = f"slot {chosen.slot}: {error}"
+                return
+            self.view = self.views[state.view.number] = state.view
+
+    @cached_property
+    def plans(self) -> list[tuple[Decision, records.Plan]]:
+        return [(made, plan) for made in self.decisions if (plan := records.plan_of(made.record))]
+
+    @cached_property
+    def judgements(self) -> list[Judgement]:
+        epochs = {number: plan.epoch for _, plan in self.plans for number in plan.incidents}
+        judged: list[Judgement] = []
+        for made in self.decisions:
+            if isinstance(ruling := made.record, records.Ruling):
+                number = len(judged) + 1
+                epoch = epochs.get(number, made.before.epoch)
+                judged.append(
+                    Judgement(number, made.at_s, epoch, ruling.verdict, ruling.bundle, made.before)
+                )
+        return judged
+
+    @cached_property
+    def recomputed(self) -> dict[tuple[int, int], list[int]]:
+        """Every shard's state after each (lineage, step), from the steps' members alone."""
+        restores = {view.lineage: view.restore for view in self.views.values()}
+        states: dict[tuple[int, int], list[int]] = {}
+        for lineage, restore in sorted(restores.items()):
+            if restore is None:
+                states[lineage, 0] = model.initial_states(self.job)
+            elif (restore.lineage, restore.step) in states:
+                states[lineage, restore.step] = states[restore.lineage, restore.step]
+            steps = sorted((s.step, s.members) for s in self.steps if s.lineage == lineage)
+            for step, members in steps:
+                if before := states.get((lineage, step - 1)):
+                    states[lineage, step] = model.reference_step(
+                        self.job, before, step - 1, members
+                    )
+        return states
+
+    @cached_property
+    def steps(self) -> list[Step]:
+        """In the order in which they were first applied."""
+        steps: dict[tuple[int, int], Step] = {}
+        for applied in self.history.of(seen.Applied):
+            key = applied.lineage, applied.step
+            if key not in steps:
+                steps[key] = Step(*key, applied.at_s - self.zero_s, applied.members)
+        return list(steps.values())
+
+    @cached_property
+    def restarts(self) -> dict[int, int]:
+        """How often each replica's processes were seen to start again under partial plans."""
+        full = {0, *(plan.epoch for _, plan in self.plans if plan.scope == "full")}
+        generations: dict[int, set[int]] = defaultdict(set)
+        for started in self.history.of(seen.Started):
+            if started.generation not in full:
+                for rank in started.ranks:
+                    generations[self.topology.replica(rank)].add(started.generation)
+        return {replica: len(generations[replica]) for replica in sorted(generations)}
+
+    @cached_property
+    def holders(self) -> dict[int, str]:
+        """Each rank that has a live process of its current generation at the end, and where."""
+        gone = {
+            (exited.host, rank, exited.generation)
+            for exited in self.history.of(seen.Exited)
+            for rank in exited.ranks
+        }
+        return {
+            rank: started.host
+            for started in self.history.of(seen.Started)
+            for rank in started.ranks
+            if started.generation == self.view.generation(self.topology.replica(rank))
+            and (started.host, rank, started.generation) not in gone
+        }
+
+    @cached_property
+    def final_replicas(self) -> list[int]:
+        """Those that took part in the last step, and still have every process that did."""
+        steps = [step for step in self.steps if step.lineage == self.view.lineage]
+        members = max(steps, key=lambda step: step.step).members if steps else ()
+        return [
+            replica
+            for replica in members
+            if self.view.trains(replica)
+            and all(rank in self.holders for rank in self.topology.ranks_of(replica))
+        ]
+
+    @cached_property
+    def acknowledged(self) -> set[seen.Receipt]:
+        return {batch for acked in self.history.of(seen.Acked) for batch in acked.batches}
+
+    @cached_property
+    def lost(self) -> set[seen.Receipt]:
+        stores = self.history.of(seen.ReadBack)
+        return self.acknowledged.difference(*(store.batches for store in stores))
+
+    @cached_property
+    def printed(self) -> int:
+        return sum(offered.lines for offered in self.history.of(seen.Offered))
+
+    @cached_property
+    def offered(self) -> int:
+        """Events that hosts produced. A line that an agent never got to read still counts."""
+        spooled = sum(spooled.events for spooled in self.history.of(seen.Spooled))
+        return max(spooled, self.printed, count(self.acknowledged))
+
+
+def count(batches: set[seen.Receipt]) -> int:
+    return sum(batch.count for batch in batches)

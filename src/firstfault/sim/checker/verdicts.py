@@ -1,0 +1,156 @@
+"""The second promise: verdicts blame no innocent host, respect causality, and replay exactly.
+
+The virtual-time oracle goes further, and checks each link against the messages really passed.
+"""
+
+import math
+from collections.abc import Iterator
+
+from firstfault.attribution.rules import attribute
+from firstfault.attribution.verdict import Finding, to_json
+from firstfault.evidence.events import Event
+from firstfault.sim import faults
+from firstfault.sim.checker.run import Injected, Judgement, Run
+from firstfault.sim.history import Noticed
+
+_KILLS = faults.GpuFatal | faults.RankCrash | faults.HostCrash | faults.CollectiveMismatch
+_BLOCKS = (
+    faults.GpuHang | faults.HostFreeze | faults.NicDown | faults.PathBlackhole | faults.SwitchDown
+)
+# A disturbance that lasts less than this share of the stall limit is one the job rides out.
+RIDES_OUT = 0.95
+
+
+def stops_the_job(run: Run, hit: Injected) -> bool:
+    """Whether the job cannot ride this fault out, alone or with others that run into it."""
+    fault, timing = hit.fault, run.job.timing
+    if isinstance(fault, faults.Straggler):
+        return fault.factor * timing.step_s >= timing.stall_limit_s
+    if isinstance(fault, faults.CommonCause) and fault.mode == "raise":
+        return True
+    if not isinstance(fault, _BLOCKS | faults.CommonCause):
+        return isinstance(fault, _KILLS)
+    start_s, end_s = hit.at_s, hit.until_s
+    for other in sorted(run.faults.values(), key=lambda other: abs(other.at_s - hit.at_s)):
+        adjoins = other.at_s <= end_s + timing.step_s and start_s <= other.until_s + timing.step_s
+        if isinstance(other.fault, _BLOCKS) and adjoins and other.until_s < math.inf:
+            start_s, end_s = min(start_s, other.at_s), max(end_s, other.until_s)
+    return end_s - start_s >= RIDES_OUT * timing.stall_limit_s
+
+
+def causes(run: Run, by_s: float) -> list[Injected]:
+    """The faults so far that could stop the job, earliest first."""
+    hits = (hit for hit in run.faults.values() if hit.at_s <= by_s and stops_the_job(run, hit))
+    return sorted(hits, key=lambda hit: hit.at_s)
+
+
+def no_innocent_host(run: Run) -> Iterator[str]:
+    for judged in run.judgements:
+        real = causes(run, judged.at_s)
+        own = (hit for hit in real if not isinstance(hit.fault, faults.CommonCause))
+        guilty = {host for hit in own for host in hit.targets}
+        if not real:
+            yield f"verdict {judged.number} came with no fault that the job could not ride out"
+        for finding in judged.verdict.findings:
+            innocent = ", ".join(host for host in finding.hosts if host not in guilty)
+            if finding.outcome == "attributed" and innocent:
+                yield f"verdict {judged.number} blames {innocent}, which had no fault"
+            elif finding.outcome == "ambiguous" and guilty.isdisjoint(finding.hosts):
+                yield f"verdict {judged.number} suspects only {innocent}, which had no fault"
+
+
+def replay_is_identical(run: Run) -> Iterator[str]:
+    for judged in run.judgements:
+        try:
+            replayed = attribute(judged.bundle)
+        except ValueError as error:
+            yield f"the bundle of verdict {judged.number} cannot be replayed: {error}"
+            continue
+        if replayed is None or to_json(replayed) != to_json(judged.verdict):
+            yield f"replaying the bundle of verdict {judged.number} gives a different verdict"
+
+
+def no_cause_after_its_symptom(run: Run) -> Iterator[str]:
+    for judged in run.judgements:
+        for finding in judged.verdict.findings:
+            if finding.outcome == "attributed" and (early := _too_early(run, judged, finding)):
+                yield (
+                    f"verdict {judged.number} offers {', '.join(finding.hosts)} for symptom "
+                    f"{early[0].id}, which was logged before any fault there"
+                )
+
+
+def cites(run: Run, judged: Judgement) -> list[str]:
+    """The faults whose own record is in the verdict's chain."""
+    cited = {
+        each for found in judged.verdict.findings for link in found.chain for each in link.events
+    }
+    events = [event for event in _events(judged) if event.id in cited]
+    return [
+        fault.id
+        for fault in run.scenario.faults
+        if (hit := run.faults.get(fault.id))
+        and hit.at_s <= judged.at_s
+        and any(event.host in hit.targets and _is_record_of(fault, event) for event in events)
+    ]
+
+
+def explains(run: Run, judged: Judgement) -> dict[str, list[str]]:
+    """For each root, the faults whose symptoms it is offered for."""
+    real = causes(run, judged.at_s)
+    explained: dict[str, list[str]] = {}
+    for finding in judged.verdict.findings:
+        waits = any(link.kind == "waits" for link in finding.chain)
+        early = _too_early(run, judged, finding)
+        offered = waits or finding.waiting_ranks > 0 or len(finding.explains) > len(early)
+        for host in finding.hosts:
+            own = [hit for hit in real if host in hit.targets]
+            hits = own if offered else []
+            if early:
+                before = [hit for hit in real if not own or hit.at_s < own[0].at_s]
+                hits = before[-1:] + hits
+            names = [*explained.get(host, ()), *(hit.fault.id for hit in hits)]
+            explained[host] = list(dict.fromkeys(names))
+    return explained
+
+
+def _events(judged: Judgement) -> list[Event]:
+    return [each for event in judged.bundle.events for each in (event, *event.relayed)]
+
+
+def _too_early(run: Run, judged: Judgement, finding: Finding) -> list[Event]:
+    """The symptoms that a finding explains, and that were logged before its roots failed."""
+    own = [
+        hit for hit in causes(run, judged.at_s) if not set(hit.targets).isdisjoint(finding.hosts)
+    ]
+    if not own:
+        return []
+    latest_s: dict[tuple[str, int, int], float] = {}
+    for noticed in run.history.of(Noticed):
+        if (at_s := noticed.at_s - run.zero_s) <= judged.at_s:
+            latest_s[noticed.host, noticed.rank, noticed.epoch] = at_s
+    explained = set(finding.explains)
+    return [
+        event
+        for event in _events(judged)
+        if event.id in explained
+        and latest_s.get((event.host, event.rank, event.epoch), math.inf) < own[0].at_s
+    ]
+
+
+def _is_record_of(fault: faults.Fault, event: Event) -> bool:
+    cause = event.fault.cause if event.fault else None
+    match fault:
+        case faults.GpuFatal():
+            return event.role == "hardware" and event.kind != "port_down"
+        case faults.RankCrash() | faults.CommonCause(mode="raise"):
+            return cause in ("killed", "exception") or event.role == "software"
+        case faults.HostCrash():
+            return cause == "lost"
+        case faults.NicDown():
+            return event.kind == "port_down"
+        case faults.BenignError(code="ib_retry_exceeded"):
+            return event.role == "link"
+        case faults.BenignError() | faults.LogFlood():
+            return event.role == "benign"
+    return False

@@ -1,0 +1,146 @@
+"""The training network, as one process sees it: TCP between processes, a queue within one.
+
+Like TCP over a bad link, it holds what a fault blocks, and delivers it in order afterwards.
+"""
+
+import asyncio
+import errno
+from collections import deque
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from msgspec import Struct
+
+from firstfault.sim.physics import Physics
+from firstfault.sim.processes.layout import Layout
+from firstfault.sim.rank.effects import Address as Seat
+from firstfault.sim.rank.messages import Message, Part, Reset
+from firstfault.wire.frames import frame
+from firstfault.wire.limits import Limits
+from firstfault.wire.network import Accept, Connection, Link, Listener, Network
+from firstfault.wire.peers import Address, Peer
+
+MAX_UNSENT_BYTES = 64 << 20  # for one peer that is down, frozen or slow
+MAX_HELD = 1 << 20  # messages that faults block
+MAX_DELIVERIES_A_TURN = 256  # so that agents in the same process stay responsive
+REBIND_S = 0.02
+LIMITS = Limits(MAX_UNSENT_BYTES, 1e9, 1e12, MAX_UNSENT_BYTES, 1024)
+
+_Endpoint = tuple[Address, Peer]
+
+
+class _Packet(Struct, frozen=True, array_like=True, gc=False):
+    to: list[Seat]
+    message: Message
+
+
+class Fabric:
+    def __init__(self, layout: Layout, physics: Physics, network: Network) -> None:
+        self.ranks: dict[Seat, Callable[[Message], None]] = {}  # those that run in this process
+        self._layout, self._physics, self._network = layout, physics, network
+        self._loop = asyncio.get_running_loop()
+        self._own: _Endpoint | None = None
+        self._listening: asyncio.Task[Listener] | None = None
+        self._endpoints: dict[Seat, _Endpoint] = {}
+        self._links: dict[_Endpoint, Link] = {}
+        self._outgoing: dict[_Endpoint, list[_Packet]] = {}
+        self._arrived: deque[_Packet] = deque()
+        self._held: deque[tuple[str, Seat, Message]] = deque(maxlen=MAX_HELD)
+        self._last: dict[Connection, _Packet] = {}
+        self._scheduled = False
+
+    def attach(self, seat: Seat, deliver: Callable[[Message], None]) -> None:
+        self.ranks[seat] = deliver
+        if self._own is None:
+            self._own = self._layout.rank_endpoint(*seat)
+            self._listening = self._loop.create_task(self._listen(self._own[0]))
+            self._listening.add_done_callback(lambda task: task.result())
+
+    def post(self, source: str, to: Sequence[Seat], message: Message) -> None:
+        physics, packets = self._physics, dict[_Endpoint, _Packet]()
+        for seat in to:
+            if physics.cut and not physics.training_open(source, seat[0]):
+                self._held.append((source, seat, message))
+                continue
+            if (endpoint := self._endpoints.get(seat)) is None:
+                endpoint = self._endpoints[seat] = self._layout.rank_endpoint(*seat)
+            if endpoint in packets:
+                packets[endpoint].to.append(seat)
+            else:
+                packets[endpoint] = _Packet([seat], message)
+        for endpoint, packet in packets.items():
+            if endpoint == self._own:
+                self._arrived.append(packet)
+            else:
+                self._outgoing.setdefault(endpoint, []).append(packet)
+        self._schedule()
+
+    def release(self) -> None:
+        """Tries again all that faults have held."""
+        for _ in range(len(self._held)):
+            source, seat, message = self._held.popleft()
+            self.post(source, [seat], message)
+
+    def _schedule(self) -> None:
+        if not self._scheduled:
+            self._scheduled = True
+            self._loop.call_soon(self._turn)
+
+    def _turn(self) -> None:
+        try:
+            self._deliver()
+        finally:
+            self._scheduled = False
+        outgoing, self._outgoing = self._outgoing, {}
+        for endpoint, packets in outgoing.items():
+            link = self._links.get(endpoint) or self._connect(endpoint)
+            link.send(frame(packets))
+            link.hurry()
+        if self._arrived:
+            self._schedule()
+
+    def _deliver(self) -> None:
+        arrived, ranks, budget = self._arrived, self.ranks, MAX_DELIVERIES_A_TURN
+        while arrived and budget > 0:
+            packet = arrived.popleft()
+            budget -= len(packet.to)
+            for seat in packet.to:
+                if deliver := ranks.get(seat):
+                    deliver(packet.message)
+
+    def _connect(self, endpoint: _Endpoint) -> Link:
+        link = self._links[endpoint] = self._network.link(
+            *endpoint,
+            receives=None,
+            on_message=lambda nothing: None,
+            on_close=partial(self._forget, endpoint),
+            limits=LIMITS,
+            backlog_bytes=MAX_UNSENT_BYTES,
+        )
+        return link
+
+    def _forget(self, endpoint: _Endpoint) -> None:
+        self._links.pop(endpoint).close()
+
+    async def _listen(self, address: Address) -> Listener:
+        accept = Accept(list[_Packet], LIMITS)
+        while True:
+            try:
+                return await self._network.listen(
+                    address, {"host": accept}, self._receive, on_close=self._peer_gone
+                )
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
+            await asyncio.sleep(REBIND_S)  # the GPU's last process is still being killed
+
+    def _receive(self, connection: Connection, packets: list[_Packet]) -> None:
+        self._last[connection] = packets[-1]
+        self._arrived.extend(packets)
+        self._schedule()
+
+    def _peer_gone(self, connection: Connection) -> None:
+        """A rank with a process of its own was killed, and its kernel closed its connections."""
+        last = self._last.pop(connection, None)
+        if last and isinstance(part := last.message, Part) and not self._layout.packs:
+            self.post(connection.peer.name, last.to, Reset(part.sender, part.view))

@@ -1,0 +1,212 @@
+"""The shell around a simulated rank: it carries out its effects on real sockets and files."""
+
+import asyncio
+import secrets
+import time
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+
+from firstfault.agent.client import RankClient
+from firstfault.agent.contract import METRIC_PREFIX
+from firstfault.coordinator.machine import Alarm
+from firstfault.effects import Now
+from firstfault.logs.classify import classify
+from firstfault.rank.checkpoints import Learn, Load, Save
+from firstfault.sim import faults
+from firstfault.sim import history as seen
+from firstfault.sim.ailments import afflict
+from firstfault.sim.injector import Change
+from firstfault.sim.physics import Act
+from firstfault.sim.processes import control
+from firstfault.sim.processes.fabric import Fabric
+from firstfault.sim.processes.setting import Surroundings, WallClock
+from firstfault.sim.processes.storage import StorageClient
+from firstfault.sim.rank import effects
+from firstfault.sim.rank.core import Rank
+from firstfault.sim.rank.messages import Message
+
+MAX_QUEUED_INPUTS = 10_000  # while paused, as a socket's buffer would hold them
+
+_Input = Callable[[Now], list[effects.Effect]]
+
+
+class RankShell:
+    def __init__(
+        self,
+        launch: control.Launch,
+        around: Surroundings,
+        fabric: Fabric,
+        storage: StorageClient,
+        on_exit: Callable[[int], None],
+    ) -> None:
+        self._seat = seat = launch.seat
+        self._around, self._fabric, self._storage, self._on_exit = around, fabric, storage, on_exit
+        self._scenario = around.setting.scenario
+        self._loop = asyncio.get_running_loop()
+        self._clock = WallClock(around.physics, seat.host)
+        self._client: RankClient | None = None  # no agent knows of a stale rank
+        if (view := launch.stale) is None:
+            self._client = RankClient(seat)
+            view = self._client.orders()[1]
+            self._loop.add_reader(self._client.fileno(), self._read_view)
+        self._core = Rank(
+            around.setting.job, seat.rank, view, generation=seat.generation,
+            process=secrets.randbits(62), host=seat.host, now=self._clock.now(),
+            cascade_s=self._scenario.clock.cascade_ms / 1000,
+        )  # fmt: skip
+        self._alarm = Alarm(partial(self._apply, self._core.tick))
+        self._queued: deque[_Input] | None = None
+        self._paused_at_s = 0.0
+        self._alive = True
+        self._publishing = False
+        self._published = -1
+        self._published_epoch = view.epoch
+        self._noticed = (-1, -1)  # the epoch and the view of its latest symptom
+        self._applied_view = -1
+        self._armed: dict[str, faults.StepPhase] = {}  # faults that wait for it, oldest first
+        fabric.attach((seat.host, seat.rank), self._receive)
+        self._publish()
+        self._cue("launched")
+        self._apply(partial(self._core.slow, around.physics.slowdown(seat.host)))
+        for act in around.physics.standing(seat.host, seat.local_rank):
+            self.suffer(act, 0)
+
+    def suffer(self, act: Act, next_step: int) -> None:
+        self._apply(partial(afflict, self._core, act, next_step))
+
+    def turn(self, turn: control.Turn) -> None:
+        change, host = turn.change, self._seat.host
+        fault = self._scenario.fault(change.fault)
+        if change.stage == "arm" and fault.step_phase and self._is_awaited(change, fault):
+            self._armed[fault.id] = fault.step_phase
+            self._hold()
+        elif self._armed.pop(fault.id, None):
+            self._apply(self._core.release)
+            self._hold()
+        if isinstance(fault, faults.Straggler) and host in change.targets:
+            self._apply(partial(self._core.slow, self._around.physics.slowdown(host)))
+        elif isinstance(fault, faults.ClockStep):
+            self._clock.adjust()
+
+    def signal(self, name: control.Signal) -> None:
+        if name == "kill":
+            powered = self._queued is None
+            self._carry_out([*([self._core.resets()] if powered else []), effects.Exit(-9)])
+        elif name == "stop" and self._queued is None:
+            self._queued, self._paused_at_s = deque(maxlen=MAX_QUEUED_INPUTS), time.monotonic()
+        elif name == "continue" and self._queued is not None:
+            queued, self._queued = self._queued, None
+            self._apply(partial(self._core.resumed, time.monotonic() - self._paused_at_s))
+            for step in queued:
+                self._apply(step)
+
+    def _is_awaited(self, change: Change, fault: faults.Fault) -> bool:
+        """A fault on coordinators has no rank of its own, so it goes by the job's first."""
+        if set(change.targets) <= set(self._scenario.coordinators):
+            return self._seat.rank == 0
+        gpu = fault.gpu if isinstance(fault, faults.RankFault) else 0
+        return self._seat.host in change.targets and self._seat.local_rank == gpu
+
+    def _hold(self) -> None:
+        if self._armed:
+            self._apply(partial(self._core.hold, next(iter(self._armed.values()))))
+
+    def _receive(self, message: Message) -> None:
+        if self._queued is None:
+            self._carry_out(self._core.on_message(message, self._clock.now()))
+        else:
+            self._queued.append(partial(self._core.on_message, message))
+
+    def _read_view(self) -> None:
+        if self._client:
+            self._apply(partial(self._core.on_view, self._client.orders()[1]))
+
+    def _apply(self, step: _Input) -> None:
+        if self._queued is not None:
+            self._queued.append(step)
+        elif self._alive:
+            self._carry_out(step(self._clock.now()))
+
+    def _carry_out(self, todo: list[effects.Effect]) -> None:
+        for effect in todo:
+            if type(effect) is effects.Post:
+                self._fabric.post(self._seat.host, effect.to, effect.message)
+            else:
+                self._do(effect)
+        self._alarm.no_later_than(self._core.wake_at)
+        if self._core.changes != self._published and not self._publishing:
+            self._publishing = True  # once for all the messages that arrive in this turn
+            self._loop.call_soon(self._publish)
+
+    def _do(self, effect: effects.Effect) -> None:
+        match effect:
+            case effects.Applied():
+                self._applied(effect)
+            case effects.Log():
+                self._log(effect)
+            case effects.ResyncBegan():
+                self._cue("resync", epoch=effect.generation, name=effect.donor)
+            case effects.Reached():
+                for name in [name for name, phase in self._armed.items() if phase == effect.phase]:
+                    self._cue("reached", name=name)
+            case Save() | Load() | Learn():
+                stored = self._core.on_stored
+                self._storage.call(effect, lambda reply: self._apply(partial(stored, reply)))
+            case effects.Exit() if self._alive:
+                self._exit(effect.code)
+
+    def _applied(self, step: effects.Applied) -> None:
+        self._around.recorder.add(
+            seen.Applied(
+                time.monotonic(), step.lineage, step.view, step.step, step.members,
+                (step.rank,), (step.generation,), (step.state,),
+            )
+        )  # fmt: skip
+        if step.view != self._applied_view:
+            self._applied_view = step.view
+            if step.generation:
+                self._cue("recovered", epoch=step.generation)
+        if self._client and self._seat.local_rank == 0 and not self._around.draining:
+            self._client.log([f"{METRIC_PREFIX}step={step.step} took_s={step.took_s:.3f}"])
+
+    def _log(self, line: effects.Log) -> None:
+        if self._client is None:
+            return
+        if line.epoch > self._published_epoch:
+            self._publish()  # which marks the new epoch in the log
+        moment = line.epoch, self._core.latest.regroup
+        if moment != self._noticed and classify(line.text).role in ("symptom", "link"):
+            if line.epoch > self._noticed[0]:
+                noticed = seen.Noticed(
+                    time.monotonic(), self._seat.host, self._seat.rank, line.epoch
+                )
+                self._around.recorder.add(noticed)
+            self._noticed = moment
+            self._cue("symptom", epoch=line.epoch, view=moment[1])
+        self._client.log([line.text])
+
+    def _publish(self) -> None:
+        self._publishing, self._published = False, self._core.changes
+        if self._client:
+            progress = self._core.progress()
+            self._published_epoch = progress.epoch
+            self._client.publish(progress)
+
+    def _exit(self, code: int) -> None:
+        self._publish()
+        self._alive, self._queued = False, None
+        key = self._seat.host, self._seat.rank
+        if self._fabric.ranks.get(key) == self._receive:
+            del self._fabric.ranks[key]
+        if self._client:
+            self._loop.remove_reader(self._client.fileno())
+            self._client.close()
+            self._client = None
+        self._on_exit(code)
+
+    def _cue(self, what: control.Moment, epoch: int = 0, view: int = 0, name: str = "") -> None:
+        seat = self._seat
+        first = seat.rank - seat.rank % self._scenario.job.tp  # so that a host's ranks cue alike
+        cue = control.Cue(what, time.monotonic(), seat.host, epoch, view, first, name=name)
+        self._around.cues.give(cue)

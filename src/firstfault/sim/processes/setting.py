@@ -1,0 +1,71 @@
+"""What every process of a share inherits, and what the tenants of one process have in common."""
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+from firstfault.agent.setup import Paths
+from firstfault.config.cluster import Config
+from firstfault.effects import Now
+from firstfault.sim import storm
+from firstfault.sim.physics import Physics
+from firstfault.sim.processes import control
+from firstfault.sim.processes.layout import Layout
+from firstfault.sim.processes.recorder import Cues, Recorder
+
+PACKED_GATHER_S = 0.02
+
+
+class Setting:
+    def __init__(self, layout: Layout, config: Config, folder: Path, memory: Path) -> None:
+        self.layout, self.scenario, self.job = layout, layout.scenario, layout.job
+        self.config, self.folder, self.memory = config, folder, memory
+        self.storm_shares = storm.shares(self.scenario)
+        self.physics = Physics(self.scenario)  # never changed here, so each child starts afresh
+
+    def paths(self, host: str) -> Paths:
+        return Paths(self.folder / "hosts" / host, self.memory / host, self.kernel_log(host))
+
+    def kernel_log(self, host: str) -> Path:
+        return self.folder / "hosts" / host / "kernel.log"
+
+
+@dataclass
+class Surroundings:
+    """One process's view of the simulated world, and its line to the share."""
+
+    setting: Setting
+    send: Callable[[control.FromPack], None]
+    draining: bool = False  # the scenario is over, so hosts print nothing new
+
+    @property
+    def physics(self) -> Physics:
+        return self.setting.physics
+
+    @cached_property
+    def recorder(self) -> Recorder:
+        gather_s = PACKED_GATHER_S if self.setting.layout.packs else 0.0
+        return Recorder(lambda observed: self.send(control.Report(observed)), gather_s)
+
+    @cached_property
+    def cues(self) -> Cues:
+        return Cues(self.send)
+
+
+class WallClock:
+    """A host's clock: the true time, off by its skew and by any steps."""
+
+    def __init__(self, physics: Physics, host: str) -> None:
+        self._physics, self._host = physics, host
+        self.adjust()
+
+    def adjust(self) -> None:
+        self._offset_ns = self._physics.wall_offset_ns(self._host)
+
+    def wall_ns(self) -> int:
+        return time.time_ns() + self._offset_ns
+
+    def now(self) -> Now:
+        return Now(time.monotonic(), time.time_ns() + self._offset_ns)
