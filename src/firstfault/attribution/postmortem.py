@@ -1,15 +1,294 @@
-"""The rules for evidence that was collected after the job died."""
+"""The rules for evidence that was collected after the job died.
 
-from firstfault.attribution import collectives, records, stalls
-from firstfault.attribution.case import Rule
+Nothing can be probed or asked any more, and any file may be missing. So these rules share the
+live ones' graph and their handling of records, mismatches and cycles, and differ where those
+wait for more: link errors stand in for probes, a peer that waits stands in for a twin that got
+further, and a rank with no last words is named only when nothing else can be the cause.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from firstfault.attribution import collectives, records
+from firstfault.attribution.case import Case, Claim, Rule, name_hosts, name_op, name_ranks
+from firstfault.attribution.graph import Node
+from firstfault.attribution.network import WITNESSES_NEEDED
+from firstfault.attribution.verdict import Link, Outcome
+from firstfault.evidence.events import Event
+from firstfault.evidence.positions import Op, Position
+
+MAX_CANDIDATES = 16  # hosts; a longer list is no better than none
+# One member can finish these before another has begun.
+_ONE_SIDED = frozenset(("broadcast", "reduce", "gather", "scatter", "coalesced", "operation"))
+
+
+def needs_every_member(name: str) -> bool:
+    """Whether one member's completing this collective proves that all of them took part."""
+    return name.strip("_").removesuffix("_oop") not in _ONE_SIDED
+
+
+def own_records(case: Case) -> None:
+    """A record convicts its host, unless it is a process failure that most twins share."""
+    facts = case.facts
+    alike: dict[str, list[Event]] = {}
+    for event in facts.faults:
+        if event.fault and event.fault.cause != "device":
+            alike.setdefault(event.fault.signature, []).append(event)
+    broken = {e.host for e in facts.faults if e.fault and e.fault.cause == "device"}
+    shared = [
+        sound
+        for events in alike.values()
+        if (sound := [event for event in events if event.host not in broken])
+        and _is_job_wide(case, sound)
+    ]
+    excused = {event.host for events in shared for event in events}
+    for cause in ("device", "killed", "exception"):
+        for event in facts.faults:
+            named = event.host in case.blamed or event.host in excused
+            if event.fault and event.fault.cause == cause and not named:
+                rule = "own_exception" if cause == "exception" else "fatal_record"
+                case.claim(records._claim(case, rule, event, []))
+    for events in shared:
+        case.claim(records._job_wide(case, events[0], _failed_ranks(case, events)))
+
+
+def silent_host(case: Case) -> None:
+    """Its logs stop at the last step, and others waited for it until they gave up."""
+    facts = case.facts
+    awaited = [
+        host
+        for host in facts.silences
+        if host not in case.blamed and not case.graph.blocking.isdisjoint(facts.ranks_on(host))
+    ]
+    if not awaited or _is_shared(case):
+        return
+    # Only the nearest stage waits on a host, so hosts that stopped together share the verdict.
+    hosts = tuple(host for host in facts.silences if host not in case.blamed)
+    text = f"the logs of {name_hosts(hosts)} stop at the last step, with no error and no exit"
+    case.claim(
+        Claim(
+            rule="silent_host",
+            summary=f"{name_hosts(hosts)} went silent",
+            hosts=hosts,
+            links=[Link("absence", hosts[0], text, facts.cite(hosts[0]))],
+            ends=[rank for host in hosts for rank in facts.ranks_on(host)],
+        )
+    )
+
+
+def hang(case: Case) -> None:
+    """A live rank with nothing pending, which never entered an operation that others did."""
+    facts = case.facts
+    idle = [p for p in case.graph.idle if p.state == "running"]
+    if not idle or _is_shared(case):
+        return
+    missed = _missed(case, idle)
+    if len(missed) > max(2, len(facts.positions) // 2) and len(facts.hosts(missed)) > 1:
+        return  # most of the job is outside any collective, so something that they share is slow
+    for host in facts.hosts(missed):
+        ranks = [rank for rank in facts.ranks_on(host) if rank in missed]
+        if host not in case.blamed:
+            op, text = missed[ranks[0]], f"rank {ranks[0]} is alive, and waits on nobody"
+            case.claim(
+                Claim(
+                    rule="hang",
+                    summary=f"{name_ranks(ranks)} on {host} never entered {name_op(op)}",
+                    hosts=(host,),
+                    ranks=tuple(ranks),
+                    links=[Link("absence", host, text, facts.cite(host), ranks[0], op)],
+                    ends=ranks,
+                )
+            )
+
+
+def left_behind(case: Case) -> None:
+    """A peer completed an operation that this rank has pending, so its device stopped.
+
+    Nobody need be waiting on it yet: its CPU may have enqueued all that the others have.
+    """
+    facts = case.facts
+    completed: dict[str, tuple[int, int]] = {}  # channel -> the highest seq done, and by whom
+    for position in filter(None, facts.positions):
+        for channel, seq in position.done.items():
+            if channel not in completed or seq > completed[channel][0]:
+                completed[channel] = seq, position.rank
+    earlier = set(case.blamed)
+    for node in case.graph.sinks:
+        behind = {
+            waiter.rank: op
+            for waiter in node.waiters
+            for op in reversed(waiter.pending)
+            if op.seq <= completed.get(op.channel, (0, 0))[0] and needs_every_member(op.name)
+        }
+        # A member that dies half-way leaves healthy ones behind too.
+        if behind and earlier.isdisjoint(case.hosts_in(node)) and not _link_errors(case):
+            op = next(iter(behind.values()))
+            case.claim(_left_behind(case, node, sorted(behind), op, completed[op.channel][1]))
+
+
+def failed_link(case: Case) -> None:
+    """Either end of a failed path may be at fault, unless several hosts fail to reach one."""
+    errors = _link_errors(case)
+    if not errors or case.claims:
+        return
+    paths = {(event.host, event.peer or event.host): event for event in errors}
+    accused = Counter(peer for host, peer in paths if peer != host)
+    common = [host for host in accused if all(host in path for path in paths)]
+    unreachable = [host for host in common if accused[host] >= WITNESSES_NEEDED]
+    mutual = [path for path in paths if path[::-1] in paths and path[0] != path[1]]
+    # A host that dies of its own failed path is then accused by the next one along.
+    first = [path for path in paths if path[1] not in {host for host, _ in paths}]
+    ends = unreachable or {host for path in mutual or first or paths for host in path}
+    hosts = tuple(sorted(ends))
+    case.claim(
+        Claim(
+            rule="unreachable_host" if unreachable else "dead_path",
+            outcome="attributed" if unreachable else "ambiguous",
+            summary=f"{accused[hosts[0]]} hosts failed to reach {hosts[0]}"
+            if unreachable
+            else f"a network path failed at or between {name_hosts(hosts)}",
+            hosts=hosts,
+            links=[Link("record", e.host, e.text, (e.id,)) for e in list(paths.values())[:3]],
+            ends=[rank for host in hosts for rank in case.facts.ranks_on(host)],
+            check="" if unreachable else "No end logs a fault. Check the cables and switches.",
+        )
+    )
+
+
+def no_last_words(case: Case) -> None:
+    """All waiting ends at ranks that left no word of how they ended, or no file at all."""
+    facts = case.facts
+    ranks = [
+        rank
+        for rank in sorted(case.graph.blocking)
+        if (position := facts.positions[rank]) is None or position.state == "terminated"
+    ]
+    if not ranks or case.claims:
+        return
+    hosts = facts.hosts(ranks)
+    outcome = _outcome(hosts)
+    named = outcome != "unattributed"
+    text = f"rank {ranks[0]} shows no error and no pending operation"
+    if facts.positions[ranks[0]] is None:
+        text = f"rank {ranks[0]} left no log or dump"
+    case.claim(
+        Claim(
+            rule="no_last_words",
+            outcome=outcome,
+            summary=f"all waiting ends at {name_ranks(ranks)} on {name_hosts(hosts)}",
+            hosts=hosts if named else (),
+            ranks=tuple(ranks) if named else (),
+            links=[Link("absence", hosts[0], text, facts.cite(hosts[0]), ranks[0])],
+            ends=ranks if named else (),
+            check="" if len(hosts) == 1 else "Collect the missing logs, or Flight Recorder dumps.",
+        )
+    )
+
+
+def stuck_in_operation(case: Case) -> None:
+    """As in a live job, except that a list of every host, or of very many, names nobody."""
+    hosts = {case.facts.host(waiter.rank) for sink in case.graph.sinks for waiter in sink.waiters}
+    everyone = len(hosts) == len(case.facts.job.hosts) > 1
+    if len(hosts) <= MAX_CANDIDATES and not everyone:
+        collectives.stuck_in_operation(case)
+
+
+def no_root(case: Case) -> None:
+    if case.claims:
+        return
+    waiting = sum(len(node.waiters) for node in case.graph.nodes)
+    case.claim(
+        Claim(
+            rule="no_root",
+            outcome="unattributed",
+            summary=f"{waiting:,} ranks were waiting, and the evidence points at no host"
+            if waiting
+            else "no rank failed by itself, and none was waiting for another",
+            check="Check what all hosts share: the fabric, storage, the code and the scheduler.",
+        )
+    )
+
+
+def _failed_ranks(case: Case, events: Sequence[Event]) -> list[int]:
+    """A record that names no rank stands for all on its host."""
+    listed = (
+        (event.fault.ranks if event.fault else ()) or case.facts.ranks_on(event.host)
+        for event in events
+    )
+    return sorted({rank for ranks in listed for rank in ranks})
+
+
+def _is_job_wide(case: Case, events: Sequence[Event]) -> bool:
+    """Only twins that lived to wait count against it: a launcher may have stopped the rest."""
+    facts, failed = case.facts, set(_failed_ranks(case, events))
+    hosts = {event.host for event in events}
+    if len(hosts) == 1:
+        return len(failed) == facts.job.ranks > 1 and all(event.rank >= 0 for event in events)
+    twins = facts.topology.twins(min(failed, default=0)) or range(facts.job.ranks)
+    waited = sum(
+        twin not in failed and facts.host(twin) not in hosts and bool(case.graph.node_of[twin])
+        for twin in twins
+    )
+    return sum(twin in failed for twin in twins) > waited or not case.graph.nodes
+
+
+def _is_shared(case: Case) -> bool:
+    return any(claim.outcome == "unattributed" for claim in case.claims)
+
+
+def _missed(case: Case, idle: Sequence[Position]) -> dict[int, Op]:
+    """For each of these ranks, an operation that another has entered and it has not."""
+    ranks = {position.rank for position in idle}
+    missed: dict[int, Op] = {}
+    # The smallest collective reads best: a send's number is not the job's own.
+    for node in sorted(case.graph.nodes, key=lambda n: (">" in n.op.channel, len(n.blockers))):
+        for rank in ranks.intersection(node.blockers):
+            missed.setdefault(rank, node.op)
+    return missed
+
+
+def _link_errors(case: Case) -> list[Event]:
+    return [event for event in case.facts.events if event.role == "link"]
+
+
+def _left_behind(case: Case, node: Node, ranks: list[int], op: Op, peer: int) -> Claim:
+    facts = case.facts
+    hosts, peer_host = facts.hosts(ranks), facts.host(peer)
+    # Where most members are stuck, the few that finished may only have been lucky.
+    few = len(ranks) <= max(2, len(node.finished)) or len(hosts) == 1
+    stuck = f"rank {ranks[0]} on {hosts[0]} never finished {name_op(op)}"
+    finished = f"rank {peer} on {peer_host} completed it"
+    return Claim(
+        rule="stuck_in_operation",
+        outcome="attributed" if few else "ambiguous",
+        summary=f"{name_ranks(ranks)} on {name_hosts(hosts)} never finished {name_op(op)}, "
+        "which its peers completed",
+        hosts=hosts,
+        ranks=tuple(ranks),
+        links=[
+            Link("absence", hosts[0], stuck, facts.cite(hosts[0]), ranks[0], op),
+            Link("twin", peer_host, finished, facts.cite(peer_host), peer, op),
+        ],
+        sinks=[node],
+        check="" if few else "Test their GPUs, and the paths between them.",
+    )
+
+
+def _outcome(hosts: Sequence[str]) -> Outcome:
+    if len(hosts) > MAX_CANDIDATES:
+        return "unattributed"
+    return "attributed" if len(hosts) == 1 else "ambiguous"
+
 
 RULES: tuple[Rule, ...] = (
-    records.fatal_record,
-    records.own_exception,
-    stalls.port_down,
-    stalls.hang,
+    own_records,
+    silent_host,
+    hang,
     collectives.mismatch,
-    collectives.stuck_in_operation,
+    left_behind,
+    failed_link,
+    no_last_words,
+    stuck_in_operation,
     collectives.wait_cycle,
-    collectives.no_root,
+    no_root,
 )

@@ -23,7 +23,7 @@ MAX_SIGNATURE_CHARS = 200
 Fields = dict[str, int | str | list[int]]
 
 _INTEGERS = frozenset(
-    {"rank", "local_rank", "group_rank", "group_size", "world_size", "pid", "seq", "status"}
+    {"rank", "local_rank", "group_rank", "group_size", "step", "pid", "seq", "status"}
     | {"xid", "sxid", "timeout_ms", "last_enqueued", "last_completed", "exit_code", "signal"}
 )
 # Linux's numbers, whatever machine reads the logs. Shells and Slurm print the descriptions.

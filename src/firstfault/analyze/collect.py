@@ -1,0 +1,201 @@
+"""Reads every file under a folder, in worker processes, and says what it skipped.
+
+The workers are for speed, and also for safety: a damaged pickle can ask for any amount of
+memory, so each worker's is capped.
+"""
+
+import gc
+import gzip
+import io
+import os
+import re
+import resource
+import zlib
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from dataclasses import dataclass, field
+from functools import cache, partial
+from multiprocessing import get_context
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from firstfault.analyze import dumps, logfile
+from firstfault.analyze.dumps import Dump
+from firstfault.analyze.logfile import Log
+from firstfault.logs.classify import Classifier
+
+JOB_FILE = "job.json"
+MAX_WORKERS = 8
+MAX_WORKER_GROWTH_BYTES = 2 << 30
+MAX_DUMP_BYTES = 256 << 20
+MAX_LINE_CHARS = 1 << 20  # a longer line is read in pieces
+MAX_FILES_PER_TASK = 256
+
+# The answers that test sets ship beside their evidence. They are never opened.
+_ANSWER_KEYS = frozenset(("expect.json", "fault_injection.log"))
+_NOT_LOGS = (".md", ".py", ".sh", ".toml", ".yaml", ".yml", ".pt", ".safetensors", ".png")
+_ARCHIVES = (".tar", ".tar.gz", ".tgz", ".zip", ".xz", ".bz2", ".zst")
+_DUMP_NAME = re.compile(r"(\d+)(?:\.(?:json|pkl|pickle))?(?:\.gz)?$")
+_JSON_DUMP = re.compile(rb'(?:\xef\xbb\xbf)?\s*\{\s*"(?:version|entries|pg_|nccl_|comm_lib)')
+_GZIP = b"\x1f\x8b"
+
+
+class Skipped(Struct, frozen=True, array_like=True, tag="skipped"):
+    path: str
+    why: str
+
+
+@dataclass
+class Collected:
+    logs: list[Log] = field(default_factory=list)
+    dumps: dict[int, Dump] = field(default_factory=dict)
+    skipped: list[Skipped] = field(default_factory=list)
+
+    def add(self, item: Dump | Log | Skipped) -> None:
+        if isinstance(item, Skipped):
+            self.skipped.append(item)
+        elif isinstance(item, Log):
+            self.logs.append(item)
+            if item.damage:
+                self.skipped.append(Skipped(item.path, f"after line {item.lines}: {item.damage}"))
+        elif (other := self.dumps.setdefault(item.rank, item)) is not item:
+            older, newer = sorted((item, other), key=lambda dump: dump.created_ns)
+            self.dumps[item.rank] = newer
+            self.skipped.append(Skipped(older.path, f"rank {item.rank} is read from {newer.path}"))
+
+
+_results = msgspec.msgpack.Decoder(list[Dump | Log | Skipped])
+
+
+def collect(folder: Path, patterns: Sequence[str] = ()) -> Collected:
+    """`patterns` holds the text of a site's pattern files."""
+    collected = Collected()
+    paths = list(_walk(str(folder), "", collected))
+    workers = max(1, min(MAX_WORKERS, len(os.sched_getaffinity(0)), len(paths) // 8))
+    size = max(1, min(MAX_FILES_PER_TASK, len(paths) // (4 * workers)))
+    tasks = [paths[start : start + size] for start in range(0, len(paths), size)]
+    read = partial(_read_files, str(folder), tuple(patterns))
+    while tasks:
+        finished = 0
+        try:
+            with ProcessPoolExecutor(workers, get_context("fork"), _limit_memory) as pool:
+                for result in pool.map(read, tasks):
+                    for item in _results.decode(result):
+                        collected.add(item)
+                    finished += 1
+        except BrokenProcessPool:  # find the file that ends a worker: in order, then one by one
+            suspects = tasks[finished]
+            if workers == 1 and len(suspects) == 1:
+                collected.add(Skipped(_printable(suspects[0]), "it crashed the reader"))
+                finished += 1
+            elif workers == 1:
+                tasks[finished : finished + 1] = [[path] for path in suspects]
+            workers = 1
+        tasks = tasks[finished:]
+    return collected
+
+
+def _walk(root: str, below: str, collected: Collected) -> Iterator[str]:
+    try:
+        with os.scandir(f"{root}/{below}") as found:
+            entries = sorted(found, key=lambda entry: entry.name)
+    except OSError as error:
+        collected.add(Skipped(_printable(below or "."), error.strerror or str(error)))
+        return
+    for entry in entries:
+        path, name = below + entry.name, entry.name
+        if name.startswith(".") or name in _ANSWER_KEYS or path == JOB_FILE:
+            continue
+        if os.path.isdir(entry) if entry.is_symlink() else entry.is_dir():
+            if entry.is_symlink() and _is_above(entry.path, f"{root}/{below}"):
+                collected.add(Skipped(_printable(path), "it links to a folder above it"))
+            else:
+                yield from _walk(root, path + "/", collected)
+        elif not (os.path.isfile(entry) if entry.is_symlink() else entry.is_file()):
+            collected.add(Skipped(_printable(path), "it is not a regular file"))
+        elif name.endswith(_ARCHIVES):
+            collected.add(Skipped(_printable(path), "it is an archive: unpack it first"))
+        elif name.endswith(_NOT_LOGS):
+            collected.add(Skipped(_printable(path), "it is neither a log nor a dump"))
+        else:
+            yield path
+
+
+def _is_above(link: str, folder: str) -> bool:
+    target = Path(link).resolve()
+    return any(each.resolve() == target for each in (Path(folder), *Path(folder).parents))
+
+
+def _printable(path: str) -> str:
+    return os.fsencode(path).decode(errors="replace")
+
+
+def _limit_memory() -> None:
+    gc.disable()  # what a file becomes has no cycles, and tracing it costs a third of the time
+    in_use = int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
+    soft, hard = resource.getrlimit(resource.RLIMIT_AS)
+    if soft == resource.RLIM_INFINITY:
+        resource.setrlimit(resource.RLIMIT_AS, (in_use + MAX_WORKER_GROWTH_BYTES, hard))
+
+
+def _read_files(root: str, patterns: tuple[str, ...], paths: list[str]) -> bytes:
+    results = []
+    for path in paths:
+        shown = _printable(path)
+        try:
+            results.append(msgspec.Raw(msgspec.msgpack.encode(_read(root, path, shown, patterns))))
+        except (OSError, EOFError, zlib.error, ValueError, OverflowError) as error:
+            why = ascii(getattr(error, "strerror", None) or str(error))[1:-1][:200]
+            results.append(msgspec.Raw(msgspec.msgpack.encode(Skipped(shown, why))))
+    return msgspec.msgpack.encode(results)
+
+
+def _read(root: str, path: str, shown: str, patterns: tuple[str, ...]) -> Dump | Log:
+    with open(f"{root}/{path}", "rb") as raw:
+        stream: io.BufferedReader | gzip.GzipFile = raw
+        if (head := raw.peek(64)).startswith(_GZIP):
+            stream = gzip.GzipFile(fileobj=raw)
+            head = stream.peek(64)
+        if not head:
+            raise ValueError("it is empty")
+        if not (dumps.is_pickle(head) or _JSON_DUMP.match(head)):
+            return _read_log(stream, shown, patterns)
+        numbered = _DUMP_NAME.search(shown.rpartition("/")[2])
+        if numbered is None or int(numbered[1]) >= dumps.MAX_RANKS:
+            raise ValueError("it looks like a dump, but its name does not end in a rank")
+        data = _read_all(stream)
+    try:
+        return dumps.parse(data, shown, int(numbered[1]))
+    except dumps.BadDump as error:
+        raise ValueError(f"it is not a whole dump: {error}") from error
+
+
+def _read_all(stream: io.BufferedReader | gzip.GzipFile) -> bytes:
+    pieces, size = [], 0
+    for piece in iter(partial(stream.read, 1 << 16), b""):
+        pieces.append(piece)
+        size += len(piece)
+        if size > MAX_DUMP_BYTES:
+            raise ValueError(f"it is a dump of over {MAX_DUMP_BYTES >> 20} MiB")
+    return b"".join(pieces)
+
+
+def _read_log(
+    stream: io.BufferedReader | gzip.GzipFile, path: str, patterns: tuple[str, ...]
+) -> Log:
+    log = Log(path, logfile.writer_of(path))
+    text = io.TextIOWrapper(stream, "utf-8-sig", "replace")
+    try:
+        lines = iter(partial(text.readline, MAX_LINE_CHARS), "")
+        logfile.condense(lines, log, _classifier(patterns))
+    except (OSError, EOFError, zlib.error) as error:
+        log.damage = str(error)
+    return log
+
+
+@cache
+def _classifier(patterns: tuple[str, ...]) -> Classifier:
+    return Classifier(patterns)

@@ -1,0 +1,90 @@
+"""Positions from all of a job's dumps, which check each other.
+
+A dump's own word is not enough in two cases. Gloo counts a timed-out collective as completed,
+and so does an aborted NCCL communicator: one that some member never entered is still pending.
+And `pg_status` mixes the counts of sends with those of collectives, so it is believed only
+where entries show that it can be right.
+"""
+
+from collections.abc import Mapping
+
+from firstfault.analyze.dumps import (
+    DEFAULT_GROUP,
+    Count,
+    Dump,
+    Pending,
+    group_label,
+    operation_name,
+)
+from firstfault.attribution.postmortem import needs_every_member
+from firstfault.evidence.positions import Op, Position, RankState
+from firstfault.job import channels
+
+MAX_ABSENT_MEMBERS = 64  # ranks with no dump that a group of unknown members is taken to hold
+
+
+class _Groups:
+    def __init__(self, dumps: Mapping[int, Dump], world_size: int) -> None:
+        self.all_entered: dict[str, int] = {}  # the last collective that every member entered
+        self.mixed: set[str] = set()
+        unlisted: dict[str, list[int]] = {}
+        for rank, dump in dumps.items():
+            for count in dump.counts:
+                group = count.group
+                if count.has_p2p:
+                    self.mixed.add(group)
+                if count.name and count.entered < self.all_entered.get(group, count.entered + 1):
+                    self.all_entered[group] = count.entered
+                if not count.channel:
+                    unlisted.setdefault(group, []).append(rank)
+        world = range(world_size)
+        absent = [rank for rank in world if rank not in dumps][:MAX_ABSENT_MEMBERS]
+        self.inferred = {
+            group: channels.group_channel(
+                group_label(group), world if group == DEFAULT_GROUP else sorted(ranks + absent)
+            )
+            for group, ranks in unlisted.items()
+        }
+
+
+def positions(dumps: Mapping[int, Dump], world_size: int) -> dict[int, Position]:
+    groups = _Groups(dumps, world_size)
+    return {rank: _position(dump, groups) for rank, dump in dumps.items()}
+
+
+def _position(dump: Dump, groups: _Groups) -> Position:
+    done: dict[str, int] = {}
+    channel_of: dict[str, str] = {}
+    given_up: list[Count] = []
+    for count in dump.counts:
+        channel = channel_of[count.group] = count.channel or groups.inferred[count.group]
+        all_entered = groups.all_entered.get(count.group)
+        if all_entered is None:
+            continue  # no entry anywhere, so nothing to compare with
+        if count.done <= all_entered:
+            if count.name or count.group not in groups.mixed:
+                done[channel] = count.done
+        elif count.name and needs_every_member(operation_name(count.name)):
+            done[channel] = all_entered
+            given_up.append(count)
+        elif count.name:
+            done[channel] = count.done
+    pending = [
+        Op(channel_of[count.group], done[channel_of[count.group]] + 1, operation_name(count.name))
+        for count in sorted(given_up, key=lambda count: count.order)
+    ]
+    pending += [op for each in dump.pending if (op := _op(each, channel_of[each.group]))]
+    state: RankState = "running" if pending or dump.records_p2p else "terminated"
+    return Position(dump.rank, 0, 0, 0, 0, state, tuple(pending), done, 0.0)
+
+
+def _op(pending: Pending, channel: str) -> Op | None:
+    if pending.pair is None:
+        return Op(channel, pending.seq, pending.name)
+    members = channels.members(channel)
+    sender, receiver = pending.pair
+    if max(sender, receiver) >= len(members):
+        return None
+    # A dump counts a group's sends together, not by peer, so each pair starts again from 1.
+    pair = channels.pair_channel(channels.label(channel), members[sender], members[receiver])
+    return Op(pair, 1, pending.name)

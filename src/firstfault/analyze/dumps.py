@@ -1,0 +1,237 @@
+"""One Flight Recorder dump, reduced to the rank's counts and what it has pending.
+
+A pickle is read by an unpickler that refuses every global, so it can only build plain data.
+"""
+
+import io
+import pickle
+import re
+from codecs import BOM_UTF8
+from typing import NoReturn
+
+import msgspec
+from msgspec import Struct
+
+from firstfault.job.channels import group_channel
+
+MAX_RANKS = 1 << 20
+MAX_CACHED_GROUPS = 1 << 14
+MAX_LABEL_CHARS = 80
+DEFAULT_GROUP = "0"
+
+_PEERS = re.compile(r"(\d{1,7})(->|<-)(\d{1,7})")
+_NOT_IN_LABELS = re.compile(r"[^\w.-]")
+
+
+class BadDump(ValueError):
+    """A file that is not a whole Flight Recorder dump."""
+
+
+class Count(Struct, array_like=True, gc=False):
+    """How far a rank has got in one group's collectives."""
+
+    group: str
+    channel: str  # "" if the dump does not list the group's members, as Gloo's never do
+    done: int
+    entered: int
+    name: str = ""  # of the latest; "" if the counts come from `pg_status` alone
+    order: int = 0  # the latest's place among the dump's entries
+    has_p2p: bool = False  # sends and receives share `pg_status` with the collectives
+
+
+class Pending(Struct, array_like=True, gc=False):
+    group: str
+    seq: int
+    name: str
+    pair: tuple[int, int] | None = None  # sender and receiver, as ranks within the group
+
+
+class Dump(Struct, array_like=True, gc=False, tag="dump"):
+    path: str
+    rank: int
+    world_size: int  # as far as its groups show
+    created_ns: int  # of its newest entry
+    records_p2p: bool  # Gloo leaves out sends and receives, so a rank in one looks idle
+    counts: list[Count]
+    pending: list[Pending]  # oldest first, and only the oldest of each channel
+
+
+class _Entry(Struct, gc=False):
+    process_group: tuple[str, str]
+    profiling_name: str
+    state: str
+    pg_id: int = -1
+    collective_seq_id: int = 0
+    seq_id: int = 0  # the one counter of PyTorch 2.3
+    p2p_seq_id: int = 0
+    is_p2p: bool = False
+    retired: bool = False
+    time_created_ns: int = 0
+
+
+class _Group(Struct, gc=False):
+    desc: str = ""
+    ranks: str | list[int] = "[]"
+
+
+class _Status(Struct, gc=False):
+    last_enqueued_collective: int = -1
+    last_completed_collective: int = -1
+
+
+class _Trace(Struct, gc=False):
+    pg_config: dict[str, _Group]
+    pg_status: dict[str, _Status] = {}
+    entries: list[_Entry] = []
+
+
+class _DataOnly(pickle.Unpickler):
+    def find_class(self, module: str, name: str) -> NoReturn:
+        raise pickle.UnpicklingError(f"it refers to code, {module}.{name}, which is never run")
+
+
+_json = msgspec.json.Decoder(_Trace, strict=False)
+_known_groups: dict[str, tuple[_Group, str, int]] = {}
+
+
+def is_pickle(head: bytes) -> bool:
+    return head[:2] in (b"\x80\x02", b"\x80\x03", b"\x80\x04", b"\x80\x05")
+
+
+def parse(data: bytes, path: str, rank: int) -> Dump:
+    """Raises BadDump, with the cause."""
+    trace = _decode(data)
+    channels, world_size = {}, rank + 1
+    for name, group in trace.pg_config.items():
+        channels[name], size = _channel(name, group)
+        world_size = max(world_size, size)
+    entries = trace.entries
+    gloo = "" in trace.pg_config or bool(entries and entries[-1].profiling_name[:5] == "gloo:")
+    statuses = _statuses(trace)
+    counts, pending = _read_entries(entries, channels, statuses, gloo)
+    for name, status in statuses.items():
+        if name not in counts:
+            done = max(status.last_completed_collective, 0)
+            entered = max(status.last_enqueued_collective, 0)
+            counts[name] = Count(name, channels.get(name, ""), done, entered)
+            if entered > done and not entries:
+                pending.append(Pending(name, done + 1, "operation"))
+    created_ns = min(max(entries[-1].time_created_ns, 0), 1 << 62) if entries else 0
+    return Dump(path, rank, world_size, created_ns, not gloo, list(counts.values()), pending)
+
+
+def _decode(data: bytes) -> _Trace:
+    try:
+        if is_pickle(data):
+            return msgspec.convert(_DataOnly(io.BytesIO(data)).load(), _Trace, strict=False)
+        return _json.decode(data.removeprefix(BOM_UTF8))
+    except Exception as error:  # a damaged pickle can raise almost anything
+        raise BadDump(str(error) or type(error).__name__) from error
+
+
+def _channel(name: str, group: _Group) -> tuple[str, int]:
+    """The group's channel, and its highest rank plus one.
+
+    Every dump repeats the world group, so a list is parsed once and after that only compared.
+    """
+    known = _known_groups.get(name)
+    if known is not None and known[0] == group:
+        return known[1], known[2]
+    ranks = group.ranks
+    try:
+        if isinstance(ranks, str):
+            ranks = msgspec.json.decode(ranks, type=list[int])
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise BadDump(f"group {name} has no list of ranks ({error})") from error
+    if not ranks:
+        return "", 0
+    ranks = sorted(set(ranks))
+    if ranks[0] < 0 or ranks[-1] >= MAX_RANKS:
+        raise BadDump(f"group {name} lists ranks outside 0 to {MAX_RANKS - 1:,}")
+    if len(_known_groups) >= MAX_CACHED_GROUPS:
+        _known_groups.clear()
+    channel = group_channel(group_label(name, group.desc), ranks)
+    _known_groups[name] = group, channel, ranks[-1] + 1
+    return channel, ranks[-1] + 1
+
+
+def group_label(name: str, description: str = "") -> str:
+    """Spelled as PyTorch's log lines spell it: 41(TENSOR_MODEL_PARALLEL_GROUP)."""
+    name, description = (_NOT_IN_LABELS.sub("_", x[:MAX_LABEL_CHARS]) for x in (name, description))
+    return f"group {name}" if description in ("", "undefined") else f"group {name}({description})"
+
+
+def _statuses(trace: _Trace) -> dict[str, _Status]:
+    """`pg_status` by group name, for the ids that can be tied to one.
+
+    Entries tie some. Ids and numeric names both grow in the order that groups were created,
+    which ties the rest if the two lists are equally long and no entry disagrees.
+    """
+    tied = {entry.pg_id: entry.process_group[0] for entry in trace.entries}
+    ids, names = trace.pg_status, trace.pg_config
+    try:
+        in_order = dict(zip(sorted(map(int, ids)), sorted(names, key=int), strict=True))
+    except ValueError:
+        in_order = {0: DEFAULT_GROUP}
+    if tied.items() <= in_order.items():
+        tied = in_order
+    return {name: status for pg_id, name in tied.items() if (status := ids.get(str(pg_id)))}
+
+
+def _read_entries(
+    entries: list[_Entry], channels: dict[str, str], statuses: dict[str, _Status], gloo: bool
+) -> tuple[dict[str, Count], list[Pending]]:
+    counts: dict[str, Count] = {}
+    unfinished: list[_Entry] = []
+    batches: dict[str, set[int]] = {}  # the finished batches of each group that batches its p2p
+    for order, entry in enumerate(entries):
+        group, seq = entry.process_group[0], entry.collective_seq_id or entry.seq_id
+        count = counts.get(group)
+        if count is None:
+            before = seq if entry.is_p2p else seq - 1
+            count = counts[group] = Count(group, channels.get(group, ""), before, before)
+        finished = entry.state == "completed" or (entry.retired and gloo)
+        if entry.is_p2p or entry.p2p_seq_id:
+            count.has_p2p = True
+        if not entry.is_p2p:
+            count.entered, count.name, count.order = seq, entry.profiling_name, order
+            if finished:
+                count.done = seq
+        elif entry.profiling_name.endswith("coalesced"):
+            batches.setdefault(group, set()).update([entry.p2p_seq_id] if finished else [])
+            continue
+        if not finished:
+            unfinished.append(entry)
+    pending: dict[tuple[str, tuple[int, int] | None], Pending] = {}
+    for entry in unfinished:
+        group = entry.process_group[0]
+        if op := _pending(entry, counts[group], statuses.get(group), batches.get(group)):
+            pending.setdefault((group, op.pair), op)
+    return counts, list(pending.values())
+
+
+def _pending(
+    entry: _Entry, count: Count, status: _Status | None, batches: set[int] | None
+) -> Pending | None:
+    """None if something else shows that it finished, though its own state was never updated."""
+    last_completed = status.last_completed_collective if status else -1
+    name = operation_name(entry.profiling_name)
+    peers = _PEERS.search(entry.profiling_name)
+    if peers is None:
+        seq = entry.collective_seq_id or entry.seq_id
+        if entry.retired and seq <= last_completed:
+            count.done = max(count.done, seq)
+        return None if entry.is_p2p or seq <= count.done else Pending(count.group, seq, name)
+    seq = entry.p2p_seq_id or entry.seq_id
+    # Only the entry that closes a batch changes state. Its sends and receives stay "scheduled".
+    if (batches and seq in batches) or (
+        (entry.retired or batches is not None) and seq <= last_completed
+    ):
+        return None
+    own, other = int(peers[1]), int(peers[3])
+    return Pending(count.group, seq, name, (own, other) if peers[2] == "->" else (other, own))
+
+
+def operation_name(profiling_name: str) -> str:
+    """ "nccl:send 0->1" is "send"."""
+    return profiling_name.rpartition(":")[2].partition(" ")[0][:MAX_LABEL_CHARS]

@@ -1,0 +1,88 @@
+"""Where each rank's log shows it to have ended, and which hosts fell silent.
+
+| Its log shows                                           | State                         |
+|---------------------------------------------------------|-------------------------------|
+| its own error                                           | crashed                       |
+| a time-out or a peer's error                            | failed, waiting in that op    |
+| it was stopped at once, because a sibling died          | failed, waiting on the sibling|
+| it was alive when others timed out, and did not itself  | running, with nothing pending |
+| nothing: the log just ends                              | terminated                    |
+"""
+
+from collections import Counter
+from collections.abc import Collection
+
+from firstfault.analyze import waits
+from firstfault.analyze.stories import TIMED_OUT, Stories, Story
+from firstfault.evidence.positions import Op, Position, RankState
+from firstfault.job.channels import pair_channel
+
+_ALIVE = frozenset(("dump_signal", "watchdog_stuck"))
+
+
+class Endings:
+    def __init__(self, stories: Stories) -> None:
+        self._stories = stories
+        self._told = {rank: story for rank, story in stories.of_rank.items() if story.logs}
+        self._timed_out = any(story.first(TIMED_OUT) for story in self._told.values())
+        self._link_failed = any(
+            line.role == "link" for story in self._told.values() for line in story.lines
+        )
+        # The scheduler ended a job that nobody had given up on. What follows is teardown.
+        self.cancelled = not (self._timed_out or self._link_failed) and any(
+            line.kind == "cancelled" or (line.kind == "sigterm" and not line.text("pid"))
+            for lines in (*stories.launcher.values(), *(s.lines for s in self._told.values()))
+            for line in lines
+        )
+        self._ops = {} if self.cancelled else waits.pending(stories)
+
+    def positions(self) -> dict[int, Position]:
+        return {rank: self._position(rank, story) for rank, story in self._told.items()}
+
+    def silent_hosts(self, heard_from: Collection[int]) -> list[str]:
+        """Hosts whose logs all stop at the job's last step, while the rest went on to fail."""
+        stories, layout = self._stories, self._stories.layout
+        steps = Counter(step for story in self._told.values() if (step := _last_step(story)))
+        last_step = steps.most_common(1)[0][0] if steps else 0
+        silent = []
+        for host in sorted(stories.job_logs):
+            ranks = layout.ranks_on(host)
+            told = [self._told[rank] for rank in ranks if rank in self._told]
+            spoke = any(story.lines or story.exits for story in told) or any(
+                line.note.steps_after == 0 for line in stories.launcher.get(host, ())
+            )
+            # The job cannot step without a rank, so a log that ends earlier has been cut.
+            whole = any(
+                _last_step(story) >= last_step - 1 and not any(log.damage for log in story.logs)
+                for story in told
+            ) or not any(map(_last_step, told))
+            if whole and not spoke and not any(rank in heard_from for rank in ranks):
+                silent.append(host)
+        outlived = self._timed_out or self._link_failed
+        return silent if outlived and 2 * len(silent) <= len(stories.job_logs) else []
+
+    def _position(self, rank: int, story: Story) -> Position:
+        op = self._ops.get(rank)
+        state: RankState = "failed"
+        if op is None and story.own_error:
+            state = "crashed"
+        elif op is None and not self.cancelled:
+            op = self._stopped_for(rank)
+            if op is None:
+                state = "running" if self._timed_out and story.first(_ALIVE) else "terminated"
+        # A sequence number from a log counts within a group, so only a group's can be compared.
+        done = {op.channel: op.seq - 1} if op and ">" not in op.channel else {}
+        return Position(rank, 0, 0, _last_step(story), 0, state, (op,) if op else (), done, 0.0)
+
+    def _stopped_for(self, rank: int) -> Op | None:
+        """A launcher ends all of a host's ranks when one exits, before they can time out."""
+        layout = self._stories.layout
+        for sibling in layout.ranks_on(layout.host(rank)):
+            story = self._told.get(sibling)
+            if story and (story.own_error or story.blocked) and not story.first(TIMED_OUT):
+                return Op(pair_channel("launcher", sibling, rank), 1, "shutdown")
+        return None
+
+
+def _last_step(story: Story) -> int:
+    return (story.progress.number("step") or 0) if story.progress else 0

@@ -1,0 +1,169 @@
+"""Which of a host's alarming records belong to this job's failure.
+
+A kernel log reaches back to boot and covers other programs. A record is
+
+- ignored if it is from before or after the job, or the machine has restarted since;
+- *firm* if it is from this job's time and devices, and the job got no further;
+- *plausible* if it cannot be placed but is recent, or was a port that came back too late;
+- *doubtful* otherwise.
+
+Only firm records convict by themselves. The others add to what the ranks' own logs show.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Literal
+
+from firstfault.analyze import stamps
+from firstfault.analyze.stamps import Stamp
+from firstfault.analyze.stories import RIDDEN_OUT_STEPS, Line, Stories
+
+CLOCK_SLACK_S = 60.0
+AFTERMATH_S = 600.0  # schedulers and drivers report some faults minutes late
+IN_FLIGHT_S = 5.0  # a step logged this soon after a fault may have been done before it
+UNDATED_RECENT_S = 3600.0  # before the end of a log that gives only the uptime
+
+Standing = Literal["firm", "plausible", "doubtful"]
+
+
+@dataclass(frozen=True)
+class Record:
+    host: str
+    line: Line
+    standing: Standing
+    rank: int | None = None
+
+
+@dataclass(frozen=True)
+class _Span:
+    """When the job ran, in seconds from `origin`."""
+
+    origin: Stamp
+    began_s: float
+    ended_s: float
+
+    def holds(self, stamp: Stamp) -> bool:
+        return self.began_s - CLOCK_SLACK_S <= stamp.since(self.origin) <= self.ended_s
+
+
+def weigh(stories: Stories) -> list[Record]:
+    span = _job_span(stories)
+    records = []
+    for host, lines in sorted(stories.records.items()):
+        for line in lines:
+            if line.role not in ("hardware", "software") or _restarted_since(line, lines):
+                continue
+            stamp = stamps.wall(line.note.text)
+            if not (span and stamp) or span.holds(stamp):
+                rank = _rank(stories, host, line)
+                standing = _standing(stories, host, line, rank, stamp)
+                records.append(Record(host, line, standing, rank))
+    return records
+
+
+def _standing(
+    stories: Stories, host: str, line: Line, rank: int | None, stamp: Stamp | None
+) -> Standing:
+    if line.note.steps_after >= RIDDEN_OUT_STEPS or (stamp and _stepped_on(stories, host, stamp)):
+        return "doubtful"
+    if line.kind == "port_down" and _came_back(line, stories.records[host]):
+        return "plausible" if _is_recent(line, stamp) else "doubtful"
+    own_process = (host, line.number("pid")) in stories.ranks_by_pid
+    if line.role == "software":
+        if own_process and rank is not None:  # a victim may also crash, as it is torn down
+            victim = stories.of_rank[rank].blocked
+            return "doubtful" if victim else "firm"
+        return "plausible" if _is_recent(line, stamp) else "doubtful"
+    if not _is_recent(line, stamp) and not own_process:
+        return "doubtful"
+    gpus = stories.ranks_by_bus.get(host, {})
+    all_known = 0 < len(gpus) == len(stories.layout.ranks_on(host))
+    if all_known and line.text("xid") and line.text("pci") and rank is None:
+        return "plausible"  # a GPU that the job does not use
+    undated = stamp is None and stamps.uptime_s(line.note.text) is not None
+    return "plausible" if undated and not own_process else "firm"
+
+
+def _is_recent(line: Line, stamp: Stamp | None) -> bool:
+    uptime_s, last_s = stamps.uptime_s(line.note.text), line.log.last_uptime_s
+    return bool(stamp) or uptime_s is None or last_s is None or last_s - uptime_s < UNDATED_RECENT_S
+
+
+def _rank(stories: Stories, host: str, line: Line) -> int | None:
+    if line.role == "hardware" and (pci := line.text("pci")):
+        address = pci.partition(".")[0].replace(":", "")
+        if address.isalnum() and (found := _hexadecimal(address)) is not None:
+            return stories.ranks_by_bus.get(host, {}).get(found)
+    if line.kind == "port_down" or line.text("host"):
+        return None
+    rank = line.note.writer[0]
+    if line.role == "hardware" and rank in stories.layout.ranks_on(host):
+        return rank
+    return stories.ranks_by_pid.get((host, line.number("pid")))
+
+
+def _hexadecimal(text: str) -> int | None:
+    try:
+        return int(text, 16)
+    except ValueError:
+        return None
+
+
+def _stepped_on(stories: Stories, host: str, stamp: Stamp) -> bool:
+    """Whether the host's ranks logged a step well after this time, by the host's own clock."""
+    for rank in stories.layout.ranks_on(host):
+        progress = stories.of_rank[rank].progress
+        stepped = stamps.wall(progress.note.text) if progress else None
+        if stepped and stepped.since(stamp) > IN_FLIGHT_S:
+            return True
+    return False
+
+
+def _later(line: Line, lines: list[Line], kind: str) -> Iterator[Line]:
+    return (
+        each
+        for each in lines
+        if each.kind == kind and each.log is line.log and each.note.last > line.note.last
+    )
+
+
+def _restarted_since(line: Line, lines: list[Line]) -> bool:
+    """A dated record is judged by its date: a host may reboot because of the very fault."""
+    undated = stamps.wall(line.note.text) is None
+    return undated and any(_later(line, lines, "driver_load"))
+
+
+def _came_back(down: Line, lines: list[Line]) -> bool:
+    if any(_same_port(down, up) for up in _later(down, lines, "port_up")):
+        return True
+    # A rank that saw the port go down may have died before it returned. The kernel saw both.
+    return not down.text("pci") and any(
+        other.kind == "port_down"
+        and other.text("pci")
+        and _same_port(down, other)
+        and _came_back(other, lines)
+        for other in lines
+    )
+
+
+def _same_port(one: Line, other: Line) -> bool:
+    for name in ("pci", "device"):
+        if one.text(name) and other.text(name):
+            return one.text(name) == other.text(name)
+    return True
+
+
+def _job_span(stories: Stories) -> _Span | None:
+    """None if no rank's log gives a time, so that no record can be ruled out by its date."""
+    times: list[tuple[Stamp, float]] = []  # each with how long before it the job was running
+    for host in stories.job_logs:
+        times += [(stamp, 0.0) for stamp in stories.began(host)]
+    for story in stories.of_rank.values():
+        for line in filter(None, (story.progress, *story.lines[:1], *story.exits[-1:])):
+            if stamp := stamps.wall(line.note.text):
+                times.append((stamp, (line.number("timeout_ms") or 0) / 1000))
+    if not times:
+        return None
+    origin = times[0][0]
+    began_s = min(stamp.since(origin) - waited_s for stamp, waited_s in times)
+    return _Span(origin, began_s, max(stamp.since(origin) for stamp, _ in times) + AFTERMATH_S)

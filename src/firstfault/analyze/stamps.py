@@ -1,0 +1,60 @@
+"""Wall times in log lines. They say whether a record belongs to this job, never who was first.
+
+Syslog and PyTorch print no year, so a time is a second of a year that repeats. Most stamps name
+no zone either, so one that does is tried both as it is written and in UTC.
+"""
+
+import re
+from itertools import accumulate
+
+from msgspec import Struct
+
+DAY_S = 86_400
+YEAR_S = 366 * DAY_S
+MAX_PREFIX_CHARS = 160
+
+_MONTHS = ("Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec")
+_DAYS_BEFORE = (0, *accumulate((31, 29, 31, 30, 31, 30, 31, 31, 30, 31, 30)))
+_WALL = re.compile(
+    rf"""(?: \d{{4}}[-/](?P<month>\d\d)[-/](?P<day>\d\d)[T _]
+           | \b(?P<name>{"|".join(_MONTHS)})\ +(?P<named_day>\d\d?)\ 
+           | \b[IWEF](?P<glog_month>\d\d?)(?P<glog_day>\d\d)\  )
+         (?P<hour>\d\d):(?P<minute>\d\d):(?P<second>\d\d)(?:[.,](?P<fraction>\d{{1,9}}))?
+         (?:(?P<sign>[+-])(?P<zone_hour>\d\d):?(?P<zone_minute>\d\d))?""",
+    re.VERBOSE | re.ASCII,
+)
+_UPTIME = re.compile(r"\[ *(\d{1,9}\.\d{6})\]|^\d+,\d+,(\d{1,15}),", re.ASCII)
+
+
+class Stamp(Struct, frozen=True, array_like=True, gc=False):
+    second: float  # of the year, as written
+    zone_s: int = 0
+
+    def since(self, other: "Stamp") -> float:
+        """Negative if this is the earlier. The smaller gap, if zones leave a choice."""
+        written = self.second - other.second
+        gaps = (written, written - self.zone_s + other.zone_s)
+        return min(((gap + YEAR_S / 2) % YEAR_S - YEAR_S / 2 for gap in gaps), key=abs)
+
+
+def wall(line: str) -> Stamp | None:
+    found = _WALL.search(line, 0, MAX_PREFIX_CHARS)
+    if found is None:
+        return None
+    name = found["name"]
+    month = _MONTHS.index(name) + 1 if name else int(found["month"] or found["glog_month"])
+    if not 1 <= month <= 12:
+        return None
+    days = _DAYS_BEFORE[month - 1] + int(found["day"] or found["named_day"] or found["glog_day"])
+    second = int(found["hour"]) * 3600 + int(found["minute"]) * 60 + int(found["second"])
+    zone_s = int(found["zone_hour"] or 0) * 3600 + int(found["zone_minute"] or 0) * 60
+    fraction = float(f"0.{found['fraction'] or 0}")
+    return Stamp(days * DAY_S + second + fraction, -zone_s if found["sign"] == "-" else zone_s)
+
+
+def uptime_s(line: str) -> float | None:
+    """The seconds since boot that plain dmesg and /dev/kmsg print."""
+    found = _UPTIME.search(line, 0, MAX_PREFIX_CHARS)
+    if found is None:
+        return None
+    return float(found[1]) if found[1] else int(found[2]) / 1e6

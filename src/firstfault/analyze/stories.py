@@ -1,0 +1,198 @@
+"""Sorts the notes of all logs by whom they are about, and says how each rank ended.
+
+Within one process, order is causal order. So the first thing that went wrong for a rank, after
+its last steps, says whether it failed by itself or was a victim.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from firstfault.analyze import stamps
+from firstfault.analyze.layout import Layout
+from firstfault.analyze.logfile import NOBODY, Log, Note, Writer, number_in, text_in
+from firstfault.job import hostlist
+
+RIDDEN_OUT_STEPS = 2  # one more may have been under way already
+
+TIMED_OUT = frozenset(("collective_timeout", "barrier_timeout"))
+BLOCKED = TIMED_OUT | {"pg_status", "remote_closed", "remote_error"}
+_NOTICED = BLOCKED | {"dump_signal", "store_lost", "sigterm", "ib_flushed"}
+# These describe the host, even when a rank prints them.
+_OF_THE_HOST = frozenset(("port_down", "port_up", "driver_load", "oom_kill", "gpu_app_fault"))
+
+
+@dataclass(frozen=True)
+class Line:
+    """A note, with the file that it is from."""
+
+    note: Note
+    log: Log
+
+    @property
+    def role(self) -> str:
+        return self.note.reading.role
+
+    @property
+    def kind(self) -> str:
+        return self.note.reading.kind
+
+    def number(self, name: str) -> int | None:
+        return number_in(self.note.reading, name)
+
+    def text(self, name: str) -> str:
+        return text_in(self.note.reading, name)
+
+
+@dataclass
+class Story:
+    """What one rank printed, and what its launcher said of it."""
+
+    lines: list[Line] = field(default_factory=list)  # since its last steps
+    exits: list[Line] = field(default_factory=list)
+    survived: int = 0  # earlier error lines, which it went on stepping after
+    progress: Line | None = None
+    logs: list[Log] = field(default_factory=list)
+
+    def first(self, kinds: frozenset[str]) -> Line | None:
+        return next((line for line in self.lines if line.kind in kinds), None)
+
+    @property
+    def blocked(self) -> bool:
+        return any(line.kind in BLOCKED or line.role == "link" for line in self.lines)
+
+    @property
+    def own_error(self) -> Line | None:
+        """Its own error, unless it had already noticed trouble elsewhere."""
+        for line in (*self.lines, *self.exits):
+            if line.role == "software":
+                return line
+            if line.kind in _NOTICED or line.kind == "forced_kill" or line.role == "link":
+                return None
+        return None
+
+
+class Stories:
+    def __init__(self, logs: list[Log], layout: Layout) -> None:
+        self.layout = layout
+        self.of_rank: dict[int, Story] = defaultdict(Story)
+        self.records: dict[str, list[Line]] = defaultdict(list)  # by the host they are about
+        self.launcher: dict[str, list[Line]] = defaultdict(list)
+        self.job_logs: dict[str, list[Log]] = defaultdict(list)
+        self.ranks_by_pid: dict[tuple[str, int | None], int] = {}
+        self.ranks_by_bus: dict[str, dict[int, int]] = defaultdict(dict)
+        self.unplaced: list[Line] = []  # errors of no known host or rank
+        self._by_address: dict[str, set[str]] = defaultdict(set)
+        placed = [line for log in logs for line in self._place(log)]
+        for line, host, rank in placed:
+            self._learn(line, host, rank)
+        for line, host, rank in placed:
+            self._file(line, host, rank)
+
+    def peer(self, line: Line) -> str:
+        """The host that a line names as its peer, if only one answers to that address."""
+        name = _bare(line.text("peer"))
+        hosts = self._by_address.get(name, ())
+        return min(hosts) if len(hosts) == 1 else "" if hosts else self.layout.named(name)
+
+    def began(self, host: str) -> list[stamps.Stamp]:
+        return [log.began for log in self.job_logs.get(host, ()) if log.began]
+
+    def _place(self, log: Log) -> list[tuple[Line, str, int | None]]:
+        layout = self.layout
+        folder = layout.host_of_path(log.path)
+        if not folder and len(layout.job.hosts) == 1:
+            folder = layout.job.hosts[0]
+        placed, ranks = [], {self._rank(log.writer, folder)}
+        for note in log.notes:
+            line = Line(note, log)
+            host = folder or layout.named(line.text("printed_by"))
+            rank = self._rank(note.writer, host)
+            if rank is not None and (not host or rank in layout.ranks_on(host) or folder):
+                host = layout.host(rank)
+            else:
+                rank = None
+            placed.append((line, host, rank))
+            ranks.add(rank)
+        for rank in sorted(rank for rank in ranks if rank is not None):
+            self.of_rank[rank].logs.append(log)
+            self.job_logs[layout.host(rank)].append(log)
+        return placed
+
+    def _rank(self, writer: Writer, host: str) -> int | None:
+        (rank, local_rank), here = writer, self.layout.ranks_on(host)
+        if 0 <= rank < self.layout.job.ranks:
+            return rank
+        return here[local_rank] if writer != NOBODY and 0 <= local_rank < len(here) else None
+
+    def _learn(self, line: Line, host: str, rank: int | None) -> None:
+        """Ties addresses, process ids and GPUs to hosts and ranks."""
+        if not host:
+            return
+        if address := line.text("address"):
+            self._by_address[_bare(address)].add(host)
+        if _is_exit(line):
+            rank = self._rank((-1, _or_unknown(line.number("local_rank"))), host)
+        elif line.log.writer == NOBODY or not line.text("printed_by") or _is_record(line):
+            return
+        if rank is not None and line.number("pid") is not None:
+            self.ranks_by_pid[host, line.number("pid")] = rank
+        if rank is not None and (bus_id := line.text("bus_id")):
+            self.ranks_by_bus[host][int(bus_id, 16) >> 4] = rank
+
+    def _file(self, line: Line, host: str, rank: int | None) -> None:
+        if about := line.text("host"):
+            for named in filter(None, map(self.layout.named, _expand(about))):
+                (self.launcher if line.role == "symptom" else self.records)[named].append(line)
+        elif _is_exit(line) or line.kind in ("cancelled", "launcher_summary"):
+            self.launcher[host].append(line)
+            if (exited := self.ranks_by_pid.get((host, line.number("pid")))) is not None:
+                self.of_rank[exited].exits.append(line)
+        elif host and _is_record(line):
+            self.records[host].append(line)
+        elif rank is None:
+            if line.role != "benign":
+                (self.records[host] if host else self.unplaced).append(line)
+        elif line.kind == "progress":
+            self.of_rank[rank].progress = line
+        elif line.role != "benign" and not self._is_quoted(line, host):
+            if line.note.steps_after < RIDDEN_OUT_STEPS:
+                self.of_rank[rank].lines.append(line)
+            else:
+                self.of_rank[rank].survived += line.note.repeats
+
+    def _is_quoted(self, line: Line, host: str) -> bool:
+        """torchrun's summary repeats another rank's traceback, in whichever file it prints to."""
+        return line.log.writer != NOBODY and any(
+            each.kind == "launcher_summary"
+            and each.log is line.log
+            and each.note.first < line.note.first
+            and line.note.steps_after == each.note.steps_after
+            for each in self.launcher.get(host, ())
+        )
+
+
+def _is_exit(line: Line) -> bool:
+    """Whether a launcher is saying how a process ended."""
+    return line.number("pid") is not None and (
+        line.kind != "dataloader_killed" and bool(line.text("signal") or line.text("exit_code"))
+    )
+
+
+def _is_record(line: Line) -> bool:
+    kernel_segfault = line.kind == "segfault" and line.number("pid") is not None
+    return line.role == "hardware" or line.kind in _OF_THE_HOST or kernel_segfault
+
+
+def _or_unknown(number: int | None) -> int:
+    return -1 if number is None else number
+
+
+def _bare(address: str) -> str:
+    return address.partition("%")[0].removeprefix("::ffff:")
+
+
+def _expand(hosts: str) -> list[str]:
+    try:
+        return hostlist.expand(hosts)
+    except hostlist.HostlistError:
+        return []
