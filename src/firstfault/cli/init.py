@@ -46,6 +46,7 @@ _POSITIVE = click.IntRange(min=1)
 def init(out: Path, add_hosts: tuple[str, ...], **options: Any) -> None:
     """Write a cluster's configuration and credentials. Each rank will run COMMAND.
 
+    With --add-hosts and no --hosts there is no job yet, and `firstfault start` brings one.
     Where the configuration exists, only the credentials that are missing are written.
 
     \b
@@ -71,6 +72,8 @@ def init(out: Path, add_hosts: tuple[str, ...], **options: Any) -> None:
             _certify(load_config(path), more_hosts)
             click.echo(f"Every host and coordinator of {path} has its credentials.")
             return
+        if not options["hosts"] and not more_hosts:
+            raise click.UsageError("Pass the job's hosts, as in --hosts 'gpu[001-016]'.")
         data = _tables(**options)
         config = validate(data, Config, "the configuration that these options give", out)
         _certify(config, more_hosts)
@@ -91,8 +94,11 @@ def _tables(
     command: tuple[str, ...],
     **rest: Any,
 ) -> dict[str, Any]:
-    if not (names := read_hosts(hosts)):
-        raise click.UsageError("Pass the job's hosts, as in --hosts 'gpu[001-016]'.")
+    cluster = {"credentials": "credentials", "coordinator": _members(coordinators, port)}
+    agent = {"agent": {"command": list(command)}}
+    if not hosts:
+        return cluster | agent
+    names = read_hosts(hosts)
     timing = {key: rest.pop(key) for key in ("step_s", "collective_timeout_s", "resync_s")}
     ranks, replica = len(names) * rest["ranks_per_host"], rest["tp"] * rest["pp"]
     if dp is None and ranks % replica:
@@ -100,21 +106,26 @@ def _tables(
             f"{count(len(names), 'host')} hold {ranks} ranks, which is not a whole number of "
             f"replicas of {replica} (tp * pp)."
         )
-    job = {**rest, "dp": dp or ranks // replica, "hosts": hostlist.compress(names)}
+    job = {
+        "name": rest.pop("name"),
+        **rest,
+        "dp": dp or ranks // replica,
+        "hosts": hostlist.compress(names),
+    }
+    job["spares"] = hostlist.compress(read_hosts(spares))
+    return (
+        cluster | {"job": job, "timing": timing, "policy": {"observe_only": observe_only}} | agent
+    )
+
+
+def _members(coordinators: tuple[str, ...], port: int) -> list[dict[str, Any]]:
     members, earlier = [], Counter[str]()
     for index, host in enumerate(read_hosts(coordinators) or ["127.0.0.1"] * 3):
         members.append(
             {"name": f"c{index}", "host": host, "port": port + PORTS_APART * earlier[host]}
         )
         earlier[host] += 1
-    return {
-        "credentials": "credentials",
-        "coordinator": members,
-        "job": job | {"spares": hostlist.compress(read_hosts(spares))},
-        "timing": timing,
-        "policy": {"observe_only": observe_only},
-        "agent": {"command": list(command)},
-    }
+    return members
 
 
 def _certify(config: Config, more_hosts: list[str]) -> None:
@@ -124,8 +135,7 @@ def _certify(config: Config, more_hosts: list[str]) -> None:
         raise Failure("the configuration names no credentials folder, so there is nothing to add")
     hosts = [*config.job.hosts, *config.job.spares, *more_hosts] if config.job else more_hosts
     addresses = {table.name: table.host for table in config.coordinators}
-    with click.progressbar(hosts, label="Certifying hosts", hidden=len(hosts) < 1000) as each:
-        write_credentials(config.credentials, addresses, each)
+    write_credentials(config.credentials, addresses, hosts)
 
 
 def _say_what_is_next(path: Path, config: Config) -> None:

@@ -1,0 +1,34 @@
+# One agent on each training node, in the training image, since it starts the ranks. Unlike under
+# systemd, ranks end with their agent's container, and that counts as a fault of their host.
+# Each node has /etc/firstfault: the configuration, ca.pem, probe.key and its own certificate.
+apiVersion: apps/v1
+kind: DaemonSet
+metadata: {name: firstfault-agent, namespace: training}
+spec:
+  selector: {matchLabels: {app: firstfault-agent}}
+  updateStrategy: {type: OnDelete} # evict a host, then delete its pod
+  template:
+    metadata: {labels: {app: firstfault-agent}}
+    spec:
+      nodeSelector: {firstfault/pool: training}
+      hostNetwork: true
+      hostPID: true # so that process ids in the kernel log are the agent's
+      dnsPolicy: ClusterFirstWithHostNet
+      automountServiceAccountToken: false
+      containers:
+        - name: agent
+          image: registry.example/training:latest
+          command: [firstfault, agent, --config, /etc/firstfault/firstfault.toml, --host, $(NODE)]
+          env:
+            - name: NODE
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+          securityContext: {privileged: true} # for /dev/kmsg
+          resources: {limits: {nvidia.com/gpu: 8}}
+          volumeMounts:
+            - {name: config, mountPath: /etc/firstfault, readOnly: true}
+            - {name: data, mountPath: /var/lib/firstfault-agent}
+            - {name: shm, mountPath: /dev/shm}
+      volumes:
+        - {name: config, hostPath: {path: /etc/firstfault}}
+        - {name: data, hostPath: {path: /var/lib/firstfault-agent, type: DirectoryOrCreate}}
+        - {name: shm, emptyDir: {medium: Memory}}

@@ -1,0 +1,38 @@
+# A fault that was repaired pages nobody. Each alert has a section in docs/runbook.md.
+# Rules about the job ask only coordinators that are in a quorum, since the rest may be behind.
+groups:
+  - name: firstfault
+    rules:
+      - alert: FirstfaultNoQuorum
+        expr: max by (job) (firstfault_quorum or up{job="firstfault"} * 0) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No verdict or plan can be committed. A healthy job trains on."}
+      - alert: FirstfaultNeedsOperator
+        expr: max by (job) (firstfault_attention and firstfault_quorum == 1) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Something waits for an operator. Run firstfault status."}
+      - alert: FirstfaultJobStalled
+        expr: max by (job) (firstfault_job{condition="stalled"} and ignoring (condition) firstfault_quorum == 1) == 1
+        for: 15m # longer than the job's collective time-out
+        labels: {severity: page}
+        annotations: {summary: "The job has not moved for longer than its time-out."}
+      - alert: FirstfaultFullRestart
+        expr: max by (job) (increase(firstfault_plans_total{scope="full"}[15m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The whole job restarted from a checkpoint."}
+      - alert: FirstfaultCoordinatorDown
+        expr: max by (job) (firstfault_coordinators_voting) < max by (job) (firstfault_coordinators)
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A coordinator is not voting."}
+      - alert: FirstfaultNoSpares
+        expr: max by (job) (firstfault_spares_ready) == 0 and max by (job) (firstfault_replicas{state="training"}) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "No spare is ready, so the next hardware fault parks a replica."}
+      - alert: FirstfaultHookNotDelivered
+        expr: max by (job, outcome) (increase(firstfault_hooks_total{outcome!="delivered"}[1h])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A hook ended as {{ $labels.outcome }}. Run firstfault history."}

@@ -1,0 +1,133 @@
+"""The real API server over a ledger that a test writes, for states that are slow to reach live."""
+
+import asyncio
+import socket
+import threading
+import time
+from contextlib import contextmanager, suppress
+
+import httpx
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from firstfault.api.server import serve
+from firstfault.attribution import bundle
+from firstfault.cli.main import main
+from firstfault.config.cluster import dump_config, load_config
+from firstfault.coordinator.calls import Status
+from firstfault.coordinator.live import Live
+from firstfault.ledger.status import Standing, describe
+from firstfault.recovery import records
+from firstfault.wire.credentials import write_credentials
+from tests.attribution.scene import Scene
+
+PATIENCE_S = 60  # only a failing test waits this long
+HOSTILE = "Xid 79 <img src=x onerror=alert(1)> <!channel> \x1b[2J\r\nforged \u202e $(reboot)"
+
+
+def until(condition):
+    deadline_s = time.monotonic() + PATIENCE_S
+    while not (result := condition()):
+        assert time.monotonic() < deadline_s, "gave up waiting"
+        time.sleep(0.05)
+    return result
+
+
+def run(*arguments, **options):
+    return CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False, **options)
+
+
+class Ledger:
+    """Stands where the deciding process does."""
+
+    def __init__(self):
+        self.values, self.posted = [], []
+        self.proposer, self.state = "c0", "voting"
+        self.live = Live(slot=0, step=8, waiting_for="", suspects=(), stalled=(), unheard_s={},
+                         ready_spares=(), phases={}, refused=0, spent_s={})  # fmt: skip
+
+    def add(self, record, **more):
+        entry = records.Entry(**{"record": record, "by": "c0", "wall_ns": time.time_ns(), **more})
+        self.values.append(records.encode(entry))
+
+    def records(self, kind):
+        found = (records.decode(value).record for value in self.values)
+        return [record for record in found if isinstance(record, kind)]
+
+    def break_h2(self):
+        """h2's GPU dies. By the clocks, every other host saw an error before it did."""
+        scene = Scene()
+        scene.others_wait_on_rank_2()
+        scene.events = [replace(e, role="symptom", wall_ns=10**6 * e.seq) for e in scene.events]
+        scene.fault(2, "device", wall_ns=40 * 10**6)
+        scene.events[-1] = replace(scene.events[-1], text=HOSTILE)
+        self.add(records.Begin(replace(scene.job, spares=("spare0", "spare1"))))
+        self.add(records.Healed((0, 1, 2)))
+        plan = records.Plan(epoch=1, scope="partial", trigger="failure", reason="h2 failed",
+                            replicas=(1,), moves={2: "spare0", 3: "spare1"}, incidents=(1,))  # fmt: skip
+        data = bundle.encode(scene.bundle())
+        self.add(records.Ruling(scene.verdict(), data, plan, spent_s={"decide": 0.004}))
+
+    async def status(self):
+        me = Standing("c0", self.state, len(self.values), 0.0)
+        return Status(
+            "c0", replace(self.live, slot=me.slot), describe(me, (me,), self.proposer), ()
+        )
+
+    async def entries(self, since, wait_s=0.0):
+        deadline_s = time.monotonic() + wait_s
+        while len(self.values) <= since and time.monotonic() < deadline_s:
+            await asyncio.sleep(0.01)
+        return self.values[since:]
+
+    async def barrier(self, timeout_s):
+        return len(self.values)
+
+    async def request(self, request, request_id, actor, timeout_s):
+        self.add(request, request_id=request_id, actor=actor)
+        return len(self.values) - 1
+
+    async def post(self, batch, timeout_s):
+        self.posted.append(batch)
+
+
+@contextmanager
+def reserved_port():
+    """Bound but not listening, so that it refuses connections and nobody else takes it."""
+    with socket.socket() as sock:
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        sock.bind(("127.0.0.1", 0))
+        yield sock.getsockname()[1]
+
+
+@contextmanager
+def serving(folder, ledger, *, secure=False, **tables):
+    """Yields the API's URL. The configuration is folder/firstfault.toml."""
+    with reserved_port() as port:
+        data = {"coordinator": [{"name": "c0", "port": 1, "api_port": port}], **tables}
+        if secure:
+            write_credentials(folder / "credentials", {"c0": "127.0.0.1"}, ["h0"])
+            data["credentials"] = "credentials"
+        (folder / "firstfault.toml").write_text(dump_config(data))
+        config = load_config(folder / "firstfault.toml")
+        running = []
+
+        async def serve_until_cancelled():
+            running.append(asyncio.current_task())
+            with suppress(asyncio.CancelledError):
+                await serve(config, "c0", ledger)
+
+        thread = threading.Thread(target=asyncio.run, args=(serve_until_cancelled(),))
+        thread.start()
+        url = f"{'https' if secure else 'http'}://127.0.0.1:{port}"
+        try:
+            until(lambda: _answers(url))
+            yield url
+        finally:
+            running[0].get_loop().call_soon_threadsafe(running[0].cancel)
+            thread.join()
+
+
+def _answers(url):
+    with suppress(httpx.TransportError):
+        return httpx.get(url, verify=False, trust_env=False)

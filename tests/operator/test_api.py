@@ -1,0 +1,148 @@
+import json
+import re
+import ssl
+from pathlib import Path
+
+import httpx
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from firstfault.api.tokens import read_tokens
+from firstfault.evidence.batch import unseal
+from firstfault.recovery import records
+from tests.operator.staged import serving
+
+DEPLOY = Path(__file__).parents[2] / "deploy"
+XID_79 = "NVRM: Xid (PCI:0000:3b:00): 79, pid=0, GPU has fallen off the bus."
+
+
+@pytest.fixture
+def http(url):
+    with httpx.Client(base_url=url, trust_env=False) as client:
+        yield client
+
+
+def test_an_incident_sets_clock_order_beside_causal_order(http):
+    sightings = http.get("/v1/incidents/1").json()["ordering"]["sightings"]
+    assert (sightings[0]["host"], sightings[0]["relation"]) == ("h2", "root")
+    assert sightings[0]["clock_order"] == 6
+    assert {one["relation"] for one in sightings[1:]} <= {"chain", "waits"}
+
+
+def test_progress_follows_the_ledger(http, ledger):
+    def reached():
+        milestones = http.get("/v1/incidents/1").json()["milestones"]
+        return [one["name"] for one in milestones if one["after_s"] is not None]
+
+    assert reached() == ["verdict", "plan"]
+    ledger.add(records.Admit((1,)))
+    assert reached() == ["verdict", "plan", "admitted"]
+    ledger.add(records.Healed((1,)))
+    assert reached() == ["verdict", "plan", "admitted", "recovered"]
+
+
+@pytest.mark.parametrize(
+    ("headers", "code"),
+    [
+        ({"Content-Type": "text/plain"}, 415),
+        ({"Content-Type": "application/json", "Origin": "https://elsewhere.example"}, 403),
+        ({"Content-Type": "application/json", "Origin": "null"}, 403),
+        ({"Content-Type": "application/json", "Host": "rebound.example"}, 403),
+    ],
+)
+def test_what_another_site_can_send_changes_nothing(http, ledger, headers, code):
+    assert http.post("/v1/actions/pause", content="{}", headers=headers).status_code == code
+    assert not ledger.records(records.Pause)
+
+
+def test_each_token_does_only_its_part(tmp_path, ledger):
+    with serving(tmp_path, ledger, secure=True) as url:
+        trust = ssl.create_default_context(cafile=tmp_path / "credentials/ca.pem")
+        trust.load_cert_chain(
+            tmp_path / "credentials/host/h0.pem"
+        )  # an agent's: worth nothing here
+        tokens = read_tokens(tmp_path / "credentials") | {"none": "x"}
+        codes = {}
+        for role, token in tokens.items():
+            headers = {"Authorization": f"Bearer {token}"}
+            with httpx.Client(base_url=url, verify=trust, headers=headers, trust_env=False) as http:
+                posted = {"id": "1", "host": "h0", "lines": ["hello"]}
+                answers = [http.get("/"), http.get("/metrics"), http.post("/v1/events", json=posted),
+                           http.post("/v1/actions/pause", json={})]  # fmt: skip
+                codes[role] = [answer.status_code for answer in answers]
+    assert codes == {
+        "none": [200, 401, 401, 401],
+        "reader": [200, 200, 403, 403],
+        "monitor": [200, 200, 200, 403],
+        "operator": [200, 200, 200, 200],
+    }
+    assert len(ledger.records(records.Pause)) == 1
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "code", "cause"),
+    [
+        ("/v1/actions/evict", {}, 400, "needs hosts"),
+        ("/v1/actions/stop", {"hosts": ["h1"]}, 400, "takes no hosts"),
+        ("/v1/actions/evict", {"hosts": ["h[1-"]}, 400, "no partner"),
+        ("/v1/actions/evict", {"host": "h1"}, 400, "unknown field `host`"),
+        ("/v1/actions/restart", {"reason": " "}, 400, "needs a reason"),
+        ("/v1/actions/start", {"job": {"hosts": ["a"], "dp": 0}}, 400, "job.dp"),
+        ("/v1/actions/reboot", {}, 400, "verb"),
+        ("/v1/events", {"id": "1", "host": "h99", "lines": ["x"]}, 404, "h99"),
+        ("/v1/events", {"id": "1", "host": "h1", "lines": ["x"] * 1001}, 400, "1000"),
+        ("/v1/events", {"id": "x" * (9 << 20)}, 413, "limit"),
+    ],
+)
+def test_a_bad_request_is_told_why(http, ledger, path, body, code, cause):
+    before = len(ledger.values)
+    answer = http.post(path, json=body)
+    assert (answer.status_code, len(ledger.values), ledger.posted) == (code, before, [])
+    assert cause in answer.json()["detail"]
+
+
+def test_a_retried_action_counts_once(http, ledger):
+    first, second = (http.post("/v1/actions/pause", json={"request_id": "r"}) for _ in range(2))
+    assert first.json() == second.json()
+    assert len(ledger.records(records.Pause)) == 1
+
+
+def test_only_stop_now_gives_up_the_checkpoint(http, ledger):
+    for _ in range(2):
+        http.post("/v1/actions/stop", json={})
+    assert len(ledger.records(records.Stop)) == 1
+    http.post("/v1/actions/stop", json={"now": True})
+    assert len(ledger.records(records.Stop)) == 2
+
+
+def test_posted_lines_are_read_as_an_agent_reads_them(http, ledger):
+    posted = {"id": "dcgm-1", "host": "h4", "lines": ["all is well", XID_79]}
+    ids = [http.post("/v1/events", json=posted).json()["events"] for _ in range(2)]
+    assert ids[0] == ids[1]
+    (fatal,), (calm,) = map(unseal, ledger.posted[:2])
+    assert (fatal.lane, fatal.fault.cause, fatal.epoch) == ("urgent", "device", 1)
+    assert (calm.lane, calm.fault) == ("bulk", None)
+    reused = http.post("/v1/events", json=posted | {"lines": ["other"]}).json()["events"]
+    assert not set(reused) & set(ids[0])
+
+
+def test_openapi_describes_every_type_that_it_names(http):
+    text = http.get("/openapi.json").text
+    described = json.loads(text)["components"]["schemas"]
+    assert (
+        {"Status", "Verdict", "Posted"}
+        <= set(re.findall(r'schemas/(\w+)"', text))
+        <= set(described)
+    )
+
+
+def test_alerts_and_the_dashboard_use_metrics_that_exist(http):
+    families = text_string_to_metric_families(http.get("/metrics").text)
+    samples = [sample for family in families for sample in family.samples]
+    values = {(sample.name, *sample.labels.values()): sample.value for sample in samples}
+    assert values["firstfault_verdicts_total", "attributed"] == 1
+    assert values["firstfault_replicas", "healing"] == 1
+    assert not any("h2" in key for key in values)
+    for path in ("prometheus/alerts.yml", "grafana/dashboard.json"):
+        used = set(re.findall(r"firstfault_\w+", (DEPLOY / path).read_text()))
+        assert used and used <= {sample.name for sample in samples}

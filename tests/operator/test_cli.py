@@ -1,0 +1,130 @@
+import json
+import socket
+import subprocess
+import sys
+
+import pytest
+
+from firstfault.cli.main import COMMANDS
+from firstfault.config.cluster import load_config
+from firstfault.recovery import records
+from tests.operator.staged import Ledger, reserved_port, run, serving
+
+
+def test_status_says_whether_to_act(url, ledger):
+    calm = run("status")
+    assert calm.exit_code == 0
+    assert "2 of 3 replicas are training; replica 1 healing" in calm.output
+    assert run("pause", "--reason", "upgrade").exit_code == 0
+    paused = run("status")
+    assert paused.exit_code == 4
+    assert "ACT NOW: Plans are paused" in paused.output
+    assert "plans paused (upgrade)" in run("history").output
+
+
+@pytest.mark.parametrize(
+    "command", ["status", "incidents", "explain", "explain --full", "why h2", "hosts -l"]
+)
+def test_a_log_line_cannot_steer_the_terminal(url, command):
+    output = run(*command.split(), color=True).output
+    assert "h2" in output
+    assert not any(part in output for part in ("\x1b[2J", "\r", "\nforged", "\u202e"))
+
+
+def test_why_answers_for_the_innocent_too(url):
+    assert "h2 is quarantined" in run("why", "h2").output
+    answer = json.loads(run("why", "h3", "--json").output)
+    assert answer["answer"] == "h3 was not blamed in any incident."
+    assert {"victim", "restarted"} <= {mention["part"] for mention in answer["mentions"]}
+    assert "replacement" in run("why", "spare0").output
+    unknown = run("why", "h77")
+    assert (unknown.exit_code, "h77" in unknown.stderr) == (1, True)
+
+
+def test_hostlists_go_in_and_come_out(url, ledger, tmp_path):
+    assert run("hosts", "--standing", "holding", "--hostlist").output == "h[0-1,4-5],spare[0-1]\n"
+    (tmp_path / "saved.txt").write_bytes(b"\xef\xbb\xbfnew[08-10]\r\nnew12 # rack 4\r\n")
+    assert run("spares", "add", "@saved.txt", "-", input="extra1, extra2\n").exit_code == 0
+    (added,) = ledger.records(records.AddSpares)
+    assert set(added.hosts) == {"new08", "new09", "new10", "new12", "extra1", "extra2"}
+
+
+@pytest.mark.parametrize("command", ["stop", "evict h0", "restart --full --reason x"])
+def test_harm_needs_a_yes(url, ledger, command):
+    before = len(ledger.values)
+    result = run(*command.split())
+    assert (result.exit_code, len(ledger.values)) == (2, before)
+    assert "--yes" in result.stderr
+
+
+def test_an_export_replays_and_never_overwrites_another(url, tmp_path):
+    assert run("export", "--trace").exit_code == 0
+    folder = tmp_path / "incident-1"
+    assert run("replay", folder, "--json").stdout_bytes == (folder / "verdict.json").read_bytes()
+    trace = json.loads((folder / "trace.json").read_text())["traceEvents"]
+    assert sum(item["ph"] == "X" for item in trace) == 6
+    assert any(item["ph"] == "f" for item in trace)
+    (folder / "bundle.msgpack.zst").write_bytes(b"another incident")
+    assert run("export").exit_code == 1
+    assert (folder / "bundle.msgpack.zst").read_bytes() == b"another incident"
+
+
+def test_any_live_coordinator_will_do(url, tmp_path_factory):
+    behind = Ledger()
+    behind.state = "catching_up"
+    with (
+        reserved_port() as dead,
+        socket.create_server(("127.0.0.1", 0)) as frozen,
+        serving(tmp_path_factory.mktemp("behind"), behind) as stale,
+    ):
+        others = f"127.0.0.1:{dead},127.0.0.1:{frozen.getsockname()[1]},{stale}"
+        assert len(json.loads(run("incidents", "--json", "-e", f"{others},{url}").stdout)) == 1
+        assert "may be old" in run("incidents", "-e", stale).stderr
+        assert run("status", "-e", f"127.0.0.1:{dead}").exit_code == 3
+
+
+def test_help_loads_nothing_heavy():
+    names = [
+        name
+        for name, (module, _) in COMMANDS.items()
+        if module in ("read", "operate", "init", "doctor")
+    ]
+    script = (
+        "import sys; from firstfault.cli.main import main\n"
+        f"for name in {names}: main([name, '--help'], standalone_mode=False)\n"
+        "sys.exit(' '.join({'httpx', 'pydantic', 'numpy', 'fastapi'} & set(sys.modules)) or 0)"
+    )
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_init_writes_a_cluster_that_doctor_accepts(tmp_path):
+    made = run("init", "-o", tmp_path, "--hosts", "gpu[01-08]", "--spares", "gpu09, gpu10", "--tp", 8,
+               "--pp", 2, "--", "python", "train.py", "--lr", "3e-4")  # fmt: skip
+    assert made.exit_code == 0, made.output
+    path = tmp_path / "firstfault.toml"
+    config = load_config(path)
+    assert (config.job.dp, config.job.spares) == (4, ("gpu09", "gpu10"))
+    assert config.agent.command == ("python", "train.py", "--lr", "3e-4")
+    checked = run("doctor", "-c", path, "--offline")
+    assert checked.exit_code == 0
+    assert "a fault restarts 2 of 8 hosts" in checked.output
+
+    before = path.read_bytes(), (tmp_path / "credentials/ca.pem").read_bytes()
+    assert run("init", "-o", tmp_path, "--hosts", "other1").exit_code == 1
+    assert run("init", "-o", tmp_path, "--add-hosts", "gpu11").exit_code == 0
+    assert (tmp_path / "credentials/host/gpu11.pem").exists()
+    assert (path.read_bytes(), (tmp_path / "credentials/ca.pem").read_bytes()) == before
+
+    (tmp_path / "credentials/coordinator/c1.pem").unlink()
+    checked = run("doctor", "-c", path, "--offline")
+    assert (checked.exit_code, "c1.pem" in checked.output) == (1, True)
+
+
+def test_init_writes_nothing_for_a_shape_that_does_not_fit(tmp_path):
+    result = run(
+        "init", "-o", tmp_path, "--hosts", "a[1-3]", "--tp", 8, "--dp", 2, "--spares", "a3"
+    )
+    assert result.exit_code == 1
+    assert "job.hosts" in result.stderr and "job.spares" in result.stderr
+    assert not list(tmp_path.iterdir())

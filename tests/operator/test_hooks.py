@@ -1,0 +1,86 @@
+import json
+import sys
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from msgspec.structs import replace
+
+from firstfault.api.history import History
+from firstfault.api.hooks import owed
+from firstfault.config.hooks import HooksTable
+from firstfault.recovery import records
+from tests.operator.staged import HOSTILE, serving, until
+
+HOUR_NS = 3600 * 10**9
+
+
+@pytest.fixture
+def webhook():
+    class Receiver(BaseHTTPRequestHandler):
+        def do_POST(self):
+            server.bodies.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+            self.send_response(server.code)
+            self.end_headers()
+
+        def log_message(self, *_):
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Receiver) as server:
+        server.bodies, server.code = [], 200
+        server.url = f"http://127.0.0.1:{server.server_port}/secret"
+        threading.Thread(target=server.serve_forever, args=(0.05,)).start()
+        yield server
+        server.shutdown()
+
+
+def add_ruling(ledger, host, summary="", **entry):
+    ruling = ledger.records(records.Ruling)[0]
+    finding = replace(ruling.verdict.findings[0], hosts=(host,), summary=summary)
+    verdict = replace(ruling.verdict, hosts=(host,), summary=summary, findings=(finding,))
+    ledger.add(records.Ruling(verdict, ruling.bundle), **entry)
+
+
+def test_a_webhook_outlives_the_coordinator_that_owed_it(tmp_path, ledger, webhook):
+    webhook.code = 500
+    with serving(tmp_path, ledger, hooks={"webhook": webhook.url}):
+        until(lambda: webhook.bodies)
+    assert not ledger.records(records.Note)
+    webhook.code = 200
+    with serving(tmp_path, ledger, hooks={"webhook": webhook.url}):
+        (note,) = until(lambda: ledger.records(records.Note))
+    (name,) = {body["id"] for body in webhook.bodies}
+    assert note.text == f"delivered {name}"
+
+    webhook.bodies.clear()
+    add_ruling(ledger, "h4", HOSTILE)
+    with serving(tmp_path, ledger, hooks={"webhook": webhook.url}):
+        until(lambda: len(ledger.records(records.Note)) == 2)
+    (body,) = webhook.bodies
+    assert body["incident"]["hosts"] == ["h4"]
+    assert "&lt;!channel&gt;" in body["text"]
+
+
+def test_a_drain_gets_arguments_and_json(tmp_path, ledger):
+    add_ruling(ledger, "h4", HOSTILE)
+    script = "import json, sys; json.dump([sys.argv[2:], json.load(sys.stdin)], open(f'{sys.argv[1]}/{sys.argv[2]}', 'w'))"
+    with serving(tmp_path, ledger, hooks={"drain": [sys.executable, "-c", script, str(tmp_path)]}):
+        until(lambda: len(ledger.records(records.Note)) == 2)
+    arguments, given = json.loads((tmp_path / "h4").read_text())
+    assert arguments == ["h4", given["id"]]
+    assert (given["reason"], given["incident"]) == (HOSTILE, 2)
+
+
+def test_drains_are_capped_by_the_hour_and_end_with_a_release(ledger):
+    now_ns = time.time_ns()
+    for host, hours in (("h0", 0), ("h1", 0.5), ("h4", 1.2), ("h5", 1.3)):
+        add_ruling(ledger, host, wall_ns=now_ns + int(hours * HOUR_NS))
+    ledger.add(records.Release(("h5",)))
+    history = History()
+    for value in ledger.values:
+        history.apply(value)
+    table = HooksTable(drain=["drain"], max_drains_per_hour=2)
+    capped = {hook.payload["host"]: hook.capped for hook in owed(history, table, now_ns)}
+    assert capped == {"h2": False, "h0": False, "h1": True, "h4": False}
+    assert owed(history, table, now_ns + 48 * HOUR_NS) == []

@@ -1,0 +1,83 @@
+"""The page, in a real browser."""
+
+import re
+import shutil
+
+import pytest
+from msgspec.structs import replace
+from playwright.sync_api import expect, sync_playwright
+
+from firstfault.api.tokens import read_tokens
+from firstfault.coordinator.live import Suspect
+from firstfault.job.spec import Job
+from firstfault.recovery import records
+from tests.operator.staged import PATIENCE_S, Ledger, serving
+
+expect.set_options(timeout=PATIENCE_S * 1000)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    if not (program := shutil.which("chromium") or shutil.which("chromium-browser")):
+        pytest.skip("the page's tests need chromium on PATH")
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=program)
+
+
+@pytest.fixture
+def page(browser):
+    with browser.new_context(ignore_https_errors=True) as context:
+        page, errors = context.new_page(), []
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        assert errors == []
+
+
+def test_an_incident_is_told_whole_from_this_server_alone(page, url, ledger):
+    asked = []
+    page.on("request", lambda request: asked.append(request.url))
+    page.goto(url)
+    expect(page.locator("h1")).to_contain_text("2 of 3 replicas are training")
+    expect(page.locator(".node.attributed")).to_contain_text("h2")
+    expect(page.locator("#order li.root").first).to_contain_text("#6")
+    expect(page.locator("#plan")).to_contain_text("restart replica 1, bring in spare[0-1]")
+    expect(page.locator("#spent")).to_contain_text("4 ms")
+    expect(page.locator("#pool")).to_contain_text("quarantined")
+    expect(page.locator(".log")).to_contain_text("<img src=x")
+    assert page.locator("img").count() == 0
+
+    ledger.add(records.Admit((1,)))
+    ledger.add(records.Healed((1,)))
+    expect(page.locator("#plan li.reached")).to_have_count(4)
+    page.get_by_label("Host to ask about").fill("h3")
+    page.keyboard.press("Enter")
+    expect(page.locator("#why")).to_contain_text("h3 was not blamed")
+    assert all(address.startswith(url) for address in asked)
+
+
+def test_the_grid_finds_one_host_in_16384(page, tmp_path):
+    ledger = Ledger()
+    hosts = tuple(f"gpu{number:05}" for number in range(16_384))
+    ledger.add(records.Begin(Job(tp=8, pp=16, dp=1024, hosts=hosts, layout="stage_major")))
+    ledger.add(records.Healed(tuple(range(1024))))
+    suspect = Suspect(("gpu03072",), "all waiting ends here")  # stage 3 of replica 0
+    ledger.live = replace(ledger.live, stalled=hosts, suspects=(suspect,))
+    with serving(tmp_path, ledger) as url:
+        page.goto(url)
+        expect(page.locator("h1")).to_contain_text("waiting on gpu03072")
+        expect(page.locator("#legend")).to_contain_text("16,383 stalled")
+        page.locator("#grid").click(position={"x": 53, "y": 16 + 3 * 4 + 2})
+        expect(page.locator("#why")).to_contain_text("gpu03072 is not blamed, but the job waits")
+    expect(page.locator("#offline")).to_contain_text("does not answer")
+
+
+def test_with_credentials_it_asks_for_a_token(page, tmp_path, ledger):
+    with serving(tmp_path, ledger, secure=True) as url:
+        page.goto(url)
+        for token, where, text in (
+            ("wrong", "#offline", "refused"),
+            (read_tokens(tmp_path / "credentials")["reader"], ".verdict", re.compile("h2")),
+        ):
+            page.get_by_label("Paste a token").fill(token)
+            page.keyboard.press("Enter")
+            expect(page.locator(where)).to_contain_text(text)
