@@ -26,10 +26,18 @@ class DirectoryStore(CheckpointStore):
         super().__init__()
         self._root = root
 
+    def used_by_another_run(self, view: View) -> bool:
+        """For a lineage that has yet to step, so that nothing here can be its own, or later."""
+        lineages = _numbered(self._root, "lineage-")
+        later_views = [number for number in self._views() if number > view.number]
+        return bool(later_views) or any(lineage >= view.lineage for lineage in lineages)
+
+    def _views(self) -> list[int]:
+        return _numbered(self._root / "views", "")
+
     def _highest(self, view: View) -> View:
         views = self._root / "views"
-        numbers = [int(path.name) for path in views.glob("[0-9]*") if path.name.isdecimal()]
-        for number in sorted(numbers, reverse=True):
+        for number in sorted(self._views(), reverse=True):
             if number == view.number:
                 return view
             if number > view.number and (data := _read(views / str(number))) is not None:
@@ -60,6 +68,11 @@ class DirectoryStore(CheckpointStore):
                 os.fsync(descriptor)
             finally:
                 os.close(descriptor)
+
+
+def _numbered(folder: Path, prefix: str) -> list[int]:
+    names = (path.name.removeprefix(prefix) for path in folder.glob(f"{prefix}*"))
+    return [int(name) for name in names if name.isdecimal()]
 
 
 def _header(data: bytes) -> bytes:

@@ -140,6 +140,11 @@ class StepProtocol:
         """This rank's part of a checkpoint is durable."""
         self._saved = step
 
+    def finish(self) -> None:
+        """The job has run all its steps, which every rank finds at the same boundary."""
+        self._expect("stepping")
+        self.phase = "closing"
+
     def last_ballot(self) -> Ballot:
         """For one more vote after a stop, which shows that the last checkpoint is complete."""
         self._expect("closing")
@@ -154,8 +159,8 @@ class StepProtocol:
 
         No step of a view commits without all its members, so this step is the view's first.
         """
-        waits = self.holder and self.phase == "stepping" and self.view.trains(replica)
-        return self.view if waits else None
+        waits = self.holder and self.phase in ("stepping", "closing")
+        return self.view if waits and self.view.trains(replica) else None
 
     def caught_up(self, step: int, tag: int, word: View | None) -> None:
         """The rank now has a holder's state as of `step`, and that holder's word."""

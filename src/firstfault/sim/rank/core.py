@@ -115,6 +115,7 @@ class Rank:
             protocol.trained,
             protocol.checkpoint,
             protocol.fence.refused,
+            device.awaits(),
         )
 
     def resets(self) -> Post:

@@ -13,10 +13,10 @@ from typing import TypeVar, cast
 from msgspec import Struct
 
 from firstfault.evidence.positions import Op
-from firstfault.sim.rank.effects import Address, Post
+from firstfault.rank.routes import Address, Route, Routes, address
+from firstfault.sim.rank.effects import Post
 from firstfault.sim.rank.messages import Part, Reset, Value
 from firstfault.sim.rank.process import Process, Work
-from firstfault.sim.rank.routes import Route, Routes, address
 
 MAX_AHEAD = 3
 MAX_AWAITS = 8

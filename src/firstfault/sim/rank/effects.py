@@ -6,9 +6,9 @@ from msgspec import Struct
 
 from firstfault.rank.checkpoints import Learn, Load, Save
 from firstfault.rank.fence import Sender
+from firstfault.rank.routes import Address
 from firstfault.sim.rank.messages import Message
 
-Address = tuple[str, int]  # host, rank
 StepPhase = Literal["compute", "allreduce", "commit"]
 
 

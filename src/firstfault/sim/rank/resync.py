@@ -14,11 +14,11 @@ from firstfault.evidence.positions import Op
 from firstfault.job.channels import pair_channel
 from firstfault.rank.agreement import NOTHING
 from firstfault.rank.fence import outdated
-from firstfault.sim.rank.effects import Address, Post, ResyncBegan
+from firstfault.rank.routes import Address, address, donor_for
+from firstfault.sim.rank.effects import Post, ResyncBegan
 from firstfault.sim.rank.messages import Check, Follow, Updates
 from firstfault.sim.rank.model import mix
 from firstfault.sim.rank.process import Process, Work
-from firstfault.sim.rank.routes import address
 
 MAX_BUFFERED_UPDATES = 256  # a follower that is further behind gets a whole copy again
 START_SHARE = 0.2  # of `resync_s` goes on starting the process; the copy takes the rest
@@ -140,20 +140,21 @@ class Follower:
             yield
 
     def _choose(self) -> Address | None:
-        """Keeps the donor while it trains. The hosts of a replica each start at another twin."""
+        """Keeps the donor while it trains."""
         process = self._process
         topology, view, rank = process.topology, process.protocol.view, process.sender.rank
         if not self.donor or not view.trains(topology.replica(self.donor[1])):
-            twins = [twin for twin in topology.twins(rank) if view.trains(topology.replica(twin))]
-            turn = topology.stage(rank) + self._attempt
-            self.donor = address(topology, view, twins[turn % len(twins)]) if twins else None
+            self.donor = donor_for(topology, view, rank, self._attempt)
         return self.donor
 
     def _ask(self, since: int, patient: bool) -> Work[bool]:
         """One exchange with a donor. After a failure, the next one is with another."""
         process = self._process
         yield from process.while_stuck()
-        process.move()
+        if process.protocol.latest.trains(process.protocol.replica):
+            process.become(process.state)  # the job waits for it, so only an answer is progress
+        else:
+            process.move()
         self._since, self._answer = since, None
         if donor := self._choose():
             follow = Follow(process.sender, process.host, since, patient)

@@ -11,12 +11,12 @@ from firstfault.agent.contract import METRIC_PREFIX
 from firstfault.job.view import Checkpoint
 from firstfault.rank.agreement import Ballot
 from firstfault.rank.checkpoints import Load, Reply, Save
+from firstfault.rank.routes import Routes
 from firstfault.sim.rank.device import Device, Planned
 from firstfault.sim.rank.effects import Applied, Reached, ResyncBegan, StepPhase
 from firstfault.sim.rank.model import MICROBATCHES, initial_state, mix, sample
 from firstfault.sim.rank.process import Process, Work
 from firstfault.sim.rank.resync import START_SHARE, Donor, Follower
-from firstfault.sim.rank.routes import Routes
 
 CHECKPOINT_STEPS = 10
 STRETCHES = MICROBATCHES + 2

@@ -12,10 +12,10 @@ from firstfault.job.view import Checkpoint, View
 from firstfault.rank.agreement import NOTHING, Ballot, Claim
 from firstfault.rank.checkpoints import Save
 from firstfault.rank.fence import Sender
+from firstfault.rank.routes import Route, Routes, address
 from firstfault.sim.rank.effects import Effect, Post
 from firstfault.sim.rank.messages import Follow, Message, Part, Updates, Value
 from firstfault.sim.rank.resync import digest
-from firstfault.sim.rank.routes import Route, Routes, address
 from firstfault.sim.rank.trainer import CHECKPOINT_STEPS
 
 POISON = 0xBAD

@@ -14,7 +14,8 @@ from msgspec import Struct
 from firstfault.job.channels import group_channel, pair_channel
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
-from firstfault.sim.rank.effects import Address
+
+Address = tuple[str, int]  # host, rank
 
 MAX_ALL_TO_ALL = 8
 FAN_OUT = 16
@@ -42,6 +43,13 @@ def members_of(topology: Topology, view: View) -> tuple[int, ...]:
 
 def address(topology: Topology, view: View, rank: int) -> Address:
     return view.holder(topology.job, topology.place(rank)), rank
+
+
+def donor_for(topology: Topology, view: View, rank: int, attempt: int) -> Address | None:
+    """A twin that trains. Each stage of a replica starts at another, to spread the load."""
+    twins = [twin for twin in topology.twins(rank) if view.trains(topology.replica(twin))]
+    turn = topology.stage(rank) + attempt
+    return address(topology, view, twins[turn % len(twins)]) if twins else None
 
 
 def _branch(group: Sequence[int], member: int) -> tuple[list[int], list[int]]:
