@@ -23,7 +23,7 @@ def http(url):
 
 
 def test_an_incident_sets_clock_order_beside_causal_order(http):
-    sightings = http.get("/v1/incidents/1").json()["ordering"]["sightings"]
+    sightings = http.get("/v1/incidents/1/ordering").json()["sightings"]
     assert (sightings[0]["host"], sightings[0]["relation"]) == ("h2", "root")
     assert sightings[0]["clock_order"] == 6
     assert {one["relation"] for one in sightings[1:]} <= {"chain", "waits"}

@@ -117,6 +117,12 @@ def _incident_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
         current = await service.confirm()
         return reply(await service.detail(number), current=current)
 
+    @app.get("/v1/incidents/{number}/ordering", **schemas.route(models.Ordering))
+    async def ordering(number: int) -> Response:
+        """Hosts' first errors, in clock order beside causal order."""
+        await service.look()
+        return reply(await service.ordering(number))
+
     @app.get("/v1/incidents/{number}/verdict", **schemas.route(Verdict))
     async def verdict(number: int) -> Response:
         """The verdict, in the bytes that a replay of its bundle gives."""
@@ -128,7 +134,7 @@ def _incident_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
     async def bundle(number: int) -> Response:
         """The evidence bundle, for `firstfault replay`."""
         await service.confirm()
-        return Response((await service.ruling(number))[1], media_type="application/zstd")
+        return Response(await service.bundle(number), media_type="application/zstd")
 
 
 def _write_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:

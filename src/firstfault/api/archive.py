@@ -4,9 +4,7 @@ from pathlib import Path
 
 from firstfault.api import models
 from firstfault.api.errors import Rejected
-from firstfault.api.ordering import ordering
-from firstfault.api.reports import Reports, ruling_in
-from firstfault.attribution import bundle
+from firstfault.api.reports import Reports, bundle_in
 from firstfault.coordinator.server import LEDGER_FILE, LEDGER_KIND
 from firstfault.ledger.memory import Memory
 from firstfault.store.logfile import read_records
@@ -28,8 +26,7 @@ class Archive(Reports):
             raise Rejected(f"cannot read {data_dir} as a data directory: {error}") from error
 
     def bundle(self, number: int) -> bytes:
-        return ruling_in(self._values[self.find(number).slot])[1]
+        return bundle_in(self._values[self.find(number).slot])
 
     def incident(self, number: int) -> models.IncidentDetail:
-        order = ordering(self.find(number).verdict, bundle.decode(self.bundle(number)))
-        return self.detail(number, order, self.storm(number))
+        return self.detail(number, self.storm(number))

@@ -49,6 +49,10 @@ def why(history: History, live: Live | None, host: str) -> Why:
         mentions += _mentions(host, incident, history.courses[incident.number - 1])
         if len(mentions) >= MAX_MENTIONS:
             break
+    if not mentions and history.state.incidents:
+        last = history.state.incidents[-1]
+        because = f"None of the evidence points at it. The verdict was: {last.verdict.summary}"
+        mentions.append(Mention(last.number, "bystander", because))
     suspicions = [s.because for s in live.suspects if host in s.hosts] if live else []
     return Why(row, _answer(row, mentions, suspicions), tuple(mentions))
 

@@ -2,7 +2,7 @@
 
 from firstfault.api import words
 from firstfault.api.history import Course, History
-from firstfault.api.models import IncidentDetail, IncidentRow, Milestone, Ordering
+from firstfault.api.models import IncidentDetail, IncidentRow, Milestone
 from firstfault.coordinator.live import Live
 from firstfault.recovery.state import Incident
 
@@ -39,7 +39,7 @@ def _action(incident: Incident) -> str:
 
 
 def detail(
-    history: History, live: Live | None, number: int, ordering: Ordering, storm: dict[str, int]
+    history: History, live: Live | None, number: int, storm: dict[str, int]
 ) -> IncidentDetail:
     incident, course = history.state.incidents[number - 1], history.courses[number - 1]
     spent_s = incident.spent_s | (live.spent_s.get(number, {}) if live else {})
@@ -52,7 +52,6 @@ def detail(
         replacing=_replacing(history, live, incident),
         spent_s={stage: spent_s[stage] for stage in STAGES if stage in spent_s},
         storm=storm,
-        ordering=ordering,
     )
 
 

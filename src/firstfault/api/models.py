@@ -18,6 +18,8 @@ MAX_PAGE_EVENTS = 5000
 STALE_HEADER = "Firstfault-Stale"  # set when no majority confirmed that an answer is current
 
 Standing = Literal["holding", "spare", "quarantined", "suspect", "evicted", "retired"]
+# later: its error was stored after the verdict, which therefore says nothing of it.
+Relation = Literal["root", "candidate", "chain", "waits", "unrelated", "later"]
 Condition = Literal["waiting", "starting", "training", "stalled", "degraded", "stopping", "ended"]
 
 
@@ -85,7 +87,7 @@ class Sighting(Struct, frozen=True):
     text: str
     clock_order: int | None  # from 1; None for a host that logged nothing
     after_ms: float | None  # since the earliest stamp
-    relation: Literal["root", "candidate", "chain", "waits", "unrelated"]
+    relation: Relation
 
 
 class Ordering(Struct, frozen=True):
@@ -102,12 +104,11 @@ class IncidentDetail(Struct, frozen=True, kw_only=True):
     replacing: dict[str, str]  # each host that is still healing -> its phase
     spent_s: dict[str, float]  # the survivors' lost time, stage by stage
     storm: dict[str, int]  # stored events of the epoch in which it arose, by "role/kind"
-    ordering: Ordering
 
 
 class Mention(Struct, frozen=True):
     incident: int
-    part: Literal["root", "candidate", "cleared", "victim", "restarted", "replacement"]
+    part: Literal["root", "candidate", "cleared", "victim", "restarted", "replacement", "bystander"]
     because: str
 
 

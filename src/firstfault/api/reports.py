@@ -13,11 +13,9 @@ from firstfault.api.models import (
     HostRow,
     IncidentDetail,
     IncidentRow,
-    Ordering,
     Status,
     Why,
 )
-from firstfault.attribution.verdict import Verdict
 from firstfault.coordinator.calls import StoreStatus
 from firstfault.coordinator.live import Live
 from firstfault.evidence.events import Event
@@ -53,11 +51,11 @@ class Reports:
 
     def storm(self, number: int) -> dict[str, int]:
         """Reads the disk."""
-        counts = self.reader.counts(self.history.courses[number - 1].arose_in)
+        counts = self.reader.counts(self.history.courses[self.find(number).number - 1].arose_in)
         return {kind: count for kind, count in counts.items() if not kind.startswith("metric/")}
 
-    def detail(self, number: int, ordering: Ordering, storm: dict[str, int]) -> IncidentDetail:
-        return incidents.detail(self.history, self.live, number, ordering, storm)
+    def detail(self, number: int, storm: dict[str, int]) -> IncidentDetail:
+        return incidents.detail(self.history, self.live, number, storm)
 
     def hosts(self, listed: str = "") -> list[HostRow]:
         state = self.history.state
@@ -93,12 +91,12 @@ class Reports:
         return EventPage(tuple(map(_event_row, page.events)), page.cursor, page.more, missing)
 
 
-def ruling_in(value: bytes) -> tuple[Verdict, bytes]:
-    """The verdict and the encoded bundle in an incident's ledger value."""
+def bundle_in(value: bytes) -> bytes:
+    """The encoded bundle in an incident's ledger value."""
     record = records.decode(value).record
     if not isinstance(record, records.Ruling):
         raise NotFound("that ledger entry holds no verdict")
-    return record.verdict, record.bundle
+    return record.bundle
 
 
 def _event_row(event: Event) -> EventRow:

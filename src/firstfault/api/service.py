@@ -14,10 +14,9 @@ from msgspec.structs import replace
 
 from firstfault.api import posting
 from firstfault.api.models import Action, Done, IncidentDetail, Ordering, Posted, Status
-from firstfault.api.ordering import ordering
-from firstfault.api.reports import Reports, ruling_in
+from firstfault.api.ordering import ordering, stored_errors
+from firstfault.api.reports import Reports, bundle_in
 from firstfault.attribution import bundle
-from firstfault.attribution.verdict import Verdict
 from firstfault.config.job import JobFile
 from firstfault.config.loading import validate
 from firstfault.coordinator.local import LocalClient, NoQuorum
@@ -40,7 +39,7 @@ class Service:
         self._looking = asyncio.Lock()
         self._looked_at = -LIVE_FOR_S
         self._ordering = asyncio.Lock()
-        self._orderings: dict[int, Ordering] = {}  # a few lines for each incident viewed
+        self._orderings: dict[int, tuple[float, Ordering]] = {}  # a few lines each, by age
 
     @property
     def state(self) -> JobState:
@@ -87,19 +86,29 @@ class Service:
                 return True
         return False
 
-    async def ruling(self, number: int) -> tuple[Verdict, bytes]:
+    async def bundle(self, number: int) -> bytes:
         values = await self.local.entries(self.reports.find(number).slot)
-        return ruling_in(values[0])
+        return bundle_in(values[0])
 
     async def detail(self, number: int) -> IncidentDetail:
+        return self.reports.detail(number, await asyncio.to_thread(self.reports.storm, number))
+
+    async def ordering(self, number: int) -> Ordering:
+        """Costly, so it is worked out again only each time that the incident's age doubles."""
+        incident = self.reports.find(number)
         async with self._ordering:
-            if number not in self._orderings:
-                verdict, data = await self.ruling(number)
-                self._orderings[number] = await asyncio.to_thread(
-                    lambda: ordering(verdict, bundle.decode(data))
+            age_s = max(1.0, (time.time_ns() - incident.wall_ns) / 1e9)
+            if number not in self._orderings or age_s > 2 * self._orderings[number][0]:
+                evidence = await asyncio.to_thread(bundle.decode, await self.bundle(number))
+                found = await asyncio.to_thread(
+                    lambda: ordering(
+                        incident.verdict,
+                        evidence,
+                        stored_errors(self.reports.reader, evidence, incident.wall_ns),
+                    )
                 )
-        storm = await asyncio.to_thread(self.reports.storm, number)
-        return self.reports.detail(number, self._orderings[number], storm)
+                self._orderings[number] = age_s, found
+        return self._orderings[number][1]
 
     async def act(self, verb: str, action: Action) -> Done:
         """Raises ValueError for a malformed action, and Refused or NoQuorum."""

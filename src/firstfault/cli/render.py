@@ -79,5 +79,6 @@ def _finding_lines(finding: Finding, full: bool) -> list[str]:
 
 
 def _link_line(link: Link) -> str:
-    where = f"{link.host}: " if link.host and link.host not in link.text else ""
+    unnamed = link.host and link.kind != "symptoms" and link.host not in link.text
+    where = f"{link.host}: " if unnamed else ""
     return f"  {link.kind:<8} {where}{link.text}"

@@ -73,7 +73,7 @@ def incident(found: IncidentDetail, *, full: bool) -> list[str]:
     lines = [f"Incident {row.number} at {stamp(row.wall_ns)}: {row.status}"]
     lines += render.verdict_lines(found.verdict, full=full)
     facts = [f"Action: {row.action}"]
-    if plan := found.plan or found.would_plan:
+    if (plan := found.plan or found.would_plan) and plan.reason != row.summary:
         facts.append(f"  because  {plan.reason}")
     if steps := found.milestones[1:]:
         reached = (

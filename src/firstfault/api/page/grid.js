@@ -4,7 +4,7 @@
 import { byId, el, number, show } from "./dom.js";
 
 const MIN_CELL = 4;
-const MAX_CELL_WIDTH = 110;
+const MAX_CELL_WIDTH = 160;
 const MAX_CELL_HEIGHT = 26;
 const BAND_HEIGHT = 140;
 const LABEL_WIDTH = 52;

@@ -12,6 +12,7 @@ const RELATIONS = {
   candidate: "a candidate",
   chain: "waits on the chain",
   waits: "waits, further down",
+  later: "a symptom, stored after the verdict",
   unrelated: "not shown to wait",
 };
 const STAGES = {
@@ -23,7 +24,7 @@ const STAGES = {
   regroup: "regrouping",
 };
 
-export function incidentView(detail) {
+export function incidentView(detail, ordering) {
   const { incident, verdict } = detail;
   const hidden = verdict.findings.length - MAX_FINDINGS;
   return [
@@ -37,11 +38,10 @@ export function incidentView(detail) {
     hidden > 0 && el("p", { class: "dim" }, `${count(hidden, "more finding")}: `,
       el("code", {}, `firstfault explain ${incident.number} --full`)),
     el("div", { class: "panels" },
-      panel("order", "Clock order beside causal order", orders(detail.ordering), cleared(verdict)),
-      el("div", {},
-        panel("plan", "What was done", plan(detail)),
-        panel("spent", "Where the lost time went", spent(detail.spent_s)),
-        panel("storm", "The storm, by kind", storm(detail.storm)))),
+      panel("order", "Clock order beside causal order", ordering && orders(ordering), cleared(verdict)),
+      panel("plan", "What was done", plan(detail)),
+      panel("storm", "The storm, by kind", storm(detail.storm)),
+      panel("spent", "Where the lost time went", spent(detail.spent_s))),
   ];
 }
 
@@ -81,7 +81,7 @@ function chain({ hosts, outcome, rule, chain: links, waiting_ranks: waiting, sym
 
 function orders({ hosts, sightings }) {
   if (hosts < 2) {
-    return el("p", { class: "dim" }, "The verdict came before a second host had logged anything.");
+    return el("p", { class: "dim" }, "No two hosts logged an error, so there is nothing to order.");
   }
   const timed = sightings.filter((one) => one.clock_order !== null);
   timed.sort((a, b) => a.clock_order - b.clock_order);
@@ -107,6 +107,7 @@ const cleared = (verdict) =>
     el("p", { class: "cleared" }, hostLink(host), ` was the ${as.replace("_", " ")}: ${because}`));
 
 function plan({ incident, plan: done, would_plan: would, milestones, replacing }) {
+  const reason = (done ?? would)?.reason ?? incident.summary;
   const phases = Object.values(replacing);
   const ready = phases.filter((phase) => phase !== "loading" && phase !== "down").length;
   const step = ({ name, after_s: after }) =>
@@ -114,7 +115,7 @@ function plan({ incident, plan: done, would_plan: would, milestones, replacing }
       el("small", {}, after === null ? "pending" : `+${seconds(after)}`));
   return [
     el("p", {}, el("b", {}, incident.action[0].toUpperCase() + incident.action.slice(1))),
-    (done ?? would) && el("p", { class: "dim" }, (done ?? would).reason),
+    reason !== incident.summary && el("p", { class: "dim" }, reason),
     milestones.length > 1 && el("ol", { class: "steps" }, milestones.map(step)),
     phases.length > 0 && el("p", {}, `${ready} of ${count(phases.length, "host")} caught up`),
   ];

@@ -11,6 +11,7 @@ const MAX_INCIDENTS = 30;
 const MAX_HISTORY = 14;
 
 const grid = new Grid(byId("grid"));
+const orderings = { asking: false };
 let timer;
 let round = 0;
 
@@ -39,6 +40,22 @@ async function section(path, view) {
   }
 }
 
+// The two orders take a search of the store, so the rest of the page never waits for them.
+function ordering(incident) {
+  if (!orderings.asking) {
+    orderings.asking = true;
+    get(`incidents/${incident}/ordering`)
+      .then((answer) => {
+        const first = !orderings[incident];
+        orderings[incident] = answer;
+        if (first) refresh();
+      })
+      .catch(() => {}) // the next poll asks again, and reports an outage
+      .finally(() => (orderings.asking = false));
+  }
+  return orderings[incident];
+}
+
 async function refresh() {
   const mine = ++round;
   clearTimeout(timer);
@@ -59,7 +76,7 @@ async function load(route) {
   const host = route.get("host");
   const [layout, incident, why] = await Promise.all([
     cells.begun === grid.layout.begun ? grid.layout : get("layout"),
-    chosen && section(`incidents/${chosen}`, incidentView),
+    chosen && section(`incidents/${chosen}`, (detail) => incidentView(detail, ordering(chosen))),
     host && section(`hosts/${encodeURIComponent(host)}`, whyView),
   ]);
   return { status, cells, incidents, history, layout, chosen, incident, why };

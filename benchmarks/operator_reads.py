@@ -1,0 +1,90 @@
+"""Times every read command and route against a running cluster, from its next incident on.
+
+    firstfault sim run scenarios/tessellate.toml --out runs/big &
+    python benchmarks/operator_reads.py runs/big/machine/cluster.toml
+
+Commands are timed whole, with Python's start-up. One client asks for routes while another runs
+commands, each in turn with no pause.
+"""
+
+import argparse
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from statistics import median
+
+import httpx
+
+from firstfault.api.errors import Unreachable
+from firstfault.api.tokens import strongest_token
+from firstfault.cli.connect import EXIT_ATTENTION, connect
+from firstfault.config.cluster import load_config
+
+ROUTES = (
+    "/", "/v1/status", "/v1/grid", "/v1/layout", "/v1/incidents", "/v1/incidents/1",
+    "/v1/incidents/1/ordering", "/v1/incidents/1/bundle", "/v1/hosts", "/v1/hosts/h7",
+    "/v1/history", "/v1/events?role=symptom", "/v1/events?hosts=h7", "/metrics",
+)  # fmt: skip
+COMMANDS = (
+    "status", "incidents", "explain", "why h7", "hosts", "history", "events --role symptom",
+    "events --role hardware", "events --host h7", "export --trace", "--help",
+)  # fmt: skip
+
+
+def measure(calls, for_s):
+    taken, deadline_s = defaultdict(list), time.monotonic() + for_s
+    while time.monotonic() < deadline_s:
+        for name, call in calls.items():
+            began_s = time.monotonic()
+            call()
+            taken[name].append(time.monotonic() - began_s)
+    return taken
+
+
+def run(path, folder, command):
+    arguments = [sys.executable, "-m", "firstfault", *command.split()]
+    environment = {"FIRSTFAULT_CONFIG": str(path)}
+    done = subprocess.run(arguments, cwd=folder, env=environment, capture_output=True, text=True)
+    if done.returncode not in (0, EXIT_ATTENTION):
+        raise RuntimeError(f"{command}: {done.stderr}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("config", type=Path)
+    parser.add_argument("--for-s", type=float, default=30)
+    options = parser.parse_args()
+    path = options.config.absolute()
+    while not path.exists():
+        time.sleep(0.5)
+    client, credentials = connect(path, (), None), load_config(path).credentials
+    incidents = 0
+    while not incidents:
+        time.sleep(0.1)
+        with suppress(Unreachable):
+            incidents = len(client.incidents())
+    http = httpx.Client(base_url=client.endpoints[0], trust_env=False)
+    if credentials:
+        trust = ssl.create_default_context(cafile=credentials / "ca.pem")
+        headers = {"Authorization": f"Bearer {strongest_token(credentials)}"}
+        http = httpx.Client(base_url=http.base_url, verify=trust, headers=headers, trust_env=False)
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as pool:
+        routes = {r: lambda r=r: http.get(r, timeout=30).raise_for_status() for r in ROUTES}
+        commands = {command: partial(run, path, folder, command) for command in COMMANDS}
+        for taken in pool.map(partial(measure, for_s=options.for_s), (routes, commands)):
+            for name, times in taken.items():
+                times.sort()
+                figures = median(times), times[int(len(times) * 0.99)], times[-1]
+                spelled = "median {:6.0f}  p99 {:6.0f}  worst {:6.0f} ms"
+                print(f"{name:<28} n={len(times):<5}", spelled.format(*(1e3 * f for f in figures)))
+
+
+if __name__ == "__main__":
+    main()
