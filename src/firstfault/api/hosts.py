@@ -31,6 +31,8 @@ def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[
         if aside or place is not None:
             standing = aside.standing if aside else "holding"
         usual = "training" if place is not None and state.running else "idle"
+        if standing == "spare":
+            usual = "not ready"  # unhealthy, still ending its ranks, or running other code
         yield HostRow(
             host=host,
             standing=standing,

@@ -102,7 +102,7 @@ def _attention(state: JobState, quorum: Quorum | None, stores: Sequence[StoreSta
         # A root that may yet resume gets its plan at the job's time-out, with nobody's help.
         if not all(finding.may_resume for finding in incident.verdict.findings):
             found.append(f"Incident {incident.number} has no plan: {incident.held}.")
-    if state.paused:
+    if state.paused and not any("paused" in text for text in found):
         found.append("Plans are paused, so no fault is repaired. Run `firstfault resume`.")
     if state.running and state.view.parked:
         found.append(
@@ -113,7 +113,9 @@ def _attention(state: JobState, quorum: Quorum | None, stores: Sequence[StoreSta
 
 
 def _notes(state: JobState, live: Live | None, quorum: Quorum | None) -> list[str]:
-    found = [live.waiting_for] if live and live.waiting_for else []
+    found = []
+    if live and live.waiting_for and not state.paused:
+        found.append(f"{live.waiting_for[0].upper()}{live.waiting_for[1:].rstrip('.')}.")
     if state.job.policy.observe_only:
         found.append("Observe-only: plans are shown, and not carried out.")
     for member in quorum.members if quorum else ():
