@@ -82,13 +82,13 @@ class EtcdLedger:
 
     async def propose(self, slot: int, value: bytes) -> bytes:
         key, ops = _key(slot), self.client.transactions
-        created, found = await _plainly(
+        created, found = await plainly(
             self.client.transaction([ops.create(key) == 0], [ops.put(key, value)], [ops.get(key)])
         )
         return value if created else found[0][0][0]
 
     async def read(self, since: int = 0) -> list[bytes]:
-        return [pair.value for pair in await _plainly(self.client.get_range(_key(since), b"slot0"))]
+        return [pair.value for pair in await plainly(self.client.get_range(_key(since), b"slot0"))]
 
     async def close(self) -> None:
         await self.client.close()
@@ -98,7 +98,7 @@ def _key(slot: int) -> bytes:
     return b"slot/%012d" % slot
 
 
-async def _plainly(call):
+async def plainly(call):
     import aetcd
 
     try:
