@@ -195,7 +195,10 @@ class Injector:
     def _storm_s(self, fault: Fault) -> float:
         if not fault.storm or fault.id in self._stormed:
             return math.inf
-        return self._when(fault, "first_symptom", fault.id)
+        # A recovery can be so quick that no rank logs a symptom. The storm comes all the same.
+        return min(
+            self._when(fault, "first_symptom", fault.id), self._when(fault, "plan", fault.id)
+        )
 
     def _end_s(self, fault: Fault) -> float:
         lasts_s = math.inf if fault.for_s is None else fault.for_s

@@ -16,15 +16,14 @@ BRIEF_JOB = {"tp": 8, "pp": 16, "dp": 192, "ranks_per_host": 8, "coordinators": 
 BRIEF_TIMING = {"step_s": 2.0, "collective_timeout_s": 6.0, "resync_s": 15.0}
 
 
-def small_job(rng: random.Random, min_dp: int = 1) -> Tables:
+def small_job(rng: random.Random) -> Tables:
     """Hosts may hold part of a tensor group, several stages, or parts of two replicas."""
     while True:
         tp, pp = rng.choice((1, 2, 2, 4)), rng.choice((1, 2, 2, 3, 4))
         dp, per_host = rng.choice((1, 2, 2, 3, 3, 4, 4, 5, 6, 10)), rng.choice((1, 2, 2, 4))
         hosts, unfilled = divmod(tp * pp * dp, per_host)
-        if dp >= min_dp and not unfilled and hosts in SMALL_HOSTS:
-            if tp * pp * dp <= MAX_SMALL_RANKS:
-                break
+        if not unfilled and hosts in SMALL_HOSTS and tp * pp * dp <= MAX_SMALL_RANKS:
+            break
     return {
         "tp": tp, "pp": pp, "dp": dp, "ranks_per_host": per_host,
         "hosts_per_rack": rng.randint(2, max(2, hosts // 3)),

@@ -1,6 +1,6 @@
 """How each kind of fault is drawn, and the exact answer that each lasting one should get."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from firstfault.sim.fuzz.draft import Draft, Tables
@@ -77,7 +77,7 @@ def _job_wide(mode: str) -> Callable[[Draft], Lasting]:
     return draw
 
 
-# A draw may give None if it does not fit the job; it is then drawn again.
+# A draw gives None if it does not fit the job.
 ON_ONE_HOST: dict[str, Callable[[Draft], Lasting | None]] = {
     "gpu_fatal": _on_rank("gpu_fatal", code=("xid48", "xid79", "xid119")),
     "gpu_fatal, late record": _late_record,
@@ -97,19 +97,18 @@ LASTING = ON_ONE_HOST | {
 }
 
 
-def lasting(draft: Draft, name: str) -> Lasting:
-    while (drawn := LASTING[name](draft)) is None:
+def lasting(draft: Draft, names: Sequence[str]) -> Lasting:
+    """One of these kinds, among which some must fit every job."""
+    while (drawn := LASTING[draft.rng.choice(names)](draft)) is None:
         pass
     return drawn
 
 
 def blip(draft: Draft) -> Tables:
     """Blocks the job for less than its time-out: a third of the time, for 90% of it."""
-    name = draft.rng.choice(
-        ("gpu_hang", "host_freeze", "nic_down", "path_blackhole", "switch_down")
-    )
+    names = ("gpu_hang", "host_freeze", "nic_down", "path_blackhole", "switch_down")
     share = 0.9 if draft.rng.random() < 1 / 3 else draft.rng.uniform(0.01, 0.9)
-    return lasting(draft, name).fault | {"for_s": round(share * draft.limit_s, 3)}
+    return lasting(draft, names).fault | {"for_s": round(share * draft.limit_s, 3)}
 
 
 def decoy(draft: Draft, host: str) -> Tables:

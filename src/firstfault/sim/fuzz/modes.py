@@ -65,11 +65,9 @@ def _brief(rng: random.Random, seed: int) -> tuple[str, Draft]:
 
 def _independent(draft: Draft, label: str, count: int) -> list[kinds.Lasting]:
     """Overlapping faults hit different replicas and spare one, so that no plan hides a fault."""
-    names = list(kinds.ON_ONE_HOST)
-    drawn = [
-        kinds.lasting(draft, label if label in kinds.LASTING else draft.rng.choice(names))
-        for _ in range(count)
-    ]
+    if label in kinds.LASTING:
+        return list(filter(None, [kinds.LASTING[label](draft)]))
+    drawn = [kinds.lasting(draft, list(kinds.ON_ONE_HOST)) for _ in range(count)]
     hit = [replica for incident in drawn for replica in draft.replicas(incident.hosts)]
     return drawn if count == 1 or len(set(hit)) == len(hit) < draft.job.dp else []
 
@@ -98,7 +96,7 @@ def _add_incidents(draft: Draft, label: str, incidents: list[kinds.Lasting]) -> 
 def _everything(rng: random.Random, seed: int) -> tuple[str, Draft]:
     """Any fault at any moment of another's recovery. The job must be whole once they stop."""
     draft = Draft(rng, small_job(rng), small_timing(rng))
-    first = kinds.lasting(draft, rng.choice(list(kinds.LASTING)))
+    first = kinds.lasting(draft, list(kinds.LASTING))
     names = [draft.add(first.fault, {"at_s": draft.seconds(0, 12 * draft.step_s)})]
     lost = len(first.hosts)
     for _ in range(rng.randint(1, 5)):
@@ -136,7 +134,7 @@ def _any_fault(draft: Draft, first: kinds.Lasting) -> tuple[Tables, int]:
         return fault, draft.job.hosts_per_rack  # it can prolong a stall that has already begun
     if roll < 0.6 and first.hosts and first.fault["kind"] != "rank_crash":
         return {"kind": "stale_rejoin", "target": first.hosts[:1]}, 0
-    drawn = kinds.lasting(draft, rng.choice(list(kinds.LASTING)))
+    drawn = kinds.lasting(draft, list(kinds.LASTING))
     fault = drawn.fault
     if len(drawn.hosts) == 1 and fault["kind"] != "switch_down":
         place = rng.choice([*first.hosts, draft.host()])

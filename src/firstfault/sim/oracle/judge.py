@@ -99,10 +99,10 @@ def _false_wait(link: Link, truths: Truths) -> str:
         never_entered = waiter.done.get(op.channel, op.seq) < op.seq
         return f"rank {link.rank} has not entered it" if never_entered else ""
     awaited = truths.get((link.on_host or "", -1 if link.on_rank is None else link.on_rank))
-    if awaited and awaited.progress.view == waiter.view:
-        if awaited.progress.done.get(op.channel, 0) >= op.seq and awaited.alive:
-            return f"rank {link.on_rank} had completed it"
-    return ""
+    if not awaited or not awaited.heard or awaited.progress.view != waiter.view:
+        return ""
+    completed = awaited.progress.done.get(op.channel, 0) >= op.seq
+    return f"rank {link.on_rank} had completed it" if completed else ""
 
 
 def _replays_in_any_order(judged: Judgement, rng: random.Random) -> bool:

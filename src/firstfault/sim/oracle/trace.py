@@ -25,7 +25,7 @@ class Onset(Struct, frozen=True):
 class Truth(Struct, frozen=True):
     """Where a rank really was when a verdict was first seen."""
 
-    alive: bool
+    heard: bool  # it is alive, and the network holds back nothing that its host sent
     progress: Progress
 
 

@@ -57,6 +57,10 @@ class Network:
                 for parcel in self._held.pop((source, name)):
                     self._arrive(source, self._world.hosts[name], parcel)
 
+    def holding(self) -> set[str]:
+        """The hosts whose messages are being held."""
+        return {source for source, _ in self._held}
+
     def forget(self, source: str) -> None:
         self._held = {path: held for path, held in self._held.items() if path[0] != source}
 

@@ -102,9 +102,12 @@ class World:
         links = [link for finding in verdict.findings for link in finding.chain]
         named = {name for link in links for name in (link.host, link.on_host)}
         hosts = (host for name, host in self.hosts.items() if name in named)
+        cut_off = self.network.holding()
         self.trace.truths.append(
             {
-                (host.name, process.rank): Truth(process.alive, process.core.progress())
+                (host.name, process.rank): Truth(
+                    process.alive and host.name not in cut_off, process.core.progress()
+                )
                 for host in hosts
                 for process in (*host.first_ranks, *host.started.values())
             }
