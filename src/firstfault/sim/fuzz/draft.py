@@ -71,7 +71,9 @@ class Draft:
         return self.topology.closure(set().union(*map(self.topology.replicas_at, places)))
 
     def add(self, fault: Tables, when: Tables) -> str:
-        """Returns the id that it gave the fault."""
+        """Returns the id that it gave the fault. An `until` is about the fault itself."""
         name = f"f{len(self.tables['fault']) + 1}"
+        if "until" in fault:
+            fault["until"]["of"] = name
         self.tables["fault"].append({"id": name, **fault, **when})
         return name

@@ -15,6 +15,11 @@ class Lasting(NamedTuple):
     hosts: list[str]
     accept: list[str]
 
+    @property
+    def costs(self) -> int:
+        """The most hosts that a right answer sets aside."""
+        return max(answer.count(",") + answer.count(":") for answer in self.accept)
+
 
 def _on_host(kind: str, **more: object) -> Callable[[Draft], Lasting]:
     def draw(draft: Draft) -> Lasting:
@@ -71,7 +76,7 @@ def _job_wide(mode: str) -> Callable[[Draft], Lasting]:
     def draw(draft: Draft) -> Lasting:
         fault: Tables = {"kind": "common_cause", "mode": mode}
         if mode == "storage_stall":
-            fault["for_s"] = 1.5 * draft.limit_s + 2 * draft.step_s
+            fault["until"] = {"on": "verdict"}
         return Lasting(fault, [], ["unattributed"])
 
     return draw

@@ -44,9 +44,11 @@ def _attribution(rng: random.Random, seed: int) -> tuple[str, Draft]:
         if incidents := _independent(draft, label, count):
             break
     _add_incidents(draft, label, incidents)
-    draft.tables["expect"] |= {"plans": [1, count], "final_replicas": draft.job.dp}
-    roots = sum(len(incident.hosts) for incident in incidents)
-    draft.tables["job"]["spares"] = roots + rng.choice((0, len(draft.job.hosts) // 2))
+    # A host that is out of reach while its replica heals may be replaced, by a plan of its own.
+    hidden = sum(f["kind"] in ("reporter_crash", "mgmt_partition") for f in draft.tables["fault"])
+    draft.tables["expect"] |= {"plans": [1, count + hidden], "final_replicas": draft.job.dp}
+    needed = sum(incident.costs for incident in incidents)
+    draft.tables["job"]["spares"] = needed + rng.choice((0, len(draft.job.hosts) // 2))
     _allow_time(draft)
     return label, draft
 
@@ -74,19 +76,20 @@ def _independent(draft: Draft, label: str, count: int) -> list[kinds.Lasting]:
 
 def _add_incidents(draft: Draft, label: str, incidents: list[kinds.Lasting]) -> None:
     rng, first_s = draft.rng, draft.seconds(0, 2 * draft.step_s)
-    expected: list[Tables] = draft.tables["expect"].setdefault("incident", [])
+    names: list[str] = []
     for incident in incidents:
-        gap_s = rng.choice((0, 0.003, draft.seconds(0, 1.2 * draft.limit_s))) if expected else 0
+        gap_s = rng.choice((0, 0.003, draft.seconds(0, 1.2 * draft.limit_s))) if names else 0
         when: Tables = {"at_s": round(first_s + gap_s, 3)}
         if label == EARLY:
             when = {"on": "launch", "delay_s": draft.seconds(0.01, draft.step_s)}
         elif incident.hosts and rng.random() < 0.5:
             when["step_phase"] = rng.choice(PHASES)
-        name = draft.add(incident.fault, when)
-        expected.append({"faults": [name], "accept": incident.accept})
+        names.append(draft.add(incident.fault, when))
+    roots = [host for incident in incidents for host in incident.hosts]
+    accept = [f"root:{','.join(roots)}"] if len(incidents) > 1 else incidents[0].accept
+    draft.tables["expect"]["incident"] = [{"faults": names, "accept": accept}]
     draft.tables["fault"][0]["storm"] = True
     draft.tables["storm"] = {"events": 200, "burst_share": 1.0, "burst_s": 0.5}
-    roots = [host for incident in incidents for host in incident.hosts]
     for _ in range(rng.choice((0, 1, 1, 2, 3))):
         host = rng.choice(roots) if roots and rng.random() < 0.3 else draft.host()
         at_s = draft.seconds(0, first_s + rng.choice((0, draft.limit_s)))
@@ -98,7 +101,7 @@ def _everything(rng: random.Random, seed: int) -> tuple[str, Draft]:
     draft = Draft(rng, small_job(rng), small_timing(rng))
     first = kinds.lasting(draft, list(kinds.LASTING))
     names = [draft.add(first.fault, {"at_s": draft.seconds(0, 12 * draft.step_s)})]
-    lost = len(first.hosts)
+    lost = first.costs
     for _ in range(rng.randint(1, 5)):
         when: Tables = {"on": rng.choice(MOMENTS), "of": rng.choice(names)}
         when["delay_s"] = rng.choice((0.0, 0.0, 0.002, draft.seconds(0, draft.limit_s)))
@@ -141,7 +144,7 @@ def _any_fault(draft: Draft, first: kinds.Lasting) -> tuple[Tables, int]:
         fault["target"] = [rng.choice((drawn.hosts[0], f"holder:{place}", f"donor:{place}"))]
     if drawn.hosts and rng.random() < 0.4:
         fault["for_s"] = draft.seconds(0.5 * draft.limit_s, 3 * draft.limit_s)
-    return fault, len(drawn.hosts)
+    return fault, drawn.costs
 
 
 def _harmless(rng: random.Random, seed: int) -> tuple[str, Draft]:

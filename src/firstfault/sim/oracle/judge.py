@@ -41,7 +41,8 @@ def _against(
 ) -> Iterator[str]:
     events = {each.id: each for event in judged.bundle.events for each in (event, *event.relayed)}
     for event in events.values():
-        if made.get(event.id) != event:
+        original = made.get(event.id)
+        if not original or replace(original, relayed=()) != replace(event, relayed=()):
             yield f"rests on event {event.id}, which no agent made"
     for finding in judged.verdict.findings:
         yield from _cause_after_symptom(run, judged, finding, trace, events)
