@@ -198,6 +198,8 @@ class CoordinatorCore:
             return quorum
         return replace(
             quorum,
+            has_quorum=False,
+            proposer="",
             needs_recover=True,
             risk=LOST_RECORDS_RISK,
             waiting_for=(
