@@ -86,7 +86,8 @@ class SimulatedAgent(HostAgent):
     @property
     def drained(self) -> bool:
         """Whether it has nothing more to say, or cannot say it."""
-        if self._queued is not None or not self._running:
+        cut_off = not self._physics.management_open(self.host)
+        if cut_off or self._queued is not None or not self._running:
             return True
         self.apply(self._core.flush)
         return not self._noise.storming and not self.unacknowledged

@@ -167,11 +167,9 @@ class RankShell:
             self._applied_view = step.view
             if step.generation:
                 self._cue("recovered", epoch=step.generation)
-        if self._client and self._seat.local_rank == 0 and not self._around.draining:
-            self._client.log([f"{METRIC_PREFIX}step={step.step} took_s={step.took_s:.3f}"])
 
     def _log(self, line: effects.Log) -> None:
-        if self._client is None:
+        if self._client is None or (self._around.draining and line.text.startswith(METRIC_PREFIX)):
             return
         if line.epoch > self._published_epoch:
             self._publish()  # which marks the new epoch in the log
