@@ -7,6 +7,8 @@ its own pauses, records the faults behind exits, and sends heartbeats.
 
 from collections.abc import Callable, Collection, Iterable, Sequence
 
+from msgspec.structs import replace
+
 from firstfault.agent.contract import (
     Announce,
     Board,
@@ -60,7 +62,7 @@ class Agent:
         self._roster = Roster(settings.host, board)
         self._ports = Ports(memory.ports_down_at_s, now.mono_s)
         self._prober = Prober(self._pauses, self._out)
-        self._recorder = Recorder(settings, incarnation, self._out)
+        self._recorder = Recorder(settings, incarnation, self._prober.relayed, self._out)
         self._reporter = Reporter(
             self._roster, self._recorder, self._prober, self._ports, self._pauses, now.mono_s
         )
@@ -122,10 +124,7 @@ class Agent:
             self._out.append(Datagram(host, Pong(self._recorder.clock.stamp(now.wall_ns), events)))
             return self._leave(now)
         self._recorder.clock.observe(message.hlc)
-        if self._prober.on_response(host, "answered", now.mono_s):
-            self._reporter.want("probe")
-        if not self._recorder.urgent_is_full and (news := self._prober.news(host, message)):
-            self._recorder.urgent("report", "probe", f"{host} answers", now, relayed=news)
+        if self._prober.on_pong(host, message, now.mono_s):
             self._reporter.want("probe")
         return self._leave(now)
 
@@ -285,7 +284,8 @@ class Agent:
         self._reporter.want_if_moved(now.mono_s, older_than_s=self._timing.settle_s / 2)
         self._reporter.send_if_due(now)
         faults, latest = self._recorder.faults, self._recorder.latest
-        return (*faults, latest) if latest and not latest.fault else tuple(faults)
+        events = (*faults, latest) if latest and not latest.fault else faults
+        return tuple(replace(event, relayed=()) for event in events)
 
     def _remember(self, sync: bool) -> None:
         self._roster.changed = self._ports.changed = False

@@ -8,12 +8,13 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
-from typing import Protocol
+from typing import Protocol, runtime_checkable
 
 from firstfault.agent import seat as files
 from firstfault.agent.datagrams import probe_address
 from firstfault.agent.seat import Seat
 from firstfault.config.cluster import Config
+from firstfault.watch import with_hook
 
 OnExit = Callable[[int | None], None]  # negative for a signal; None if it was not our child
 
@@ -36,6 +37,12 @@ class Launcher(Protocol):
         """The agent is going away. Its ranks are not."""
 
 
+@runtime_checkable
+class SeesStops(Protocol):
+    def is_stopped(self, seat: Seat) -> bool:
+        """Whether a signal or a debugger holds the process."""
+
+
 class Subprocesses:
     """Each rank leads a session of its own and writes to a file, so it outlives its agent."""
 
@@ -46,8 +53,12 @@ class Subprocesses:
         self._command = command
         self._environment = {**os.environ, **(environment or {})}
         self._running: dict[Seat, tuple[int, int]] = {}  # its pid, and a descriptor for it
+        self._shutting_down = False
 
     def start(self, seat: Seat, on_exit: OnExit) -> None:
+        if self._shutting_down:
+            asyncio.get_running_loop().call_soon(on_exit, -signal.SIGTERM)
+            return
         environment = self._environment | self._torch_variables(seat) | seat.environment()
         with open(seat.log_path, "ab") as log:
             try:
@@ -63,7 +74,7 @@ class Subprocesses:
                 log.write(f"{type(error).__name__}: {error}\n".encode(errors="replace"))
                 asyncio.get_running_loop().call_soon(on_exit, CANNOT_RUN)
                 return
-        self._watch(seat, child.pid, os.pidfd_open(child.pid), lambda: on_exit(child.wait()))
+        self._watch(seat, child.pid, os.pidfd_open(child.pid), child.wait, on_exit)
         files.replace_file(seat.path("pid"), f"{child.pid} {_born(child.pid)}".encode())
 
     def adopt(self, seat: Seat, on_exit: OnExit) -> bool:
@@ -75,7 +86,7 @@ class Subprocesses:
         if _born(int(pid)) != born:
             os.close(descriptor)
             return False
-        self._watch(seat, int(pid), descriptor, lambda: on_exit(None))
+        self._watch(seat, int(pid), descriptor, lambda: None, on_exit)
         return True
 
     def stop(self, seat: Seat) -> None:
@@ -83,7 +94,16 @@ class Subprocesses:
         if seat in self._running:
             _signal_group(self._running[seat][0], signal.SIGKILL)
 
-    def signal_all(self, number: int) -> None:
+    def is_stopped(self, seat: Seat) -> bool:
+        return seat in self._running and _stat(self._running[seat][0])[:1] in ([b"T"], [b"t"])
+
+    @property
+    def running(self) -> bool:
+        return bool(self._running)
+
+    def shut_down(self, number: int) -> None:
+        """From now on every exit counts as a termination, however it comes about."""
+        self._shutting_down = True
         for pid, _ in self._running.values():
             _signal_group(pid, number)
 
@@ -91,11 +111,14 @@ class Subprocesses:
         for seat in list(self._running):
             self._unwatch(seat)
 
-    def _watch(self, seat: Seat, pid: int, descriptor: int, report: Callable[[], None]) -> None:
+    def _watch(
+        self, seat: Seat, pid: int, descriptor: int, reap: Callable[[], int | None], on_exit: OnExit
+    ) -> None:
         def ended() -> None:
             self._unwatch(seat)
             _signal_group(pid, signal.SIGKILL)  # such as data loaders, which would be orphans
-            report()
+            code = reap()
+            on_exit(-signal.SIGTERM if self._shutting_down else code)
 
         self._running[seat] = (pid, descriptor)
         asyncio.get_running_loop().add_reader(descriptor, ended)
@@ -106,9 +129,9 @@ class Subprocesses:
         os.close(descriptor)
 
     def _torch_variables(self, seat: Seat) -> dict[str, str]:
-        """What torchrun gives its workers."""
+        """What torchrun gives its workers, and for an unchanged script, the way to watch it."""
         job, view = files.read_job(Path(seat.run_dir)), files.read_view(Path(seat.run_dir))
-        first = seat.rank - seat.local_rank
+        given, first = self._environment, seat.rank - seat.local_rank
         holders = (view.holder(job, place) for place in range(len(job.hosts)))
         variables = {
             "RANK": seat.rank,
@@ -119,14 +142,17 @@ class Subprocesses:
             "GROUP_WORLD_SIZE": len(job.hosts),
             "ROLE_RANK": seat.rank,
             "ROLE_WORLD_SIZE": job.ranks,
-            "ROLE_NAME": self._environment.get("ROLE_NAME", "default"),
+            "ROLE_NAME": given.get("ROLE_NAME", "default"),
             "MASTER_ADDR": probe_address(self._config, next(filter(None, holders))).host,
             "MASTER_PORT": self._config.agent.master_port + view.lineage % MASTER_PORTS,
             "TORCHELASTIC_RUN_ID": job.name,
             "TORCHELASTIC_RESTART_COUNT": seat.generation,
             "TORCHELASTIC_MAX_RESTARTS": job.policy.max_full_restarts,
             "TORCHELASTIC_USE_AGENT_STORE": False,
+            "TORCH_NCCL_ASYNC_ERROR_HANDLING": given.get("TORCH_NCCL_ASYNC_ERROR_HANDLING", 1),
         }
+        if not job.elastic:
+            variables["PYTHONPATH"] = with_hook(given.get("PYTHONPATH", ""))
         return {name: str(value) for name, value in variables.items()}
 
 
@@ -135,13 +161,18 @@ def _signal_group(pid: int, number: int) -> None:
         os.killpg(pid, number)
 
 
-def _born(pid: int) -> str:
-    """Tells a process from a later one with its pid. Empty once it is gone."""
+def _stat(pid: int) -> list[bytes]:
+    """The fields of proc_pid_stat(5) from the third on. Empty once the process is gone."""
     try:
-        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
     except OSError:
-        return ""
-    return f"{boot_id()}/{int(fields[19])}"  # its start time, in ticks since the boot
+        return []
+
+
+def _born(pid: int) -> str:
+    """Tells a process from a later one with its pid, by its start time."""
+    fields = _stat(pid)
+    return f"{boot_id()}/{int(fields[19])}" if fields else ""
 
 
 @cache

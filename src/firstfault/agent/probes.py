@@ -19,7 +19,7 @@ from firstfault.evidence.events import Event
 from firstfault.evidence.positions import Probe
 from firstfault.job.spec import Timing
 
-MAX_TARGETS = 256
+MAX_TARGETS = 128  # with all that they relay, a report still fits in one batch
 
 Result = Literal["answered", "refused", "silent"]
 
@@ -33,7 +33,7 @@ class _Target:
         self.result: Result | None = None
         self.since_s = 0.0
         self.crossed = 0
-        self.relayed: list[str] = []  # the ids in its latest answer
+        self.relayed: tuple[Event, ...] = ()  # its latest answer to a relay
 
 
 class Prober:
@@ -67,16 +67,19 @@ class Prober:
         target.unanswered_at_s = None
         return self._set(target, result, now_s)
 
-    def news(self, host: str, pong: Pong) -> tuple[Event, ...]:
-        """The host's own events in its answer that were not in its last."""
+    def on_pong(self, host: str, pong: Pong, now_s: float) -> bool:
+        """Whether to report."""
+        report = self.on_response(host, "answered", now_s)
         target = self._targets.get(host)
-        if target is None or not pong.events:
-            return ()
-        seen, target.relayed = target.relayed, [event.id for event in pong.events]
+        events = tuple(event for event in pong.events if event.host == host and not event.relayed)
+        if target and events and events != target.relayed:
+            target.relayed = events
+            return True
+        return report
+
+    def relayed(self) -> tuple[Event, ...]:
         return tuple(
-            event
-            for event in pong.events
-            if event.host == host and not event.relayed and event.id not in seen
+            event for _, target in sorted(self._targets.items()) for event in target.relayed
         )
 
     def tick(self, now_s: float) -> bool:
@@ -91,7 +94,10 @@ class Prober:
                 report |= target.result is not None
                 continue
             if target.ping_at_s <= now_s:
-                self._out.append(Datagram(host, Ping(self._lasts(target.relay_asked_at_s, now_s))))
+                relay = self._lasts(target.relay_asked_at_s, now_s)
+                if target.relayed and not relay:
+                    target.relayed, report = (), True
+                self._out.append(Datagram(host, Ping(relay)))
                 target.ping_at_s = now_s + self.timing.settle_s / 4
                 if target.unanswered_at_s is None:
                     target.unanswered_at_s = now_s
@@ -134,6 +140,7 @@ class Prober:
             return False
         changed = target.result is not None
         target.result, target.since_s, target.crossed = result, since_s, 0
+        target.relayed = ()  # a host that has stopped answering may have moved on
         if self._first_results_due and all(other.result for other in self._targets.values()):
             self._first_results_due = False
             return True

@@ -53,7 +53,9 @@ class Process:
 
     @property
     def state(self) -> RankState:
-        return self.ended or self.progress.state
+        """A rank has not finished until it exits: it may yet fail, and must not be stopped."""
+        published = self.progress.state
+        return self.ended or ("running" if published == "finished" else published)
 
     def note(self, reading: Reading, line: str, now_s: float) -> None:
         """Takes in a line that this process printed."""

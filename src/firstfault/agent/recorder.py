@@ -7,7 +7,7 @@
 """
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from math import inf
 
 from firstfault.agent.contract import Effect, Settings, Spool
@@ -39,7 +39,15 @@ class _Stream:
 
 
 class Recorder:
-    def __init__(self, settings: Settings, incarnation: int, out: list[Effect]) -> None:
+    def __init__(
+        self,
+        settings: Settings,
+        incarnation: int,
+        relayed: Callable[[], tuple[Event, ...]],
+        out: list[Effect],
+    ) -> None:
+        """`relayed` goes with each snapshot, so that a host's latest event is all that matters."""
+        self._relayed = relayed
         self._host = settings.host
         self._incarnation = incarnation
         self._out = out
@@ -96,7 +104,6 @@ class Recorder:
         rank: int = -1,
         fault: Fault | None = None,
         snapshot: Snapshot | None = None,
-        relayed: tuple[Event, ...] = (),
         peer: str = "",
     ) -> None:
         stream = self._urgent
@@ -105,7 +112,8 @@ class Recorder:
         event = Event(
             self._host, self._incarnation, "urgent", stream.seq, self._order,
             self.clock.stamp(now.wall_ns), now.wall_ns, self.epoch, self.slot,
-            role, kind, text[:MAX_TEXT_CHARS], rank, fault, snapshot, relayed, peer,
+            role, kind, text[:MAX_TEXT_CHARS], rank, fault, snapshot,
+            self._relayed() if snapshot else (), peer,
         )  # fmt: skip
         self._append(stream, event, now.mono_s)
         if fault:

@@ -50,7 +50,7 @@ class Roster:
             process.progress = self.peek(process)
             process.ended, process.stopping = started.ended, started.stopping
             if not started.ended and (started.rank, started.generation) not in alive:
-                if process.state == "finished":
+                if process.progress.state == "finished":
                     process.ended = "finished"
                 else:
                     process.missing = True

@@ -1,20 +1,24 @@
 """The shell's hold on each rank: its process, its board and its log."""
 
+import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from firstfault.agent import seat as files
 from firstfault.agent.board import BoardFile
 from firstfault.agent.contract import Progress
 from firstfault.agent.follow import START, Cursor, FileFollower
-from firstfault.agent.launch import Launcher
+from firstfault.agent.launch import Launcher, SeesStops
 from firstfault.agent.seat import Seat
 from firstfault.job.spec import Job
 from firstfault.job.view import View
 
 LOG_GAP_S = 0.02  # a rank's lines gather for this long, so that a storm is read in chunks
+STOP_CHECK_AFTER_S = 0.1  # a rank that is moving is spared the system calls
 MAX_OLD_LOGS = 64
 
 Key = tuple[int, int]  # rank, generation
@@ -38,12 +42,23 @@ class Seats:
     ) -> None:
         self._host, self._run_dir, self._log_dir = host, run_dir, log_dir
         self._launcher, self._on_lines, self._on_exit = launcher, on_lines, on_exit
+        self._stops = launcher if isinstance(launcher, SeesStops) else None
         self._held: dict[Key, _Held] = {}
         self._job: Job | None = None
 
     def progress(self, rank: int, generation: int) -> Progress | None:
         held = self._held.get((rank, generation))
-        return held.board.read() if held else None
+        found = held.board.read() if held else None
+        if held and found and found.pending and self._is_stopped(held.seat, found):
+            # Whatever it last published, a stopped process is not waiting for its peers.
+            entered = max(0, found.enqueued - len(found.pending))
+            return replace(found, pending=(), enqueued=entered, awaits=())
+        return found
+
+    def _is_stopped(self, seat: Seat, progress: Progress) -> bool:
+        if self._stops is None or time.monotonic() - progress.moved_at_s < STOP_CHECK_AFTER_S:
+            return False
+        return self._stops.is_stopped(seat)
 
     def cursors(self) -> dict[str, Cursor]:
         return {held.seat.log_path: held.log.cursor for held in self._held.values()}

@@ -68,7 +68,7 @@ class Stillness:
                 if process.stall >= OVERDUE and before.state == "running" and not before.pending:
                     hung_s = max(hung_s, progress.moved_at_s - before.moved_at_s)
                 process.stall, report = 0, report or "moving"
-            state = process.ended or progress.state
+            state = process.state
             stall = 0
             if state != "ready":
                 over_s = self._pauses.awake_s(progress.moved_at_s, now_s) - progress.allowed_s

@@ -1,0 +1,256 @@
+"""`firstfault run`: torchrun's command line."""
+
+import os
+import shutil
+import socket
+import sys
+import tempfile
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any
+
+import click
+import uvloop
+
+from firstfault.agent.host import HostAgent
+from firstfault.agent.launch import Subprocesses
+from firstfault.agent.setup import Paths, Seams
+from firstfault.api.errors import Rejected, Unreachable
+from firstfault.cli import render
+from firstfault.cli.agent import host_name, paths_for, plain_errors
+from firstfault.cli.connect import connect
+from firstfault.cli.torchrun import Flags, torchrun_options
+from firstfault.config.cluster import Config, dump_config, load_config
+from firstfault.config.loading import validate
+from firstfault.recovery import records
+from firstfault.run import local
+from firstfault.run.session import Member, Session, Terms
+
+NCCL_TIMEOUT_S = 600.0  # PyTorch's default
+LONGEST_START_S = 7 * 86_400.0
+
+
+@dataclass(frozen=True)
+class Options:
+    config: Path | None
+    host: str | None
+    elastic: bool
+    tp: int | None
+    pp: int | None
+    collective_timeout: float
+    step_time: float
+    startup_timeout: float
+    sit_out: bool
+    local_hosts: int
+    spares: int
+    kernel_log: Path | None
+
+
+class _Console:
+    def say(self, text: str) -> None:
+        click.echo(f"[firstfault] {render.inert(text)}", err=True)
+
+    def record(self, entry: records.Entry) -> None:
+        record = entry.record
+        if isinstance(record, records.Ruling):
+            for line in render.verdict_lines(record.verdict):
+                self.say(line)
+            if record.held:
+                self.say(f"The plan waits: {record.held}")
+        if plan := records.plan_of(record):
+            self.say(f"Plan: {render.plan_line(plan)}")
+        if isinstance(record, records.End):
+            self.say(f"the job has {record.reason}")
+
+
+_seconds = click.FloatRange(0, LONGEST_START_S, min_open=True)
+
+
+@click.command(context_settings={"allow_interspersed_args": False, "show_default": True})
+@torchrun_options
+@click.option("--config", type=click.Path(path_type=Path), help="Join this cluster as one host.")
+@click.option("--host", help="With --config: this host's name.  [default: the machine's]")
+@click.option("--elastic", is_flag=True, help="The script uses firstfault.torch.")
+@click.option("--tp", type=click.IntRange(1), help="Ranks in a tensor group, if known.")
+@click.option("--pp", type=click.IntRange(1), help="Stages in a pipeline, if known.")
+@click.option(
+    "--collective-timeout",
+    type=_seconds,
+    default=NCCL_TIMEOUT_S,
+    help="Seconds of stall that the job rides out.",
+)
+@click.option("--step-time", type=_seconds, default=2.0, help="Seconds in a usual step.")
+@click.option(
+    "--startup-timeout",
+    type=_seconds,
+    default=1800.0,
+    help="Seconds that a rank may take to reach its first operation.",
+)
+@click.option("--sit-out", is_flag=True, help="With --elastic: train on without a stalled replica.")
+@click.option(
+    "--local-hosts",
+    type=click.IntRange(1, 256),
+    default=1,
+    help="Play this many hosts on this machine, each with --nproc-per-node ranks.",
+)
+@click.option("--spares", type=click.IntRange(0, 256), default=0, help="Play this many spares too.")
+@click.option("--kernel-log", type=click.Path(path_type=Path), help="In place of /dev/kmsg.")
+@click.argument("script")
+@click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
+def run(script: str, arguments: tuple[str, ...], **given: Any) -> None:
+    """Launch SCRIPT as torchrun would, and watch it.
+
+    A rank that dies or hangs gets a verdict, and the job is restarted. Without --config the
+    coordinator is started too, on this machine. Exits 0 once the job has finished.
+    """
+    options = Options(**{name: given.pop(name) for name in Options.__dataclass_fields__})
+    flags = Flags.of(given)
+    command = [*_interpreter(script, flags), script, *arguments]
+    with plain_errors(), ExitStack() as stack:
+        if options.config:
+            path, config = options.config, load_config(options.config)
+            _check_agreement(config, flags, options)
+            hosts = [host_name(config, options.host or _listed_host(config, flags))]
+            terms = Terms(lasting=True, shutdown_s=flags.shutdown_timeout)
+        else:
+            path, hosts, terms = _own_cluster(flags, options, stack)
+            config = load_config(path)
+        members = [_member(config, path, host, command, flags, options) for host in hosts]
+        try:
+            status = uvloop.run(Session(members, connect(path, (), None), _Console(), terms).run())
+        except (Rejected, Unreachable) as error:
+            raise click.ClickException(str(error)) from error
+    sys.exit(status)
+
+
+def _interpreter(script: str, flags: Flags) -> list[str]:
+    if flags.no_python:
+        if not shutil.which(script):
+            raise click.UsageError(f"{script!r} is not a program that can be run")
+        return []
+    if not flags.module and not Path(script).exists():
+        raise click.UsageError(f"there is no script {script!r}")
+    python = os.environ.get("PYTHON_EXEC", sys.executable)
+    return [python, "-u", *(["-m"] if flags.module else [])]
+
+
+def _listed_host(config: Config, flags: Flags) -> str | None:
+    if flags.node_rank is None or config.job is None:
+        return None
+    if flags.node_rank >= len(config.job.hosts):
+        raise click.UsageError(
+            f"--node-rank must be below {len(config.job.hosts)}, the job's hosts"
+        )
+    return config.job.hosts[flags.node_rank]
+
+
+def _check_agreement(config: Config, flags: Flags, options: Options) -> None:
+    """The cluster's file describes the job. A flag that says otherwise is a mistake."""
+    source = click.get_current_context().get_parameter_source
+    own = set(Options.__dataclass_fields__) - {"config", "host", "elastic"}
+    for name in sorted(own | {"max_restarts"}):
+        if source(name) is click.core.ParameterSource.COMMANDLINE:
+            raise click.UsageError(f"with --config, set --{name.replace('_', '-')} in the file")
+    if (job := config.job) is None:
+        return
+    if job.elastic != options.elastic:
+        raise click.UsageError(
+            "for an unchanged script, set job.elastic = false and leave out --elastic; "
+            "for one that uses firstfault.torch, leave it true and pass --elastic"
+        )
+    for flag, value, expected in (
+        ("--nnodes", flags.nnodes, len(job.hosts)),
+        ("--nproc-per-node", flags.nproc_per_node, job.ranks_per_host),
+    ):
+        if value not in (None, expected):
+            raise click.UsageError(f"{flag} is {value}, but the cluster's file says {expected}")
+
+
+def _own_cluster(flags: Flags, options: Options, stack: ExitStack) -> tuple[Path, list[str], Terms]:
+    """Writes a cluster's file, and on node 0 starts its coordinator."""
+    nodes = flags.nnodes or 1
+    if nodes > 1 and options.local_hosts > 1:
+        raise click.UsageError("--local-hosts plays every host, so it does not go with --nnodes")
+    node, port = flags.place_on_loopback()
+    data = _tables(flags, options, max(nodes, options.local_hosts), port)
+    validate(data, Config, "the job that these flags describe")
+    if flags.log_dir:
+        flags.log_dir.mkdir(parents=True, exist_ok=True)
+    folder = Path(tempfile.mkdtemp(prefix="firstfault-", dir=flags.log_dir)).absolute()
+    path, log = folder / "firstfault.toml", folder / "coordinator.log"
+    path.write_text(dump_config(data), "utf-8")
+    _Console().say(f"logs and evidence are in {folder}; see `firstfault status -c {path}`")
+    hosts, spares = data["job"]["hosts"], data["job"]["spares"]
+    terms = Terms(lasting=False, shutdown_s=flags.shutdown_timeout)
+    if node:
+        return path, [hosts[node]], terms
+    process = stack.enter_context(local.coordinator(path, log))
+
+    def trouble() -> str:
+        if process.poll() is None:
+            return ""
+        last = log.read_text("utf-8", "replace").strip().rpartition("\n")[2]
+        return f"the coordinator has ended: {last}"
+
+    terms = replace(terms, serves_others=nodes > 1, coordinator_trouble=trouble)
+    return path, [*hosts[: options.local_hosts], *spares], terms
+
+
+def _tables(flags: Flags, options: Options, hosts: int, port: int | None) -> dict[str, Any]:
+    per_host = flags.nproc_per_node or 1
+    ranks = hosts * per_host
+    # With no shape given, no two ranks can be assumed to run the same code: it is one replica.
+    shaped = options.elastic or options.tp or options.pp
+    tp, pp = (options.tp or 1, options.pp or 1) if shaped else (ranks, 1)
+    if ranks % (tp * pp):
+        raise click.UsageError(f"--tp times --pp is {tp * pp}, which does not divide {ranks} ranks")
+    alone = [socket.gethostname().partition(".")[0]]
+    job = {
+        "name": flags.rdzv_id,
+        "tp": tp,
+        "pp": pp,
+        "dp": ranks // (tp * pp),
+        "ranks_per_host": per_host,
+        "hosts": [f"node{index}" for index in range(hosts)] if hosts > 1 else alone,
+        "spares": [f"spare{index}" for index in range(options.spares)],
+        "elastic": options.elastic,
+    }
+    agent = {"kernel_log": str(options.kernel_log.absolute())} if options.kernel_log else {}
+    # A rank is allowed twice `resync_s`. A lone rank may never have an operation to reach.
+    start_s = options.startup_timeout / 2 if ranks > 1 else LONGEST_START_S
+    return local.tables(job, port, agent) | {
+        "timing": {
+            "step_s": options.step_time,
+            "collective_timeout_s": options.collective_timeout,
+            "resync_s": start_s,
+        },
+        "policy": {"max_full_restarts": flags.max_restarts, "sit_out": options.sit_out},
+    }
+
+
+def _member(
+    config: Config, path: Path, host: str, command: list[str], flags: Flags, options: Options
+) -> Member:
+    several = config.job is not None and len(config.job.hosts) + len(config.job.spares) > 1
+    if several and not options.config and not options.kernel_log:
+        # Hosts that are played on one machine would all be blamed for one record in its log.
+        paths = replace(Paths.of(config, host), kernel_log=None)
+    else:
+        paths = paths_for(config, host)
+    environment = {"FIRSTFAULT_CONFIG": str(path.absolute()), "ROLE_NAME": flags.role}
+    if "OMP_NUM_THREADS" not in os.environ and config.job and config.job.ranks > 1:
+        environment["OMP_NUM_THREADS"] = "1"  # or each rank would start a thread for every core
+    launcher = Subprocesses(config, command, environment)
+    per_host = config.job.ranks_per_host if config.job else 1
+    seams = Seams(echo=_echo(flags.local_ranks_filter, per_host))
+    return Member(HostAgent(config, host, paths, launcher, seams=seams), launcher, paths)
+
+
+def _echo(local_ranks: frozenset[int], per_host: int) -> Callable[[int, list[str]], None]:
+    def echo(rank: int, lines: list[str]) -> None:
+        if not local_ranks or rank % per_host in local_ranks:
+            click.echo("\n".join(render.inert(click.unstyle(line).expandtabs()) for line in lines))
+
+    return echo

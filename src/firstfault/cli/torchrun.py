@@ -1,0 +1,150 @@
+"""torchrun's flags, in both of its spellings and from its PET_ variables."""
+
+import os
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+import click
+
+from firstfault.job.spec import Policy
+from firstfault.wire.peers import is_loopback, parse_address
+
+DEFAULT_MASTER_PORT = 29_500
+DEFAULT_RENDEZVOUS_PORT = 29_400
+
+# These tune parts of torchrun that have no counterpart here, and change nothing for the script.
+_WITHOUT_EFFECT = (
+    ("rdzv-backend",), ("rdzv-conf",), ("monitor-interval",), ("start-method",), ("local-addr",),
+    ("redirects", "-r"), ("tee", "-t"),
+)  # fmt: skip
+
+_Command = TypeVar("_Command", bound=Callable[..., Any])
+
+
+@dataclass(frozen=True)
+class Flags:
+    nnodes: int | None
+    nproc_per_node: int | None
+    node_rank: int | None
+    master_addr: str
+    master_port: int | None
+    standalone: bool
+    rdzv_endpoint: str | None
+    rdzv_id: str
+    max_restarts: int
+    module: bool
+    no_python: bool
+    role: str
+    log_dir: Path | None
+    local_ranks_filter: frozenset[int]
+    shutdown_timeout: float
+
+    @classmethod
+    def of(cls, given: dict[str, Any]) -> "Flags":
+        flags = cls(**given)
+        if flags.module and flags.no_python:
+            raise click.UsageError("--module needs Python, so it does not go with --no-python")
+        return flags
+
+    def place_on_loopback(self) -> tuple[int, int | None]:
+        """This command's node, and the master port unless any free one will do."""
+        nodes, node = self.nnodes or 1, self.node_rank
+        if (node or 0) >= nodes:
+            raise click.UsageError(f"--node-rank must be below --nnodes, which is {nodes}")
+        if self.standalone and nodes > 1:
+            raise click.UsageError("--standalone is for one node; see --local-hosts")
+        if nodes == 1:
+            return 0, None if self.standalone else self.master_port
+        host, port = self.master_addr, self.master_port or DEFAULT_MASTER_PORT
+        if self.rdzv_endpoint:
+            host, port = parse_address(self.rdzv_endpoint, DEFAULT_RENDEZVOUS_PORT)
+        if not is_loopback(host):
+            raise click.UsageError(
+                f"{host} is not a loopback address, and several machines need credentials: "
+                "run `firstfault init`, start the coordinators, and pass --config"
+            )
+        if node is None:
+            raise click.UsageError("with --nnodes above 1, give each command its --node-rank")
+        return node, port
+
+
+def _nodes(_: click.Context, __: click.Parameter, text: str | None) -> int | None:
+    if text is None:
+        return None
+    least, _colon, most = text.partition(":")
+    if not least.isdecimal() or int(least) < 1 or most not in ("", least):
+        raise click.BadParameter("should be one positive number; a job here has a fixed size")
+    return int(least)
+
+
+def _processes(_: click.Context, __: click.Parameter, text: str | None) -> int | None:
+    if text is None or (text.isdecimal() and int(text) > 0):
+        return int(text) if text else None
+    if text not in ("auto", "cpu", "gpu"):
+        raise click.BadParameter("should be a positive number, auto, cpu or gpu")
+    devices = _devices() if text != "cpu" else 0
+    if text == "gpu" and not devices:
+        raise click.BadParameter("PyTorch sees no GPU")
+    return devices or len(os.sched_getaffinity(0))
+
+
+def _devices() -> int:
+    try:
+        import torch
+    except ImportError:
+        raise click.BadParameter("counting GPUs needs torch; give a number") from None
+    return int(torch.cuda.device_count())
+
+
+def _ranks(_: click.Context, __: click.Parameter, text: str | None) -> frozenset[int]:
+    try:
+        return frozenset(map(int, text.split(","))) if text else frozenset()
+    except ValueError:
+        raise click.BadParameter("should be local ranks, such as 0,1") from None
+
+
+def _option(name: str, *short: str, **settings: Any) -> Callable[[_Command], _Command]:
+    key = name.replace("-", "_")
+    spellings = dict.fromkeys([f"--{name}", f"--{key}", *short])
+    return click.option(*spellings, key, envvar=f"PET_{key.upper()}", **settings)
+
+
+def torchrun_options(command: _Command) -> _Command:
+    options: list[Callable[[_Command], _Command]] = [
+        _option("nnodes", callback=_nodes, metavar="N", help="Hosts in the job.  [default: 1]"),
+        _option(
+            "nproc-per-node",
+            callback=_processes,
+            metavar="N|auto|cpu|gpu",
+            help="Ranks on each.  [default: 1]",
+        ),
+        _option("node-rank", type=click.IntRange(0), help="Which of the hosts this is."),
+        _option("master-addr", default="127.0.0.1", help="Loopback, unless there is a --config."),
+        _option("master-port", type=click.IntRange(1, 65_000), help="The first of a row of ports."),
+        _option("standalone", is_flag=True, help="One host, on any free ports."),
+        _option("rdzv-endpoint", metavar="HOST:PORT", help="The same as the master's."),
+        _option("rdzv-id", default="job", help="The job's name."),
+        _option(
+            "max-restarts",
+            type=click.IntRange(0),
+            default=Policy().max_full_restarts,
+            help="Full restarts before giving up.",
+        ),
+        _option("module", "-m", is_flag=True, help="SCRIPT is a module's name."),
+        _option("no-python", is_flag=True, help="SCRIPT is a program."),
+        _option("role", default="default", help="Given to the ranks as ROLE_NAME."),
+        _option("log-dir", type=click.Path(path_type=Path), help="Where the run's folder goes."),
+        _option("local-ranks-filter", callback=_ranks, help="Show only these ranks' output."),
+        _option(
+            "shutdown-timeout",
+            type=click.FloatRange(0),
+            default=30.0,
+            help="Seconds from SIGTERM to SIGKILL.",
+        ),
+        *(_option(*names, hidden=True, expose_value=False) for names in _WITHOUT_EFFECT),
+    ]
+    for option in reversed(options):
+        command = option(command)
+    return command

@@ -1,0 +1,1 @@
+"""`firstfault run`: one script, from launch to its end, in the foreground."""

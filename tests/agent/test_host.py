@@ -1,0 +1,276 @@
+"""Real agents, with real ranks, sockets and files, against a scripted coordinator."""
+
+import os
+import signal
+import socket
+import sys
+from contextlib import asynccontextmanager, suppress
+
+import psutil
+import pytest
+import uvloop
+
+from firstfault.agent.host import HostAgent
+from firstfault.agent.launch import Subprocesses
+from firstfault.agent.setup import Paths, Seams
+from firstfault.config.cluster import Config
+from firstfault.config.loading import validate
+from firstfault.evidence.batch import Batch, unseal
+from firstfault.job.view import View
+from firstfault.wire.credentials import write_credentials
+from firstfault.wire.frames import frame
+from firstfault.wire.messages import Ack, Ask, Heartbeat
+from firstfault.wire.network import Accept, Network
+from firstfault.wire.peers import Address, Peer
+from firstfault.wire.tls import CredentialsError
+from tests.agent.driver import XID_79, orders
+from tests.wire.waiting import until
+
+# It waits in an operation for ever, and prints each view that it is given.
+RANK = """
+import os, select, time
+from firstfault.agent.client import RankClient
+from firstfault.agent.contract import Progress
+from firstfault.agent.seat import Seat
+from firstfault.evidence.positions import Op
+client = RankClient(Seat.from_environment())
+pending = (Op("dp@0:4:2", 1, "all_reduce"),)
+client.publish(Progress(0, 0, 1, "running", pending, {}, time.monotonic(), trained=True))
+while True:
+    print(f"pid {os.getpid()} of {os.environ['WORLD_SIZE']} has view {client.orders()[1].number}", flush=True)
+    select.select([client], [], [])
+"""
+
+
+def free_udp_address():
+    with socket.socket(type=socket.SOCK_DGRAM) as sock:
+        sock.bind(("127.0.0.1", 0))
+        return "{}:{}".format(*sock.getsockname())
+
+
+class Cluster:
+    def __init__(self, folder):
+        self.folder, self.acknowledging = folder, True
+        self.events, self.beats, self.agents = {}, {}, []
+
+    async def listen(self, secure, agent):
+        credentials = self.folder / "credentials" if secure else None
+        if credentials:
+            write_credentials(credentials, {"c0": "127.0.0.1"}, ["h0", "h1", "s0"])
+        network = Network(Peer("coordinator", "c0"), credentials)
+        accepts = {"host": Accept(Heartbeat | Batch)}
+        self.urgent, self.bulk = [
+            await network.listen(Address("127.0.0.1", 0), accepts, self.hear) for _ in range(2)
+        ]
+        ports = {
+            "port": self.urgent.address.port,
+            "bulk_ports": [self.bulk.address.port],
+            "api_port": 1,
+        }
+        tables = {
+            "credentials": credentials,
+            "coordinator": [{"name": "c0", **ports}],
+            "network": {"addresses": {host: free_udp_address() for host in ("h0", "h1", "s0")}},
+            "agent": agent,
+        }
+        self.config = validate(tables, Config)
+
+    def hear(self, connection, message):
+        if isinstance(message, Heartbeat):
+            self.beats[connection.peer.name] = message
+        elif self.acknowledging:
+            self.events.update({event.id: event for event in unseal(message)})
+            connection.send(
+                frame(Ack(message.incarnation, message.lane, (message.first,), {"c0": 1}))
+            )
+
+    async def start(self, host, command=(sys.executable, "-c", RANK), seams=None):
+        folder = self.folder / host
+        paths = Paths(folder / "state", folder / "run", folder / "kern.log")
+        agent = HostAgent(self.config, host, paths, Subprocesses(self.config, command), seams=seams)
+        self.beats.pop(host, None)
+        await agent.start()
+        self.agents.append(agent)
+        await until(lambda: host in self.beats)
+        return agent
+
+    def tell(self, host, message):
+        self.urgent.to(Peer("host", host)).send(frame(message))
+
+    def found(self, words):
+        return [event for event in self.events.values() if words in event.text]
+
+    def faults(self):
+        return [event for event in self.events.values() if event.fault]
+
+    def latest(self, host):
+        snapshots = [e for e in self.events.values() if e.host == host and e.snapshot]
+        return max(snapshots, key=lambda event: event.hlc) if snapshots else None
+
+    async def train(self):
+        agent = await self.start("h0")
+        self.tell("h0", orders())
+        await until(lambda: len(self.found("of 4 has view 0")) == 2)
+        return agent, {event.rank: int(event.text.split()[1]) for event in self.found("view 0")}
+
+
+@asynccontextmanager
+async def cluster_in(folder, secure=False, **agent):
+    cluster, before = Cluster(folder), set(psutil.Process().children())
+    await cluster.listen(secure, agent)
+    try:
+        yield cluster
+    finally:
+        for each in (*cluster.agents, cluster.urgent, cluster.bulk):
+            each.close()
+        for child in set(psutil.Process().children()) - before:
+            with suppress(psutil.NoSuchProcess):
+                child.kill()
+
+
+def test_ranks_get_each_view_and_are_replaced_by_their_next_generation(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            _, pids = await cluster.train()
+            cluster.tell("h0", orders(2, View(number=1)))
+            await until(lambda: len(cluster.found("has view 1")) == 2)
+
+            cluster.tell("h0", orders(3, View(number=2, epoch=1, regroup=2, lineage=1)))
+            await until(
+                lambda: (
+                    [(d.generation, d.phase) for d in cluster.beats["h0"].duties]
+                    == [(1, "training")]
+                )
+            )
+            assert not any(map(psutil.pid_exists, pids.values()))
+            assert not cluster.faults()
+            assert not list((tmp_path / "h0" / "run").glob("*-g0.*"))
+
+    uvloop.run(scenario())
+
+
+def test_a_successor_adopts_the_ranks_and_misses_nothing(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            kernel_log = tmp_path / "h0" / "kern.log"
+            kernel_log.parent.mkdir()
+            kernel_log.write_text(f"{XID_79}\n")
+            agent, pids = await cluster.train()
+            cluster.acknowledging = False
+            agent.feed(["spooled"])
+            agent.close()
+            with kernel_log.open("a") as log:
+                log.write("printed meanwhile\n")
+            os.kill(pids[0], signal.SIGKILL)
+            cluster.acknowledging = True
+
+            await cluster.start("h0")
+            cluster.tell("h0", orders(2, View(number=1)))
+            await until(
+                lambda: (
+                    cluster.faults() and cluster.found("has view 1") and cluster.found("spooled")
+                )
+            )
+            assert [(e.fault.cause, e.fault.ranks) for e in cluster.faults()] == [("killed", (0,))]
+            assert [event.text.split()[1] for event in cluster.found("has view 1")] == [
+                str(pids[1])
+            ]
+            await until(lambda: cluster.found("meanwhile"))
+            assert len(cluster.found("meanwhile")) == 1 and len(cluster.found("has view 0")) == 2
+
+            os.kill(pids[1], signal.SIGKILL)
+            await until(lambda: len(cluster.faults()) == 2)
+
+    uvloop.run(scenario())
+
+
+def test_a_stopped_rank_is_not_shown_waiting_for_its_peers(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            _, pids = await cluster.train()
+            os.kill(pids[1], signal.SIGSTOP)
+
+            def waiting():
+                event = cluster.latest("h0")
+                return event and [bool(position.pending) for position in event.snapshot.positions]
+
+            await until(lambda: waiting() == [True, False])
+
+    uvloop.run(scenario())
+
+
+def test_a_command_that_cannot_run_is_a_fault_that_says_why(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            await cluster.start("h0", command=[str(tmp_path / "missing")])
+            cluster.tell("h0", orders())
+            await until(cluster.faults)
+            assert "No such file or directory" in cluster.faults()[0].text
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("secure", [False, True], ids=["plain", "encrypted"])
+def test_probes_tell_an_answer_from_a_dead_agent_and_a_dead_path(tmp_path, secure):
+    async def scenario():
+        async with cluster_in(tmp_path, secure) as cluster:
+            blocked = set()
+            await cluster.start("h0", seams=Seams(gate=lambda peer, _: peer.name not in blocked))
+            target = await cluster.start("s0")
+            target.feed([XID_79])
+            with socket.socket(type=socket.SOCK_DGRAM) as sock:
+                for junk in (b"", b"junk", os.urandom(2000)):
+                    sock.sendto(junk, cluster.config.network.probe_address("s0"))
+
+            def result_is(expected):
+                cluster.tell("h0", Ask(relay=("s0",)))
+                event = cluster.latest("h0")
+                return event and [probe.result for probe in event.snapshot.probes] == [expected]
+
+            await until(lambda: result_is("answered"))
+            assert cluster.latest("h0").relayed[0].text == XID_79
+            target.close()
+            await until(lambda: result_is("refused"))
+            blocked.add("s0")
+            await until(lambda: result_is("silent"))
+
+    uvloop.run(scenario())
+
+
+def test_probes_beyond_loopback_need_credentials(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            cluster.config.network.addresses["h0"] = "h0.invalid"
+            with pytest.raises(CredentialsError, match="not a loopback address"):
+                await cluster.start("h0")
+
+    uvloop.run(scenario())
+
+
+def test_an_idle_host_is_as_healthy_as_its_check_says(tmp_path):
+    async def scenario():
+        check = ["test", "-e", str(tmp_path / "sound; true")]
+        async with cluster_in(tmp_path, health_check=check, health_interval_s=0.05) as cluster:
+            await cluster.start("s0")
+            cluster.tell("s0", orders())
+            await until(lambda: cluster.beats["s0"].begun)
+            assert not cluster.beats["s0"].healthy
+            (tmp_path / "sound; true").touch()
+            await until(lambda: cluster.beats["s0"].healthy)
+            (tmp_path / "sound; true").unlink()
+            await until(lambda: not cluster.beats["s0"].healthy)
+
+    uvloop.run(scenario())
+
+
+def test_closing_an_agent_leaves_no_descriptor_open(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            (await cluster.start("h1")).close()
+            await until(lambda: not cluster.urgent.connections and not cluster.bulk.connections)
+            before = psutil.Process().num_fds()
+            agent, _ = await cluster.train()
+            agent.close()
+            await until(lambda: psutil.Process().num_fds() <= before)
+
+    uvloop.run(scenario())

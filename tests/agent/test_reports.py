@@ -1,0 +1,164 @@
+"""When the core reports its host, and what it says."""
+
+import pytest
+
+from firstfault.agent.contract import Datagram, Ping, Pong
+from firstfault.job.view import View
+from firstfault.wire.messages import Ask
+from tests.agent.driver import ALL_REDUCE, PORT_DOWN, PORT_UP, XID_79, Driver, orders
+
+
+def stillness(driver, rank=0):
+    return [round(snapshot.positions[rank].still_s, 2) for snapshot in driver.snapshots()]
+
+
+def test_a_training_host_sends_heartbeats_and_nothing_else():
+    driver = Driver.training()
+    driver.wait(60)
+    assert driver.events() == driver.events("bulk") == []
+    assert [(duty.replica, duty.phase, duty.step) for duty in driver.beat.duties] == [
+        (0, "training", 3)
+    ]
+
+
+def test_a_blocked_rank_is_reported_at_each_threshold_and_when_it_moves():
+    driver = Driver.training()
+    driver.block(0)
+    driver.wait(70)
+    assert stillness(driver) == [1.0, 50.0, 60.0]
+    assert driver.snapshots()[0].positions[0].pending == (ALL_REDUCE,)
+    assert driver.beat.reported == driver.events()[-1].seq
+
+    driver.moving.add(0)
+    driver.wait(5)
+    assert [event.kind for event in driver.events()] == ["stall", "stall", "stall", "moving"]
+
+
+def test_ranks_that_stall_together_share_a_report_that_is_early_for_neither():
+    driver = Driver.training()
+    driver.block(0)
+    driver.now_s += 0.02
+    driver.block(1)
+    driver.wait(2)
+    (snapshot,) = driver.snapshots()
+    assert all(position.still_s >= 1.0 for position in snapshot.positions)
+
+
+@pytest.mark.parametrize("declared", [{"allowed_s": 30.0}, {"state": "ready"}])
+def test_declared_stillness_is_no_stall(declared):
+    driver = Driver.training()
+    driver.block(0, **declared)
+    driver.wait(30.9)
+    assert driver.events() == []
+
+
+def test_a_failed_rank_is_reported_at_once_and_again_when_overdue():
+    driver = Driver.training()
+    driver.block(0, state="failed", noticed=True)
+    driver.do("on_progress")
+    assert stillness(driver) == [0.0]
+    driver.wait(55)
+    assert stillness(driver) == [0.0, 50.0]
+
+
+def test_the_agents_own_pause_is_not_stillness_but_a_long_one_is_an_outage():
+    driver = Driver.training()
+    driver.block(0)
+    driver.now_s += 55
+    driver.do("tick")
+    (snapshot,) = driver.snapshots()
+    assert snapshot.positions[0].still_s < 0.5
+    assert (snapshot.outage.kind, round(snapshot.outage.lasted_s)) == ("paused", 55)
+
+    driver.publish(0, step=4)
+    driver.wait(1.5)
+    assert driver.snapshots()[-1].outage is None
+
+
+def test_a_hang_that_ends_after_the_limit_is_an_outage():
+    driver = Driver.training()
+    driver.block(0, pending=())
+    driver.wait(52)
+    driver.moving.add(0)
+    driver.wait(1)
+    assert driver.snapshots()[-1].outage.kind == "hang"
+
+
+def test_a_rank_left_behind_by_a_new_view_is_reported_again():
+    driver = Driver.training()
+    driver.block(0, pending=())
+    driver.wait(2)
+    driver.do("on_message", "c1", orders(2, View(number=1, epoch=1, regroup=1)))
+    driver.wait(2)
+    last = driver.snapshots()[-1]
+    assert (last.view, round(last.view_age_s, 2), last.positions[0].view) == (1, 0.5, 0)
+
+
+def test_a_port_is_reported_down_at_each_threshold_and_up():
+    driver = Driver.training()
+    driver.do("on_lines", [PORT_DOWN, PORT_DOWN])
+    assert not driver.beat.healthy
+    driver.wait(65)
+    driver.do("on_lines", [PORT_UP])
+    downs = [snapshot.port_down_s for snapshot in driver.snapshots()]
+    assert downs == [0.0, pytest.approx(50), pytest.approx(60), None]
+    assert driver.snapshots()[-1].outage.kind == "port_down"
+    assert driver.beat.healthy and not driver.faults()
+
+
+def test_a_port_that_the_job_trains_without_is_forgotten():
+    driver = Driver.training()
+    driver.do("on_lines", [PORT_DOWN])
+    for step in range(4, 9):
+        driver.publish(0, step=step)
+        driver.publish(1, step=step)
+        driver.wait(0.5)
+    assert driver.snapshots()[-1].port_down_s is None
+
+
+def test_asking_for_a_report_again_gives_none_until_a_rank_moves():
+    driver = Driver.training()
+    driver.moving.clear()
+    for _ in range(3):
+        driver.do("on_message", "c0", Ask(report=True))
+        driver.wait(0.1)
+    assert len(driver.snapshots()) == 1
+    driver.publish(0)
+    driver.do("on_message", "c0", Ask(report=True))
+    assert len(driver.snapshots()) == 2
+
+
+def probes(driver):
+    return [[(p.host, p.result, round(p.for_s, 1)) for p in s.probes] for s in driver.snapshots()]
+
+
+def test_a_silent_target_is_probed_past_the_ask_and_its_age_runs_from_the_first_ping():
+    driver = Driver.training()
+    driver.do("on_message", "c0", Ask(probe=("h1",)))
+    driver.wait(61)
+    assert probes(driver) == [[("h1", "silent", age)] for age in (0.5, 50.0, 60.0)]
+
+
+def test_results_are_reported_once_all_are_in_and_withdrawn_when_the_ask_lapses():
+    driver = Driver.training()
+    driver.do("on_message", "c0", Ask(probe=("h1", "s0")))
+    for _ in range(12):
+        driver.do("on_datagram", "h1", Pong(0))
+        driver.do("on_refused", "s0")
+        driver.wait(0.25)
+    assert probes(driver) == [[("h1", "answered", 0.0), ("s0", "refused", 0.0)], []]
+
+
+def test_a_host_that_no_coordinator_hears_testifies_through_its_prober():
+    cut_off, prober = Driver.training(), Driver(host="s0")
+    cut_off.do("on_lines", [XID_79])
+    prober.do("on_message", "c0", Ask(relay=("h0",)))
+    assert prober.of(Datagram) == [Datagram("h0", Ping(relay=True))]
+
+    cut_off.do("on_datagram", "s0", Ping(relay=True))
+    for _ in range(2):
+        prober.do("on_datagram", "h0", cut_off.of(Datagram)[-1].message)
+        prober.wait(0.1)
+    (event,) = prober.events()
+    assert event.relayed == tuple(cut_off.faults())
+    assert event.hlc > event.relayed[0].hlc  # though the prober's wall clock is 2 s behind

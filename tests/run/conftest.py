@@ -1,0 +1,80 @@
+import re
+import signal
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+import pytest
+
+from firstfault.cli.connect import connect
+from firstfault.recovery import records
+
+PATIENCE_S = 120
+
+
+def until(find):
+    deadline = time.monotonic() + PATIENCE_S
+    while not (found := find()):
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+    return found
+
+
+class Run:
+    """One `firstfault run` command."""
+
+    def __init__(self, folder: Path, arguments):
+        folder.mkdir()
+        self.folder = folder
+        with (folder / "output").open("wb") as output:
+            command = [sys.executable, "-m", "firstfault", "run", "--log-dir", folder, *arguments]
+            self.process = subprocess.Popen(list(map(str, command)), stdout=output, stderr=output)
+
+    @property
+    def output(self):
+        return (self.folder / "output").read_text()
+
+    def pids(self, rank):
+        return [int(pid) for pid in re.findall(rf"rank {rank} trains as pid (\d+)", self.output)]
+
+    def records(self):
+        client = connect(next(self.folder.glob("*/firstfault.toml")), (), None)
+        try:
+            return [entry.record for entry in client.entries(0)]
+        finally:
+            client.close()
+
+    def verdicts(self):
+        return [r.verdict for r in self.records() if isinstance(r, records.Ruling)]
+
+    def plans(self):
+        return list(filter(None, map(records.plan_of, self.records())))
+
+    def wait(self):
+        return self.process.wait(PATIENCE_S)
+
+    def end(self):
+        if self.process.poll() is None:
+            children = psutil.Process(self.process.pid).children(recursive=True)
+            self.process.kill()
+            self.process.wait()
+            for child in children:
+                with suppress(psutil.NoSuchProcess):
+                    child.send_signal(signal.SIGKILL)
+
+
+@pytest.fixture
+def run(tmp_path):
+    runs = []
+
+    def start(*arguments):
+        runs.append(Run(tmp_path / f"run{len(runs)}", arguments))
+        return runs[-1]
+
+    yield start
+    for each in runs:
+        each.end()
+        print(each.output)

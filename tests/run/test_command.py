@@ -1,0 +1,110 @@
+"""`firstfault run` as a launcher. These scripts do not need torch."""
+
+import json
+import signal
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from firstfault.cli.main import main
+from tests.run.conftest import until
+
+
+def script(folder, text):
+    path = folder / "train.py"
+    path.write_text(text)
+    return path
+
+
+@pytest.mark.processes
+def test_ranks_get_torchruns_variables_and_their_own_arguments(run, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text("import os; os.environ['SITE'] = 'ran'")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    path = script(
+        tmp_path,
+        "import json, os, sys\n"
+        "names = 'RANK LOCAL_RANK GROUP_RANK WORLD_SIZE LOCAL_WORLD_SIZE SITE MASTER_ADDR'.split()\n"
+        "print(json.dumps([*map(os.environ.get, names), *sys.argv[1:], 'torch' in sys.modules]))\n"
+        "print('\\x1b]0;title\\x07')",
+    )
+    job = run(
+        "--standalone", "--nproc_per_node=2", "--local-hosts=2", "--tee=3", path, "--nnodes", "$x y"
+    )
+
+    assert job.wait() == 0
+    seen = sorted(json.loads(line) for line in job.output.splitlines() if line.startswith('["'))
+    assert seen == [
+        [
+            str(rank),
+            str(rank % 2),
+            str(rank // 2),
+            "4",
+            "2",
+            "ran",
+            "127.0.0.1",
+            "--nnodes",
+            "$x y",
+            False,
+        ]
+        for rank in range(4)
+    ]
+    assert "\x1b" not in job.output
+
+
+@pytest.mark.processes
+def test_a_script_that_always_fails_is_restarted_as_often_as_asked(run, tmp_path):
+    path = script(tmp_path, "print('trying')\nraise ValueError('bad flag')")
+    job = run("--max-restarts=1", path)
+
+    assert job.wait() == 1
+    assert job.output.count("trying") == 2
+    assert "giving up" in job.output
+
+
+@pytest.mark.processes
+def test_sigterm_reaches_the_ranks_and_leaves_nothing_behind(run, tmp_path):
+    path = script(
+        tmp_path,
+        "import os, signal, time\n"
+        "signal.signal(signal.SIGTERM, lambda *_: print('saving'))\n"
+        "print(f\"rank {os.environ['RANK']} trains as pid {os.getpid()}\")\n"
+        "time.sleep(600)",
+    )
+    job = run("--nproc-per-node=2", "--shutdown-timeout=2", path)
+    pids = until(lambda: job.pids(0) and job.pids(1) and job.pids(0) + job.pids(1))
+
+    job.process.send_signal(signal.SIGTERM)
+
+    assert job.wait() == 128 + signal.SIGTERM
+    assert job.output.count("saving") == 2 and "Verdict" not in job.output
+    assert not any(Path(f"/proc/{pid}").exists() for pid in pids)
+
+
+@pytest.mark.parametrize(
+    ("flags", "cause"),
+    [
+        (["--nnodes=1:4"], "fixed size"),
+        (["--nproc-per-node=0"], "positive number"),
+        (["--nnodes=2"], "--node-rank"),
+        (["--nnodes=2", "--node-rank=2"], "below --nnodes"),
+        (["--nnodes=2", "--node-rank=0", "--master-addr=h0.invalid"], "need credentials"),
+        (["--nproc-per-node=3", "--tp=2"], "does not divide 3 ranks"),
+        (["--rdzv-id=a b"], "job.name"),
+        (["--collective-timeout=nan"], "collective_timeout_s"),
+        (["--config=missing.toml"], "cannot be read"),
+        (["missing.py"], "no script"),
+    ],
+)
+def test_a_mistake_is_named_before_anything_starts(tmp_path, flags, cause):
+    arguments = ["run", "--log-dir", str(tmp_path / "logs"), *flags, str(script(tmp_path, ""))]
+    result = CliRunner().invoke(main, arguments)
+    assert result.exit_code in (1, 2) and cause in result.output
+    assert not (tmp_path / "logs").exists()
+
+
+def test_an_unchanged_script_is_not_run_as_an_elastic_job(tmp_path):
+    config = tmp_path / "firstfault.toml"
+    config.write_text('[[coordinator]]\nname = "c0"\n[job]\nhosts = "h0"\n')
+    result = CliRunner().invoke(main, ["run", "--config", str(config), str(script(tmp_path, ""))])
+    assert result.exit_code == 2 and "job.elastic = false" in result.output
