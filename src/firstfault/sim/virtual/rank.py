@@ -5,7 +5,6 @@ from __future__ import annotations
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
-from firstfault.agent.contract import METRIC_PREFIX
 from firstfault.job.view import View
 from firstfault.logs.classify import classify
 from firstfault.rank import checkpoints
@@ -92,9 +91,6 @@ class RankProcess(Process):
                 self._log(effect.text, effect.epoch)
             case effects.Applied():
                 world.observer.applied(effect)
-                if world.topology.shard(self.rank) == 0:
-                    figures = f"step={effect.step} took_s={effect.took_s:.3f}"
-                    host.print([METRIC_PREFIX + figures], self)
                 if effect.view != self._applied_view:
                     self._applied_view = effect.view
                     host.nudge_agent()
