@@ -11,11 +11,11 @@ from collections.abc import Sequence
 
 from firstfault.attribution import collectives, records
 from firstfault.attribution.case import Case, Claim, Rule, name_hosts, name_op, name_ranks
-from firstfault.attribution.graph import Node
 from firstfault.attribution.network import WITNESSES_NEEDED
 from firstfault.attribution.verdict import Link, Outcome
 from firstfault.evidence.events import Event
 from firstfault.evidence.positions import Op, Position
+from firstfault.job import channels
 
 MAX_CANDIDATES = 16  # hosts; a longer list is no better than none
 # One member can finish these before another has begun.
@@ -47,9 +47,9 @@ def own_records(case: Case) -> None:
             named = event.host in case.blamed or event.host in excused
             if event.fault and event.fault.cause == cause and not named:
                 rule = "own_exception" if cause == "exception" else "fatal_record"
-                case.claim(records._claim(case, rule, event, []))
+                case.claim(records.record_claim(case, rule, event, []))
     for events in shared:
-        case.claim(records._job_wide(case, events[0], _failed_ranks(case, events)))
+        case.claim(records.job_wide_claim(case, events[0], _failed_ranks(case, events)))
 
 
 def silent_host(case: Case) -> None:
@@ -112,18 +112,20 @@ def left_behind(case: Case) -> None:
         for channel, seq in position.done.items():
             if channel not in completed or seq > completed[channel][0]:
                 completed[channel] = seq, position.rank
-    earlier = set(case.blamed)
-    for node in case.graph.sinks:
+    dead = {host for claim in case.claims if claim.rule != "hang" for host in claim.hosts}
+    if _link_errors(case):
+        return  # a path that fails half-way through an operation leaves healthy members behind
+    for node in case.graph.nodes:
         behind = {
             waiter.rank: op
             for waiter in node.waiters
             for op in reversed(waiter.pending)
             if op.seq <= completed.get(op.channel, (0, 0))[0] and needs_every_member(op.name)
         }
-        # A member that dies half-way leaves healthy ones behind too.
-        if behind and earlier.isdisjoint(case.hosts_in(node)) and not _link_errors(case):
+        # So does a member that dies half-way.
+        if behind and dead.isdisjoint(case.hosts_in(node)):
             op = next(iter(behind.values()))
-            case.claim(_left_behind(case, node, sorted(behind), op, completed[op.channel][1]))
+            case.claim(_left_behind(case, sorted(behind), op, completed[op.channel][1]))
 
 
 def failed_link(case: Case) -> None:
@@ -224,12 +226,11 @@ def _is_job_wide(case: Case, events: Sequence[Event]) -> bool:
     hosts = {event.host for event in events}
     if len(hosts) == 1:
         return len(failed) == facts.job.ranks > 1 and all(event.rank >= 0 for event in events)
-    twins = facts.topology.twins(min(failed, default=0)) or range(facts.job.ranks)
-    waited = sum(
-        twin not in failed and facts.host(twin) not in hosts and bool(case.graph.node_of[twin])
-        for twin in twins
-    )
-    return sum(twin in failed for twin in twins) > waited or not case.graph.nodes
+    first = min(failed, default=0)
+    twins = [t for t in facts.topology.twins(first) if facts.host(t) != facts.host(first)]
+    alike = sum(facts.host(twin) in hosts for twin in twins)
+    waited = sum(facts.host(t) not in hosts and bool(case.graph.node_of[t]) for t in twins)
+    return alike > waited or not waited or 2 * len(hosts) > len(facts.job.hosts)
 
 
 def _is_shared(case: Case) -> bool:
@@ -238,12 +239,19 @@ def _is_shared(case: Case) -> bool:
 
 def _missed(case: Case, idle: Sequence[Position]) -> dict[int, Op]:
     """For each of these ranks, an operation that another has entered and it has not."""
-    ranks = {position.rank for position in idle}
+    done = {position.rank: position.done for position in idle}
+    ranks = set(done)
     missed: dict[int, Op] = {}
     # The smallest collective reads best: a send's number is not the job's own.
     for node in sorted(case.graph.nodes, key=lambda n: (">" in n.op.channel, len(n.blockers))):
         for rank in ranks.intersection(node.blockers):
             missed.setdefault(rank, node.op)
+    if unmissed := ranks - set(missed):  # its peers may be held up earlier, by a second fault
+        queued = (op for node in case.graph.nodes for w in node.waiters for op in w.pending[1:])
+        for op in dict.fromkeys(op for op in queued if ">" not in op.channel):
+            for rank in unmissed.intersection(channels.members(op.channel)):
+                if done[rank].get(op.channel, 0) < op.seq:
+                    missed.setdefault(rank, op)
     return missed
 
 
@@ -251,11 +259,11 @@ def _link_errors(case: Case) -> list[Event]:
     return [event for event in case.facts.events if event.role == "link"]
 
 
-def _left_behind(case: Case, node: Node, ranks: list[int], op: Op, peer: int) -> Claim:
+def _left_behind(case: Case, ranks: list[int], op: Op, peer: int) -> Claim:
     facts = case.facts
     hosts, peer_host = facts.hosts(ranks), facts.host(peer)
     # Where most members are stuck, the few that finished may only have been lucky.
-    few = len(ranks) <= max(2, len(node.finished)) or len(hosts) == 1
+    few = len(ranks) <= max(2, len(channels.members(op.channel)) // 2) or len(hosts) == 1
     stuck = f"rank {ranks[0]} on {hosts[0]} never finished {name_op(op)}"
     finished = f"rank {peer} on {peer_host} completed it"
     return Claim(
@@ -269,7 +277,7 @@ def _left_behind(case: Case, node: Node, ranks: list[int], op: Op, peer: int) ->
             Link("absence", hosts[0], stuck, facts.cite(hosts[0]), ranks[0], op),
             Link("twin", peer_host, finished, facts.cite(peer_host), peer, op),
         ],
-        sinks=[node],
+        ends=ranks,
         check="" if few else "Test their GPUs, and the paths between them.",
     )
 

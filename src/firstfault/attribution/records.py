@@ -19,7 +19,7 @@ def fatal_record(case: Case) -> None:
     for cause in ("device", "lost", "killed"):  # a dead GPU also kills its rank
         for event in case.facts.faults:
             if event.fault and event.fault.cause == cause and event.host not in case.blamed:
-                case.claim(_claim(case, "fatal_record", event, []))
+                case.claim(record_claim(case, "fatal_record", event, []))
 
 
 def own_exception(case: Case) -> None:
@@ -44,9 +44,9 @@ def own_exception(case: Case) -> None:
         alone = len(alike) <= facts.job.ranks_per_host and len(facts.hosts(alike)) == 1
         if twins.mostly_alike or (twins.all_held and not twins.ahead and not alone):
             job_wide.add(_signature(event))
-            case.claim(_job_wide(case, event, sorted(alike)))
+            case.claim(job_wide_claim(case, event, sorted(alike)))
         elif twins.ahead or twins.all_held:
-            case.claim(_claim(case, "own_exception", event, twins.links))
+            case.claim(record_claim(case, "own_exception", event, twins.links))
         else:
             case.leads.append(Lead((event.host,), f"rank {rank} raised; its twins may too"))
 
@@ -55,7 +55,7 @@ def _signature(event: Event) -> str:
     return event.fault.signature if event.fault else ""
 
 
-def _claim(case: Case, rule: str, event: Event, links: list[Link]) -> Claim:
+def record_claim(case: Case, rule: str, event: Event, links: list[Link]) -> Claim:
     facts, cause = case.facts, event.fault.cause if event.fault else "device"
     same_host = [each for each in facts.faults if each.host == event.host and each.fault]
     named = {rank for each in same_host if each.fault for rank in each.fault.ranks}
@@ -94,7 +94,7 @@ def _not_victims(case: Case, event: Event) -> list[int]:
     return ends
 
 
-def _job_wide(case: Case, event: Event, ranks: list[int]) -> Claim:
+def job_wide_claim(case: Case, event: Event, ranks: list[int]) -> Claim:
     hosts = case.facts.hosts(ranks)
     return Claim(
         rule="shared_exception",
