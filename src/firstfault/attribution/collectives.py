@@ -4,6 +4,7 @@ All but `mismatch` are rules of last resort. A crash elsewhere can leave a healt
 in an operation that its peers completed, so they apply only when nothing else can be the cause.
 """
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 
@@ -14,6 +15,7 @@ from firstfault.evidence.positions import Position
 
 MAX_CYCLE_HOSTS = 8  # a larger cycle says nothing about any one host
 PATIENCE_TIMEOUTS = 3  # how long the job may be stuck before it is given up on without a root
+MAX_WAIT_S = 55.0  # but operators hear of it within a minute
 
 
 def mismatch(case: Case) -> None:
@@ -58,22 +60,10 @@ def missing_reports(case: Case) -> None:
         return
     hosts = facts.hosts(ranks)
     awaiting = [node for node in case.graph.nodes if not set(ranks[:64]).isdisjoint(node.blockers)]
-    overdue = all(facts.overdue(waiter) for node in awaiting for waiter in node.waiters)
-    if overdue:
+    if all(facts.overdue(waiter) for node in awaiting for waiter in node.waiters):
         case.want_report.update(hosts)
-    if overdue and case.unexplained and all(_agent_is_down(case, host) for host in hosts):
-        text = f"{hosts[0]} is up, but its agent is down, so its ranks cannot be seen"
-        case.claim(
-            Claim(
-                rule="mute_host",
-                outcome="attributed" if len(hosts) == 1 else "ambiguous",
-                summary=f"all waiting ends at {name_hosts(hosts)}, where no agent runs",
-                hosts=hosts,
-                links=[Link("absence", hosts[0], text)],
-                ends=ranks,
-                check="" if len(hosts) == 1 else "Start their agents, which will report the ranks.",
-            )
-        )
+    if unheard := [host for host in hosts if host in facts.silences]:
+        case.leads.append(Lead((), f"no agent reports the ranks on {name_hosts(unheard)}"))
     elif not case.leads:
         case.leads.append(Lead((), f"{name_hosts(hosts)} may still be moving"))
 
@@ -134,8 +124,9 @@ def no_root(case: Case) -> None:
     """The job has been stuck for several time-outs, and the evidence has not settled."""
     facts, timing = case.facts, case.facts.timing
     allowed_s = max((position.allowed_s for position in facts.positions if position), default=0.0)
-    patience_s = PATIENCE_TIMEOUTS * timing.collective_timeout_s + timing.step_s + allowed_s
-    if case.claims or not (facts.bundle.final or facts.bundle.stalled_s >= patience_s):
+    patience_s = PATIENCE_TIMEOUTS * timing.collective_timeout_s + timing.step_s
+    stalled_s = math.inf if facts.bundle.final else facts.bundle.stalled_s - allowed_s
+    if case.claims or stalled_s < min(patience_s, MAX_WAIT_S):
         return
     open_leads = "; ".join(
         f"{name_hosts(lead.hosts)}: {lead.because}" if lead.hosts else lead.because
@@ -146,6 +137,7 @@ def no_root(case: Case) -> None:
             rule="no_root",
             outcome="unattributed",
             summary="the job is stuck, and the evidence points at no host",
+            may_resume=stalled_s < patience_s,
             check=f"Still open: {open_leads}."
             if open_leads
             else "No rank reports what it waits on.",
@@ -201,9 +193,3 @@ def _paths_answer(case: Case, host: str) -> bool:
     facts = case.facts
     results = (facts.probes.get(target, {}).get(host) for target in case.want_probe.get(host, ()))
     return facts.bundle.final or all(probe and probe.result != "silent" for probe in results)
-
-
-def _agent_is_down(case: Case, host: str) -> bool:
-    silence = case.facts.silences.get(host)
-    results = {probe.result for probe in case.facts.probes.get(host, {}).values()}
-    return silence is not None and case.facts.past_limit(silence.for_s) and results == {"refused"}

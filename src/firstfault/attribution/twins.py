@@ -44,7 +44,8 @@ def compare_with_twins(
             link = Link("twin", host, text, facts.cite(host), rank=twin)
             return Twins(True, mostly_alike, False, [link])
         # A crashed twin whose record is still on its way may turn out to be alike.
-        all_held &= bool(theirs and facts.held(theirs) and theirs.state != "crashed")
+        joining = theirs is not None and theirs.state in ("loading", "ready")
+        all_held &= joining or bool(theirs and facts.held(theirs) and theirs.state != "crashed")
     if not all_held and not mostly_alike:
         stride = max(1, len(others) // TWINS_ASKED)
         case.want_report.update(facts.hosts(others[::stride]))
@@ -53,6 +54,8 @@ def compare_with_twins(
 
 def _is_ahead(case: Case, theirs: Position, ours: Position, by_peers: bool) -> bool:
     if not by_peers:
+        if progress(theirs) == progress(ours):  # it went on waiting where this one raised
+            return ours.state == "crashed" and theirs.state == "failed" and bool(ours.pending)
         return progress(theirs) > progress(ours) and theirs.state not in ("loading", "ready")
     # Peers run other code, so counts do not compare. One is ahead if it waits for this rank.
     node = case.graph.node_of[theirs.rank]

@@ -59,7 +59,7 @@ class Decider:
         self._draft_since_s = inf
         self._think_at_s = now.mono_s
         self._rested_at_s = now.mono_s
-        self._stall: tuple[tuple[int, int], float] = (0, 0), now.mono_s  # where, and since when
+        self._stall: tuple[tuple[int, ...], float] = (), now.mono_s  # where, and since when
         self._told_peers_at_s = -inf
         self._requests: dict[str, tuple[Request, str]] = {}
         self._refusals: dict[str, Refused] = {}
@@ -221,7 +221,7 @@ class Decider:
 
     def _examine(self, unheard_s: dict[str, float], now_s: float) -> Case | None:
         state, roster, watch = self.state, self._roster, self._watch
-        point = state.view.regroup, roster.step
+        point = state.view.regroup, roster.step, len(unheard_s)
         if point != self._stall[0] or not watch.stalled or watch.lagging_since_s:
             self._stall = point, now_s
         if not state.running or (watch.quiet and not unheard_s):

@@ -10,8 +10,6 @@ from firstfault.recovery.planner import Hold, Planner
 from firstfault.recovery.records import Plan, Record
 from firstfault.recovery.state import Incident, JobState
 
-# Redoing the step costs less than any plan, and may be all that these need.
-REGROUP_FIRST = frozenset(("gave_up", "mute_host"))
 # A process is gone, so the job cannot get over these by itself.
 BY_RECORD = frozenset(("fatal_record", "own_exception", "shared_exception"))
 MAX_SIT_OUTS = 3  # for one generation of a replica; after that the job waits for it
@@ -53,7 +51,8 @@ class Incidents:
     def _rule(self, case: Case, verdict: Verdict, now_s: float) -> Record:
         state = self._state
         evidence = bundles.encode(case.facts.bundle)
-        gentle = all(finding.rule in REGROUP_FIRST for finding in verdict.findings)
+        # Redoing the step costs less than any plan, and may be all that is needed.
+        gentle = all(finding.rule == "gave_up" for finding in verdict.findings)
         acting = not (state.paused or state.job.policy.observe_only)
         if gentle and acting and state.job.elastic and self.regrouped_at_step != self._roster.step:
             return records.Regroup(verdict.summary, evidence)
