@@ -21,6 +21,7 @@ from firstfault.evidence.positions import Op, Position, RankState
 from firstfault.job import channels
 
 MAX_ABSENT_MEMBERS = 64  # ranks with no dump that a group of unknown members is taken to hold
+MAX_PEERS_COMPARED = 8  # in each of a rank's groups
 
 
 class _Groups:
@@ -49,10 +50,39 @@ class _Groups:
 
 def positions(dumps: Mapping[int, Dump], world_size: int) -> dict[int, Position]:
     groups = _Groups(dumps, world_size)
-    return {rank: _position(dump, groups) for rank, dump in dumps.items()}
+    return {
+        rank: _position(dump, groups, [] if _is_only_background(dump, dumps) else dump.pending)
+        for rank, dump in dumps.items()
+    }
 
 
-def _position(dump: Dump, groups: _Groups) -> Position:
+def _is_only_background(dump: Dump, dumps: Mapping[int, Dump]) -> bool:
+    """Whether all that the rank has pending is asynchronous, so that it is not what stopped it.
+
+    The proof is a peer that has the very same operations pending, finished later ones all the
+    same, and went on to a collective of theirs that this rank never entered.
+    """
+    if not dump.pending:
+        return False
+    last = dump.pending[-1].record
+    if dump.last_finished < last and len(dump.pending) == 1 and dump.pending[0].pair is None:
+        return False  # the usual waiter, spared the search
+    ours = [(op.record, op.name, op.pair) for op in dump.pending]
+    for count in dump.counts:
+        members = channels.members(count.channel) if count.channel and not count.has_p2p else ()
+        for rank in members[:MAX_PEERS_COMPARED]:
+            peer = dumps.get(rank)
+            if peer is None or peer.last_finished < last or len(peer.pending) <= len(ours):
+                continue
+            alike = ours == [(op.record, op.name, op.pair) for op in peer.pending[: len(ours)]]
+            if alike and any(
+                op.group == count.group and op.seq > count.entered for op in peer.pending
+            ):
+                return True
+    return False
+
+
+def _position(dump: Dump, groups: _Groups, queued: list[Pending]) -> Position:
     done: dict[str, int] = {}
     channel_of: dict[str, str] = {}
     given_up: list[Count] = []
@@ -73,7 +103,7 @@ def _position(dump: Dump, groups: _Groups) -> Position:
         Op(channel_of[count.group], done[channel_of[count.group]] + 1, operation_name(count.name))
         for count in sorted(given_up, key=lambda count: count.order)
     ]
-    pending += [op for each in dump.pending if (op := _op(each, channel_of[each.group]))]
+    pending += [op for each in queued if (op := _op(each, channel_of[each.group]))]
     state: RankState = "running" if pending or dump.records_p2p else "terminated"
     return Position(dump.rank, 0, 0, 0, 0, state, tuple(pending), done, 0.0)
 

@@ -44,6 +44,7 @@ class Pending(Struct, array_like=True, gc=False):
     seq: int
     name: str
     pair: tuple[int, int] | None = None  # sender and receiver, as ranks within the group
+    record: int = 0  # counts all of the rank's operations
 
 
 class Dump(Struct, array_like=True, gc=False, tag="dump"):
@@ -54,12 +55,14 @@ class Dump(Struct, array_like=True, gc=False, tag="dump"):
     records_p2p: bool  # Gloo leaves out sends and receives, so a rank in one looks idle
     counts: list[Count]
     pending: list[Pending]  # oldest first, and only the oldest of each channel
+    last_finished: int  # the latest record known to have finished
 
 
 class _Entry(Struct, gc=False):
     process_group: tuple[str, str]
     profiling_name: str
     state: str
+    record_id: int = 0
     pg_id: int = -1
     collective_seq_id: int = 0
     seq_id: int = 0  # the one counter of PyTorch 2.3
@@ -117,13 +120,26 @@ def parse(data: bytes, path: str, rank: int) -> Dump:
             if entered > done and not entries:
                 pending.append(Pending(name, done + 1, "operation"))
     created_ns = min(max(entries[-1].time_created_ns, 0), 1 << 62) if entries else 0
-    return Dump(path, rank, world_size, created_ns, not gloo, list(counts.values()), pending)
+    listed = list(counts.values())
+    return Dump(path, rank, world_size, created_ns, not gloo, listed, pending, _finished(entries))
+
+
+def _finished(entries: list[_Entry]) -> int:
+    """A dump may list only pending entries. Then a gap in their numbers is a finished one."""
+    expected = entries[-1].record_id if entries else -1
+    for entry in reversed(entries):
+        if entry.record_id != expected or entry.state == "completed":
+            return expected
+        expected -= 1
+    return expected
 
 
 def _decode(data: bytes) -> _Trace:
     try:
         if is_pickle(data):
-            return msgspec.convert(_DataOnly(io.BytesIO(data)).load(), _Trace, strict=False)
+            # Given a stream with no peek(), the unpickler makes a call for every opcode.
+            stream = io.BufferedReader(io.BytesIO(data), len(data))
+            return msgspec.convert(_DataOnly(stream).load(), _Trace, strict=False)
         return _json.decode(data.removeprefix(BOM_UTF8))
     except Exception as error:  # a damaged pickle can raise almost anything
         raise BadDump(str(error) or type(error).__name__) from error
@@ -221,7 +237,8 @@ def _pending(
         seq = entry.collective_seq_id or entry.seq_id
         if entry.retired and seq <= last_completed:
             count.done = max(count.done, seq)
-        return None if entry.is_p2p or seq <= count.done else Pending(count.group, seq, name)
+        finished = entry.is_p2p or seq <= count.done
+        return None if finished else Pending(count.group, seq, name, None, entry.record_id)
     seq = entry.p2p_seq_id or entry.seq_id
     # Only the entry that closes a batch changes state. Its sends and receives stay "scheduled".
     if (batches and seq in batches) or (
@@ -229,7 +246,8 @@ def _pending(
     ):
         return None
     own, other = int(peers[1]), int(peers[3])
-    return Pending(count.group, seq, name, (own, other) if peers[2] == "->" else (other, own))
+    pair = (own, other) if peers[2] == "->" else (other, own)
+    return Pending(count.group, seq, name, pair, entry.record_id)
 
 
 def operation_name(profiling_name: str) -> str:

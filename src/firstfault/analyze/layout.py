@@ -23,7 +23,9 @@ MAX_RANKS_PER_HOST = 128  # tried when there is no job file
 _AXES = ("tp", "cp", "ep", "pp", "dp")
 _Size = Annotated[int, Meta(ge=1, le=MAX_RANKS)]
 _SEPARATORS = re.compile(r"[._-]")
-_ON_STAND_IN = re.compile(r" on host-of-rank(?:\d+|\[[\d,-]+\])(?: and [\d,]+ more hosts)?")
+_ON_STAND_IN = re.compile(
+    r" on (?:(?:, ?)?host-of-rank(?:\d+|\[[\d,-]+\]))+(?: and \d+ more hosts)?"
+)
 
 
 class BadJobFile(ValueError):

@@ -9,7 +9,6 @@
 | nothing: the log just ends                              | terminated                    |
 """
 
-from collections import Counter
 from collections.abc import Collection
 
 from firstfault.analyze import waits
@@ -42,21 +41,14 @@ class Endings:
     def silent_hosts(self, heard_from: Collection[int]) -> list[str]:
         """Hosts whose logs all stop at the job's last step, while the rest went on to fail."""
         stories, layout = self._stories, self._stories.layout
-        steps = Counter(step for story in self._told.values() if (step := _last_step(story)))
-        last_step = steps.most_common(1)[0][0] if steps else 0
         silent = []
         for host in sorted(stories.job_logs):
-            ranks = layout.ranks_on(host)
-            told = [self._told[rank] for rank in ranks if rank in self._told]
-            spoke = any(story.lines or story.exits for story in told) or any(
+            told = [self._told.get(rank) for rank in layout.ranks_on(host)]
+            quiet = all(s and not (s.cut or s.lines or s.exits) for s in told)
+            alive = any(rank in heard_from for rank in layout.ranks_on(host)) or any(
                 line.note.steps_after == 0 for line in stories.launcher.get(host, ())
             )
-            # The job cannot step without a rank, so a log that ends earlier has been cut.
-            whole = any(
-                _last_step(story) >= last_step - 1 and not any(log.damage for log in story.logs)
-                for story in told
-            ) or not any(map(_last_step, told))
-            if whole and not spoke and not any(rank in heard_from for rank in ranks):
+            if quiet and not alive:
                 silent.append(host)
         outlived = self._timed_out or self._link_failed
         return silent if outlived and 2 * len(silent) <= len(stories.job_logs) else []
@@ -72,7 +64,7 @@ class Endings:
                 state = "running" if self._timed_out and story.first(_ALIVE) else "terminated"
         # A sequence number from a log counts within a group, so only a group's can be compared.
         done = {op.channel: op.seq - 1} if op and ">" not in op.channel else {}
-        return Position(rank, 0, 0, _last_step(story), 0, state, (op,) if op else (), done, 0.0)
+        return Position(rank, 0, 0, story.last_step, 0, state, (op,) if op else (), done, 0.0)
 
     def _stopped_for(self, rank: int) -> Op | None:
         """A launcher ends all of a host's ranks when one exits, before they can time out."""
@@ -82,7 +74,3 @@ class Endings:
             if story and (story.own_error or story.blocked) and not story.first(TIMED_OUT):
                 return Op(pair_channel("launcher", sibling, rank), 1, "shutdown")
         return None
-
-
-def _last_step(story: Story) -> int:
-    return (story.progress.number("step") or 0) if story.progress else 0

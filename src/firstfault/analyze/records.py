@@ -32,6 +32,7 @@ class Record:
     line: Line
     standing: Standing
     rank: int | None = None
+    ended: bool = False  # a port that came back
 
 
 @dataclass(frozen=True)
@@ -57,7 +58,10 @@ def weigh(stories: Stories) -> list[Record]:
             if not (span and stamp) or span.holds(stamp):
                 rank = _rank(stories, host, line)
                 standing = _standing(stories, host, line, rank, stamp)
-                records.append(Record(host, line, standing, rank))
+                ended = line.kind == "port_down" and _came_back(line, lines)
+                if ended and standing == "firm":
+                    standing = "plausible"
+                records.append(Record(host, line, standing, rank, ended))
     return records
 
 
@@ -66,14 +70,13 @@ def _standing(
 ) -> Standing:
     if line.note.steps_after >= RIDDEN_OUT_STEPS or (stamp and _stepped_on(stories, host, stamp)):
         return "doubtful"
-    if line.kind == "port_down" and _came_back(line, stories.records[host]):
-        return "plausible" if _is_recent(line, stamp) else "doubtful"
-    own_process = (host, line.number("pid")) in stories.ranks_by_pid
+    own_process = stories.rank_of(host, line) is not None
     if line.role == "software":
-        if own_process and rank is not None:  # a victim may also crash, as it is torn down
+        if rank is not None:  # a victim may also crash, as it is torn down
             victim = stories.of_rank[rank].blocked
             return "doubtful" if victim else "firm"
-        return "plausible" if _is_recent(line, stamp) else "doubtful"
+        another_program = line.text("pid") and stories.ranks_by_pid.get(host)
+        return "plausible" if _is_recent(line, stamp) and not another_program else "doubtful"
     if not _is_recent(line, stamp) and not own_process:
         return "doubtful"
     gpus = stories.ranks_by_bus.get(host, {})
@@ -99,7 +102,7 @@ def _rank(stories: Stories, host: str, line: Line) -> int | None:
     rank = line.note.writer[0]
     if line.role == "hardware" and rank in stories.layout.ranks_on(host):
         return rank
-    return stories.ranks_by_pid.get((host, line.number("pid")))
+    return stories.rank_of(host, line)
 
 
 def _hexadecimal(text: str) -> int | None:

@@ -104,4 +104,5 @@ def _only_what_is_known(verdict: Verdict, shape: Layout) -> Verdict:
         ranks=verdict.ranks if shape.ranks_known else (),
         summary=text(verdict.summary),
         findings=findings,
+        cleared=tuple(each for each in verdict.cleared if each.host not in shape.unnamed),
     )

@@ -4,6 +4,7 @@ Within one process, order is causal order. So the first thing that went wrong fo
 its last steps, says whether it failed by itself or was a victim.
 """
 
+import statistics
 from collections import defaultdict
 from dataclasses import dataclass, field
 
@@ -52,6 +53,11 @@ class Story:
     survived: int = 0  # earlier error lines, which it went on stepping after
     progress: Line | None = None
     logs: list[Log] = field(default_factory=list)
+    cut: bool = False  # its log has lost its end
+
+    @property
+    def last_step(self) -> int:
+        return (self.progress.number("step") or 0) if self.progress else 0
 
     def first(self, kinds: frozenset[str]) -> Line | None:
         return next((line for line in self.lines if line.kind in kinds), None)
@@ -63,8 +69,10 @@ class Story:
     @property
     def own_error(self) -> Line | None:
         """Its own error, unless it had already noticed trouble elsewhere."""
+        # An exception at the end of a cut log may have been caught, unless the exit confirms it.
+        last_words = not self.cut or any(line.text("exit_code") for line in self.exits)
         for line in (*self.lines, *self.exits):
-            if line.role == "software":
+            if line.role == "software" and (last_words or line.kind != "exception"):
                 return line
             if line.kind in _NOTICED or line.kind == "forced_kill" or line.role == "link":
                 return None
@@ -78,7 +86,7 @@ class Stories:
         self.records: dict[str, list[Line]] = defaultdict(list)  # by the host they are about
         self.launcher: dict[str, list[Line]] = defaultdict(list)
         self.job_logs: dict[str, list[Log]] = defaultdict(list)
-        self.ranks_by_pid: dict[tuple[str, int | None], int] = {}
+        self.ranks_by_pid: dict[str, dict[str, int]] = defaultdict(dict)
         self.ranks_by_bus: dict[str, dict[int, int]] = defaultdict(dict)
         self.unplaced: list[Line] = []  # errors of no known host or rank
         self._by_address: dict[str, set[str]] = defaultdict(set)
@@ -87,6 +95,11 @@ class Stories:
             self._learn(line, host, rank)
         for line, host, rank in placed:
             self._file(line, host, rank)
+        self._mark_cut_logs()
+
+    def rank_of(self, host: str, line: Line) -> int | None:
+        """The rank whose process a line names."""
+        return self.ranks_by_pid[host].get(line.text("pid"))
 
     def peer(self, line: Line) -> str:
         """The host that a line names as its peer, if only one answers to that address."""
@@ -134,8 +147,8 @@ class Stories:
             rank = self._rank((-1, _or_unknown(line.number("local_rank"))), host)
         elif line.log.writer == NOBODY or not line.text("printed_by") or _is_record(line):
             return
-        if rank is not None and line.number("pid") is not None:
-            self.ranks_by_pid[host, line.number("pid")] = rank
+        if rank is not None and line.text("pid"):
+            self.ranks_by_pid[host][line.text("pid")] = rank
         if rank is not None and (bus_id := line.text("bus_id")):
             self.ranks_by_bus[host][int(bus_id, 16) >> 4] = rank
 
@@ -145,7 +158,7 @@ class Stories:
                 (self.launcher if line.role == "symptom" else self.records)[named].append(line)
         elif _is_exit(line) or line.kind in ("cancelled", "launcher_summary"):
             self.launcher[host].append(line)
-            if (exited := self.ranks_by_pid.get((host, line.number("pid")))) is not None:
+            if (exited := self.rank_of(host, line)) is not None:
                 self.of_rank[exited].exits.append(line)
         elif host and _is_record(line):
             self.records[host].append(line)
@@ -159,6 +172,13 @@ class Stories:
                 self.of_rank[rank].lines.append(line)
             else:
                 self.of_rank[rank].survived += line.note.repeats
+
+    def _mark_cut_logs(self) -> None:
+        """The job cannot step without a rank, so a log that ends well before the rest is cut."""
+        told = [story for story in self.of_rank.values() if story.logs]
+        last_step = statistics.median_high(story.last_step for story in told) if told else 0
+        for story in told:
+            story.cut = story.last_step < last_step - 1 or any(log.damage for log in story.logs)
 
     def _is_quoted(self, line: Line, host: str) -> bool:
         """torchrun's summary repeats another rank's traceback, in whichever file it prints to."""

@@ -39,6 +39,7 @@ def pending(stories: Stories) -> dict[int, Op]:
     axes = _axes(stories, waits)
     ops: dict[int, Op] = {}
     unknown: dict[str, list[int]] = defaultdict(list)
+    alike: dict[tuple[str, int], dict[str, int]] = {}
     names = {(wait.group, wait.seq): wait.name for wait in waits.values() if wait.name}
     # A stage that has reached a job-wide reduction has sent all that its neighbours need.
     past_pipeline = {
@@ -54,7 +55,11 @@ def pending(stories: Stories) -> dict[int, Op]:
             ops[rank] = _in_pipeline(rank, wait, layout.group(rank, "pp"), past_pipeline)
         elif axis and wait.name not in _P2P - {"COALESCED"}:
             members = range(layout.job.ranks) if axis == _WORLD else layout.group(rank, axis)
-            ops[rank] = Op(group_channel(axis, members), wait.seq, name.lower())
+            # Two groups with the same members count apart, so they need two channels.
+            groups = alike.setdefault((axis, members.start), {})
+            number = groups.setdefault(wait.group or wait.pool, len(groups) + 1)
+            label = axis if number == 1 else f"{axis}{number}"
+            ops[rank] = Op(group_channel(label, members), wait.seq, name.lower())
         else:
             unknown[wait.group].append(rank)
     for group, ranks in unknown.items():
