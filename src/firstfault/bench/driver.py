@@ -37,7 +37,8 @@ from firstfault.wire.peers import Peer
 SLOT_S = 0.01
 BATCH_SLOTS = 9  # so a batch is at most 90 ms old, as an agent's is
 DRAIN_S = 30.0
-FATAL_LINE = "NVRM: Xid (PCI:0000:3b:00): 79, GPU has fallen off the bus."
+FATAL_RECORD = "hardware", "xid", "NVRM: Xid (PCI:0000:3b:00): 79, GPU has fallen off the bus."
+FIRST_SYMPTOM = "symptom", "abort", "NCCL INFO comm 0x55d1c0a8 rank 0 nranks 8 - Abort COMPLETE"
 
 
 @dataclass
@@ -118,9 +119,9 @@ class _Host:
             self._submit(seal(events), "bulk", due_s)
 
     def send_urgent(self, kind: str, due_s: float) -> None:
-        """A "root" has a fault, a "report" is a first symptom, and a "probe" is only timed."""
+        """A "probe" is a fatal record like a "root", but unmarked, so that no verdict follows."""
         seq, now_ns = self.lanes["urgent"].sent + 1, time.time_ns()
-        line = self._driver.traffic.lines[0] if kind != "root" else ("hardware", "xid", FATAL_LINE)
+        line = FIRST_SYMPTOM if kind == "report" else FATAL_RECORD
         fault, snapshot = Fault("device") if kind == "root" else None, self._snapshot()
         self._healthy, self._reported = self._healthy and not fault, seq
         head = (self.name, self._incarnation, "urgent", seq, seq, now_ns, now_ns, *self._known)

@@ -22,8 +22,8 @@ DISTINCT_LINES = 20_000
 HOSTS_PER_DRIVER = 1500  # at ten connections each, well inside the usual limit on open files
 
 _DELAYS = {
-    "root": "fatal record acknowledged",
-    "probe": "urgent record acknowledged",
+    "root": "the storm's root acknowledged",
+    "probe": "other fatal records acknowledged",
     "report": "first symptom acknowledged",
     "bulk": "bulk batch acknowledged",
     "orders": "fatal record to plan at every host",

@@ -26,8 +26,10 @@ from firstfault.wire.network import Network
 from firstfault.wire.peers import Address, Peer
 from firstfault.wire.pipe import Pipe
 
-# Bulk can wait this long. Fewer syncs leave the disk free for the urgent lane and the ledger.
-COMMIT_GAP_S = 0.02
+# Bulk can wait, and the busier the gateway the longer it does. Fewer syncs leave the disk to the
+# urgent lane and the ledger, and one ack then covers several of a host's batches.
+MIN_COMMIT_GAP_S, MAX_COMMIT_GAP_S = 0.02, 0.3
+COMMIT_GAP_S_PER_BATCH = 0.0005
 REPORT_GAP_S = 0.5
 
 
@@ -103,6 +105,7 @@ class Gateway:
             else:
                 now_s = time.monotonic()
                 wait_s = max(0.0, self._next_commit_s - now_s)
-                self._next_commit_s = now_s + wait_s + COMMIT_GAP_S
+                gap_s = MIN_COMMIT_GAP_S + COMMIT_GAP_S_PER_BATCH * len(effect.batches)
+                self._next_commit_s = now_s + wait_s + min(gap_s, MAX_COMMIT_GAP_S)
                 asyncio.get_running_loop().call_later(wait_s, self._shelf.store, effect)
         self._alarm.no_later_than(self._store.wake_at)

@@ -14,6 +14,7 @@ from functools import partial
 import structlog
 
 from firstfault.config.cluster import Config
+from firstfault.coordinator.agenda import is_routine
 from firstfault.coordinator.calls import Grant, Question, StoreStatus
 from firstfault.coordinator.core import CoordinatorCore, Effect, FromHost, FromPeer
 from firstfault.coordinator.desk import Desk
@@ -27,6 +28,7 @@ from firstfault.store.logfile import LogFile
 from firstfault.store.messages import Load, Store
 from firstfault.store.segments import URGENT_FOLDER, URGENT_SEGMENT_BYTES, Segments
 from firstfault.wire.frames import frame
+from firstfault.wire.messages import Ack
 from firstfault.wire.network import Network
 from firstfault.wire.peers import Peer
 from firstfault.wire.pipe import Pipe
@@ -110,7 +112,14 @@ class Server:
         self._carry_out(self._core.on_written(self._machine.now(), reason))
 
     def _on_stored(self, effect: Store, ok: bool) -> None:
-        self._carry_out(self._core.on_stored(effect, ok, self._machine.now()))
+        pressing = {batch.host for batch in effect.batches if not is_routine(batch)}
+        at_once = []
+        for each in self._core.on_stored(effect, ok, self._machine.now()):
+            if isinstance(each, Send) and isinstance(each.message, Ack) and each.to not in pressing:
+                self._station.agenda.add(partial(self._station.send, (each.to,), each.message))
+            else:
+                at_once.append(each)
+        self._carry_out(at_once)
 
     def _on_loaded(self, load: Load, batches: list[Batch], older: int | None) -> None:
         self._carry_out(self._core.on_loaded(load, batches, older, self._machine.now()))
@@ -139,7 +148,7 @@ class Server:
                 case Send():
                     self._station.send((effect.to,), effect.message)
                 case Broadcast():
-                    self._station.send(effect.to, effect.message)
+                    self._station.broadcast(effect.to, effect.message)
                 case Write():
                     append = partial(self._ledger_log.append, effect.records)
                     self._ledger_thread.run(append, self._on_written)

@@ -5,17 +5,20 @@ started is therefore answered at once, on the connection that it made.
 """
 
 import socket
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any
 
 import structlog
 
+from firstfault.coordinator.agenda import Agenda, is_routine
 from firstfault.evidence.batch import Batch
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import COORDINATOR_LIMITS
 from firstfault.wire.network import Accept, Connection, Link, Listener, Network
 from firstfault.wire.peers import Address, Peer
+
+BROADCAST_CHUNK = 64
 
 _log = structlog.get_logger()
 
@@ -33,6 +36,7 @@ class Station:
         on_peer: Callable[[str, Any], None],
     ) -> None:
         self.network = network
+        self.agenda = Agenda()
         self.hosts: dict[str, Connection] = {}  # each one's newest connection
         self._on_host, self._on_post, self._on_peer = on_host, on_post, on_peer
         self._links: dict[str, Link] = {}
@@ -59,7 +63,17 @@ class Station:
 
     def send(self, names: Iterable[str], message: object) -> None:
         """Whoever is absent or not reading misses it."""
+        self._send(names, frame(message))
+
+    def broadcast(self, names: Sequence[str], message: object) -> None:
+        """Goes ahead of all else that waits, but lets the sockets be read meanwhile."""
         data = frame(message)
+        self._send(names[:BROADCAST_CHUNK], data)
+        for start in range(BROADCAST_CHUNK, len(names), BROADCAST_CHUNK):
+            chunk = names[start : start + BROADCAST_CHUNK]
+            self.agenda.add(partial(self._send, chunk, data), first=True)
+
+    def _send(self, names: Iterable[str], data: bytes) -> None:
         for name in names:
             if host := self.hosts.get(name):
                 host.send(data)
@@ -87,10 +101,18 @@ class Station:
 
     def _deliver(self, connection: Connection, message: Any) -> None:
         role, name = connection.peer
-        if role == "coordinator" and not isinstance(message, Batch):
+        if isinstance(message, Batch):
+            if message.lane == "urgent" and is_routine(message):
+                self.agenda.add(partial(self._take, connection, message))
+                return
+        elif role == "coordinator":
             self._callers[name] = connection
             self._on_peer(name, message)
             return
+        self._take(connection, message)
+
+    def _take(self, connection: Connection, message: Any) -> None:
+        role, name = connection.peer
         try:
             if role == "host":
                 self._on_host(name, message)

@@ -26,6 +26,8 @@ from firstfault.wire.limits import (
 )
 from firstfault.wire.peers import Peer
 
+_UNPAID_FRAMES, _UNPAID_BYTES = 32, 64 << 10  # rates are checked once this much is read
+
 Gate = Callable[[Peer, bool], bool]  # (peer, outbound) -> whether the message gets through
 
 
@@ -65,7 +67,9 @@ class Connection(asyncio.Protocol):
         self._greeting_timeout_s = greeting_timeout_s
         self._ended = False
         self._decode = decoder(Hello).decode
-        self._limits = HOST_LIMITS._replace(frame_bytes=MAX_HELLO_BYTES)
+        self._limits = HOST_LIMITS
+        self._frame_bytes = MAX_HELLO_BYTES
+        self._unpaid_frames = self._unpaid_bytes = 0
         self._partial = bytearray()
         self._needed = 0  # bytes that `_partial` must reach before there is more to read
         self._paid_until_s = 0.0  # when all that was read would have been due, at the full rate
@@ -117,31 +121,29 @@ class Connection(asyncio.Protocol):
         return str(self.peer if self.peer.name else self._transport.get_extra_info("peername"))
 
     def data_received(self, data: bytes) -> None:
-        received = len(data)
+        self._unpaid_bytes += len(data)
         if self._partial:
             self._partial += data
-            if len(self._partial) < self._needed:
-                self._pay(0, received)
-                return
-            data, self._partial = bytes(self._partial), bytearray()
-        start, size, frames = 0, len(data), 0
-        self._needed = LENGTH.size
-        while size - start >= LENGTH.size and not self._ended:
-            (length,) = LENGTH.unpack_from(data, start)
-            if length > self._limits.frame_bytes:
-                self.refuse(self._too_large(length))
-                return
-            end = start + LENGTH.size + length
-            if end > size:
-                self._needed = end - start
-                break
-            self._receive(data[start + LENGTH.size : end])
-            start, frames = end, frames + 1
-        if start < size and not self._ended:
-            self._partial += data[start:]
-        self._pay(frames, received)
+            data = b""
+            if len(self._partial) >= self._needed:
+                data, self._partial = bytes(self._partial), bytearray()
+        start, size = 0, len(data)
+        while start < size and not self._ended:
+            body = end = start + LENGTH.size
+            if body <= size:
+                end += LENGTH.unpack_from(data, start)[0]
+            if end - body > self._frame_bytes:
+                self.refuse(self._too_large(end - body))
+            elif end > size:
+                self._partial, self._needed = bytearray(data[start:]), end - start
+            else:
+                self._receive(data[body:end])
+            start = end
+        if self._unpaid_frames > _UNPAID_FRAMES or self._unpaid_bytes > _UNPAID_BYTES:
+            self._pay()
 
     def _receive(self, body: bytes) -> None:
+        self._unpaid_frames += 1
         try:
             message = self._decode(body)
         except (ValueError, RecursionError, msgspec.DecodeError) as error:
@@ -168,7 +170,7 @@ class Connection(asyncio.Protocol):
             self.refuse(str(error))
             return
         self._timer.cancel()
-        self._decode = decoder(types).decode
+        self._decode, self._frame_bytes = decoder(types).decode, self._limits.frame_bytes
         self._transport.set_write_buffer_limits(self._limits.unsent_bytes)
         self.peer, self.open, self.writable = peer, True, True
         self._owner.opened(self)
@@ -176,12 +178,15 @@ class Connection(asyncio.Protocol):
     def _too_large(self, length: int) -> str:
         if not self.open:
             return "it did not open with a greeting; does only one end have credentials?"
-        return f"a frame of {length} bytes is over the limit of {self._limits.frame_bytes}"
+        return f"a frame of {length} bytes is over the limit of {self._frame_bytes}"
 
-    def _pay(self, frames: int, received: int) -> None:
+    def _pay(self) -> None:
         """Stops reading from a peer that is more than a second ahead of its rates."""
         now_s, limits = self._loop.time(), self._limits
-        cost_s = max(frames / limits.frames_per_s, received / limits.bytes_per_s)
+        cost_s = max(
+            self._unpaid_frames / limits.frames_per_s, self._unpaid_bytes / limits.bytes_per_s
+        )
+        self._unpaid_frames = self._unpaid_bytes = 0
         self._paid_until_s = max(self._paid_until_s, now_s) + cost_s
         if (ahead_s := self._paid_until_s - now_s - 1) > 0 and self.open:
             self._timer.cancel()

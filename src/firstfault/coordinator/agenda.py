@@ -1,0 +1,49 @@
+"""Work that can wait a moment, done in short slices between reads of the sockets.
+
+After a fault every host reports at once, and every host is told the plan. Done on the spot, that
+work would keep a second fault's record unread for a third of a second.
+"""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable
+
+from firstfault.evidence.batch import Batch
+
+SLICE_S = 0.002
+MAX_WAITING = 1 << 16  # past this, work is done on the spot, which slows reading
+MAX_ROUTINE_BYTES = 4096  # with the above, this bounds the memory that waits
+
+_ROUTINE = ("symptom/", "link/", "report/")
+
+
+def is_routine(batch: Batch) -> bool:
+    """By its header, it is what every host sends when another fails, and no fault's own record."""
+    small = len(batch.payload) <= MAX_ROUTINE_BYTES and len(batch.kinds) <= 8
+    return small and all(kind.startswith(_ROUTINE) for kind in batch.kinds)
+
+
+class Agenda:
+    def __init__(self) -> None:
+        self._first: deque[Callable[[], None]] = deque()
+        self._rest: deque[Callable[[], None]] = deque()
+        self._working = False
+
+    def add(self, work: Callable[[], None], *, first: bool = False) -> None:
+        """Work is done in order, but for what is marked to go `first`."""
+        queue = self._first if first else self._rest
+        queue.append(work)
+        if len(queue) > MAX_WAITING:
+            queue.popleft()()
+        if not self._working:
+            self._working = True
+            asyncio.get_running_loop().call_soon(self._work)
+
+    def _work(self) -> None:
+        until_s = time.monotonic() + SLICE_S
+        while (queue := self._first or self._rest) and time.monotonic() < until_s:
+            queue.popleft()()
+        self._working = bool(self._first or self._rest)
+        if self._working:
+            asyncio.get_running_loop().call_soon(self._work)

@@ -1,0 +1,173 @@
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from firstfault.effects import Now, Send
+from firstfault.evidence.batch import BadBatch
+from firstfault.store import core
+from firstfault.store.core import EvidenceStore
+from firstfault.store.holdings import Holdings
+from firstfault.store.messages import Fetch, Load, Store
+from firstfault.wire.messages import Ack
+from tests.store.batches import batch
+
+
+def serving(*held):
+    store = EvidenceStore("bulk", (), Holdings.of(held))
+    store.set_serving(True)
+    return store
+
+
+def ack(*firsts, lives=None):
+    return Send("h0", Ack(7, "bulk", firsts, lives or {}))
+
+
+def test_the_ack_follows_the_sync_and_later_batches_share_the_next():
+    store = serving()
+    assert store.on_batch("h0", batch(1)) == [Store("bulk", (batch(1),))]
+    assert store.on_batch("h0", batch(2)) == store.on_batch("h0", batch(3)) == []
+    assert store.on_stored(True) == [Store("bulk", (batch(2), batch(3))), ack(1)]
+    assert store.on_stored(True) == [ack(2, 3)]
+
+
+def test_a_resend_is_stored_once_and_is_not_acknowledged_early():
+    store = serving()
+    store.on_batch("h0", batch(1))
+    assert store.on_batch("h0", batch(1)) == []
+    assert store.on_stored(True) == [ack(1)]
+    assert store.on_batch("h0", batch(1)) == [ack(1)]
+    assert store.on_batch("h0", other := batch(1, incarnation=8)) == [Store("bulk", (other,))]
+
+
+def test_a_failed_write_is_not_acknowledged_and_its_resend_is_written():
+    store = serving()
+    store.on_batch("h0", batch(1))
+    assert store.on_stored(False) == []
+    assert store.on_batch("h0", batch(1)) == [Store("bulk", (batch(1),))]
+
+
+def test_acks_wait_until_caught_up_and_carry_the_lives_known_then():
+    store = EvidenceStore("bulk", (), Holdings.of([batch(1)]))
+    assert store.on_batch("h0", batch(1)) == []
+    store.on_batch("h0", batch(2))
+    assert store.on_stored(True) == []
+    store.lives = {"c1": 2}
+    assert store.set_serving(True) == [ack(1, 2, lives={"c1": 2})]
+
+
+def test_a_blocked_disk_defers_new_batches_and_still_answers_for_old_ones():
+    store, big = serving(batch(1)), replace(batch(), payload=bytes(1 << 20))
+    for first in range(2, 102):
+        store.on_batch("h0", replace(big, first=first))
+    assert store.on_batch("h0", batch(1)) == [ack(1)]
+    queued = store.on_stored(True)[0].batches
+    assert len(queued) << 20 <= core.MAX_QUEUED_BYTES
+    assert 1 + len(queued) + store.deferred_batches == 100
+
+
+@pytest.mark.parametrize(
+    "change", [{"first": 0}, {"count": 0}, {"count": 2**63}, {"lane": "urgent"}]
+)
+def test_an_impossible_header_is_refused(change):
+    with pytest.raises(BadBatch):
+        serving().on_batch("h0", replace(batch(), **change))
+
+
+class Group:
+    """Stores whose disks have three batches to a page, on a network that may misbehave."""
+
+    def __init__(self, disks, seed=0, trouble=0.0):
+        self.disks, self.draw, self.trouble = disks, random.Random(seed), trouble
+        self.stores = {
+            name: EvidenceStore("bulk", tuple(n for n in disks if n != name), Holdings.of(disk))
+            for name, disk in disks.items()
+        }
+        self.now, self.pending, self.fetches = Now(0.0, 0), [], 0
+
+    def do(self, name, effects):
+        self.pending += [(name, effect) for effect in effects]
+
+    def run(self, seconds, check=lambda: None):
+        for _ in range(int(seconds * 10)):
+            self.now = Now(self.now.mono_s + 0.1, 0)
+            for name, store in self.stores.items():
+                if store.wake_at <= self.now.mono_s:
+                    self.do(name, store.tick(self.now))
+            due, self.pending = self.pending, []
+            self.draw.shuffle(due)
+            for name, effect in due:
+                self._carry_out(name, effect)
+                check()
+
+    def _carry_out(self, name, effect):
+        store, disk, unlucky = (
+            self.stores[name],
+            self.disks[name],
+            self.draw.random() < self.trouble,
+        )
+        if self.draw.random() < self.trouble:
+            self.do(name, [effect] * (1 if isinstance(effect, Store) else 2))
+        elif isinstance(effect, Store):
+            disk += () if unlucky else effect.batches
+            self.do(name, store.on_stored(not unlucky))
+        elif isinstance(effect, Load):
+            page = (len(disk) - 1) // 3 if effect.fetch.page is None else effect.fetch.page
+            self.do(
+                name, store.on_loaded(effect, disk[3 * page :][:3], page - 1 if page > 0 else None)
+            )
+        elif not unlucky:
+            self.fetches += isinstance(effect.message, Fetch)
+            self.do(effect.to, self.stores[effect.to].on_message(name, effect.message, self.now))
+
+
+BATCHES = [batch(first, 2, host) for first in range(1, 20, 2) for host in ("h0", "h1", "h2")]
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_gaps_are_filled_once_each_despite_loss_repeats_and_failed_writes(seed):
+    draw, disks = random.Random(seed), {"c0": [], "c1": [], "c2": []}
+    for each in BATCHES:
+        for name in draw.sample(sorted(disks), draw.choice([1, 2])):
+            disks[name].append(each)
+    group = Group(disks, seed, trouble=0.15)
+    group.run(120)
+    for disk in disks.values():
+        assert sorted(disk, key=BATCHES.index) == BATCHES
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_an_inventory_is_covered_only_once_it_is_all_on_disk(seed):
+    group = Group({"c0": [], "c1": [*BATCHES]}, seed, trouble=0.2)
+    store, inventory = group.stores["c0"], group.stores["c1"].inventory()
+
+    def check():
+        assert store.covers(inventory) == (len(group.disks["c0"]) == len(BATCHES))
+
+    for _ in range(100):
+        group.do("c0", store.chase("c1", inventory, group.now))
+        group.run(0.5, check)
+    assert store.covers(inventory)
+
+
+def test_a_recent_gap_costs_one_page():
+    group = Group({"c0": BATCHES[:-1], "c1": [*BATCHES]})
+    group.run(30)
+    assert (group.disks["c0"], group.fetches) == (BATCHES, 1)
+
+
+def test_catching_up_ends_although_the_peer_has_expired_part_of_its_inventory():
+    group = Group({"c0": [], "c1": [*BATCHES]})
+    store, inventory = group.stores["c0"], group.stores["c1"].inventory()
+    group.stores["c1"].forget(Holdings.of(BATCHES[:6]))
+    del group.disks["c1"][:6]
+    group.do("c0", store.chase("c1", inventory, group.now))
+    group.run(10)
+    assert store.covers(inventory) and len(group.disks["c0"]) == len(BATCHES) - 6
+
+
+def test_what_has_expired_is_not_fetched_back():
+    group = Group({"c0": BATCHES[6:], "c1": [*BATCHES]})
+    group.stores["c0"].forget(Holdings.of(BATCHES[:6]))
+    group.run(30)
+    assert group.fetches == 0

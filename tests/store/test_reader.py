@@ -1,0 +1,87 @@
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from firstfault.evidence.batch import unseal
+from firstfault.store import reader as reading
+from firstfault.store.reader import BadCursor, EvidenceReader, Query
+from firstfault.store.segments import Segments
+from tests.store.batches import batch
+
+URGENT = [batch(1, 2, "h1", "urgent", role="hardware", kind="xid", text="Fallen off")]
+BULK = [
+    batch(first, 5, host, epoch=first // 20, role=role, kind=kind)
+    for first in range(1, 40, 5)
+    for host, role, kind in (("h0", "symptom", "abort"), ("h1", "benign", "other"))
+]
+EVENTS = [event for each in URGENT + BULK for event in unseal(each)]
+
+
+@pytest.fixture
+def lanes(tmp_path):
+    urgent, bulk = (Segments(tmp_path / name, 600, 1 << 20, 60) for name in ("urgent", "bulk-0"))
+    urgent.append(URGENT)
+    for start in range(0, len(BULK), 3):
+        bulk.append(BULK[start : start + 3])
+    return urgent, bulk
+
+
+def read_all(reader, query, cursor="", limit=1000):
+    events, more = [], True
+    while more:
+        page = reader.page(query, cursor, limit)
+        assert len(page.events) <= limit
+        events, cursor, more = events + page.events, page.cursor, page.more
+    return events, cursor
+
+
+@pytest.mark.parametrize(("limit", "budget"), [(1, 10**6), (7, 10**6), (1000, 1), (1000, 10**6)])
+@pytest.mark.parametrize(
+    ("query", "wanted"),
+    [
+        (Query(), lambda e: True),
+        (Query(hosts=("h1",)), lambda e: e.host == "h1"),
+        (Query(kinds=("abort", "xid"), epoch=1), lambda e: e.kind == "abort" and e.epoch == 1),
+        (Query(roles=("benign",), lane="bulk"), lambda e: e.role == "benign"),
+        (Query(text="FALLEN"), lambda e: e.kind == "xid"),
+    ],
+)
+def test_pages_give_each_match_once(tmp_path, lanes, monkeypatch, query, wanted, limit, budget):
+    monkeypatch.setattr(reading, "PAGE_BUDGET", budget)
+    reader, expected = EvidenceReader(tmp_path), list(filter(wanted, EVENTS))
+    assert read_all(reader, query, limit=limit)[0] == expected
+    reader.counts()  # now it can skip whole segments
+    assert read_all(reader, query, limit=limit)[0] == expected
+
+
+def test_following_sees_only_what_is_new(tmp_path, lanes):
+    reader = EvidenceReader(tmp_path)
+    cursors = [read_all(reader, Query())[1], reader.end()]
+    lanes[0].append([new := batch(3, 1, "h1", "urgent")])
+    lanes[1].append([newer := batch(41, 3)])
+    for cursor in cursors:
+        events, cursor = read_all(reader, Query(), cursor)
+        assert events == unseal(new) + unseal(newer)
+        assert read_all(reader, Query(), cursor)[0] == []
+
+
+def test_counts_follow_appends_and_retention(tmp_path, lanes):
+    reader = EvidenceReader(tmp_path)
+    assert reader.counts() == {"hardware/xid": 2, "symptom/abort": 40, "benign/other": 40}
+    lanes[1].append([batch(41, 3, epoch=1)])
+    assert reader.counts(1) == {"symptom/abort": 20, "benign/other": 23}
+    while lanes[1].expire(time.monotonic() + 100):
+        pass
+    assert reader.counts() == {"hardware/xid": 2}
+
+
+def test_one_agents_garbage_hides_nobody_elses_events(tmp_path, lanes):
+    lanes[1].append([replace(batch(1, host="h9"), payload=b"junk"), good := batch(41)])
+    assert read_all(EvidenceReader(tmp_path), Query())[0] == EVENTS + unseal(good)
+
+
+@pytest.mark.parametrize("cursor", ["x", "../etc.0.0.0.0", "urgent.0.0.0", "urgent.-1.0.0.0"])
+def test_a_bad_cursor_is_refused(tmp_path, cursor):
+    with pytest.raises(BadCursor):
+        EvidenceReader(tmp_path).page(Query(), cursor)
