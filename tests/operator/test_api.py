@@ -7,10 +7,11 @@ import httpx
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from firstfault.api.models import STALE_HEADER
 from firstfault.api.tokens import read_tokens
 from firstfault.evidence.batch import unseal
 from firstfault.recovery import records
-from tests.operator.staged import serving
+from tests.operator.staged import serving, until
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 XID_79 = "NVRM: Xid (PCI:0000:3b:00): 79, pid=0, GPU has fallen off the bus."
@@ -99,6 +100,14 @@ def test_a_bad_request_is_told_why(http, ledger, path, body, code, cause):
     answer = http.post(path, json=body)
     assert (answer.status_code, len(ledger.values), ledger.posted) == (code, before, [])
     assert cause in answer.json()["detail"]
+
+
+def test_reads_go_on_while_the_deciding_process_is_frozen(http, ledger):
+    assert until(lambda: STALE_HEADER not in http.get("/v1/status").headers)
+    ledger.frozen = True
+    until(lambda: http.get("/healthz").status_code == 503)
+    answer = http.get("/v1/incidents/1")
+    assert (answer.json()["incident"]["hosts"], STALE_HEADER in answer.headers) == (["h2"], True)
 
 
 def test_a_retried_action_counts_once(http, ledger):

@@ -174,8 +174,7 @@ def _machine_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
     @app.get("/healthz", **schemas.route("text/plain"))
     async def health() -> Response:
         """200 while this coordinator is caught up and part of a quorum."""
-        await service.look()
-        quorum = service.reports.quorum
-        if not (quorum and quorum.has_quorum and quorum.caught_up):
+        fresh, quorum = await service.look(), service.reports.quorum
+        if not (fresh and quorum and quorum.has_quorum and quorum.caught_up):
             raise NoQuorum("this coordinator is not part of a quorum")
         return Response("ok\n", media_type="text/plain")

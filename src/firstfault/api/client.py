@@ -1,8 +1,8 @@
 """A client of the HTTP API, for which any live coordinator will do.
 
-A read goes to each endpoint in turn, and starts on the next if one is slow, so a frozen
+A read goes to one endpoint, and then to all the rest if that is slow or fails, so a frozen
 coordinator costs a moment. An answer that no majority confirmed is used only as a last resort.
-An action is then sent to a coordinator that answered, under one request id however often it is
+An action is sent to a coordinator that answered, under one request id however often it is
 retried.
 """
 
@@ -11,6 +11,7 @@ import ssl
 import threading
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import quote
@@ -142,23 +143,23 @@ class Client:
             except httpx.HTTPError as error:
                 answers.put((endpoint, error))
 
-        waiting, answered = 0, False
-        for endpoint in endpoints:
-            threading.Thread(target=ask, args=(endpoint,), daemon=True).start()
-            try:
-                answer = answers.get(timeout=HEDGE_AFTER_S + wait_s)
-            except queue.Empty:
-                waiting += 1
-                continue
-            answered |= _usable(answer)
+        def start(some: list[str]) -> None:
+            for endpoint in some:
+                threading.Thread(target=ask, args=(endpoint,), daemon=True).start()
+
+        start(endpoints[:1])
+        waiting, answered = len(endpoints), False
+        with suppress(queue.Empty):
+            answer = answers.get(timeout=HEDGE_AFTER_S + wait_s)
+            waiting, answered = waiting - 1, _usable(answer)
             yield answer
-        for _ in range(waiting):
-            try:  # with some answer in hand, a silent endpoint is not worth its whole time-out
+        start(endpoints[1:])
+        with suppress(queue.Empty):
+            for _ in range(waiting):
+                # With some answer in hand, a silent endpoint is not worth its whole time-out.
                 answer = answers.get(timeout=HEDGE_AFTER_S if answered else None)
-            except queue.Empty:
-                return
-            answered |= _usable(answer)
-            yield answer
+                answered |= _usable(answer)
+                yield answer
 
     def _post(self, path: str, request: msgspec.Struct, kind: type[_T]) -> _T:
         self._read("/v1/history", {"last": 1})  # puts a coordinator with a quorum first

@@ -119,9 +119,8 @@ class Hooks:
         """Only the coordinator that would propose next delivers, so repeats are rare."""
         while True:
             with suppress(NoQuorum):
-                await self._service.look()
-                quorum = self._service.reports.quorum
-                if quorum and quorum.proposer == quorum.name:
+                fresh, quorum = await self._service.look(), self._service.reports.quorum
+                if fresh and quorum and quorum.proposer == quorum.name:
                     return
             await asyncio.sleep(POLL_S)
 

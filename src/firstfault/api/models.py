@@ -93,6 +93,7 @@ class Sighting(Struct, frozen=True):
 class Ordering(Struct, frozen=True):
     hosts: int  # that logged an alarming record
     sightings: tuple[Sighting, ...]  # the earliest few and the chain's, in causal order
+    more: bool  # the store is not searched to its end yet; asking again goes on with that
 
 
 class IncidentDetail(Struct, frozen=True, kw_only=True):

@@ -4,8 +4,6 @@ A fatal record gets its verdict before most hosts have logged anything, so the b
 show one host. Errors that were stored later are set beside it, and marked as such.
 """
 
-from collections.abc import Iterable
-
 from firstfault.api.models import Ordering, Relation, Sighting
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.verdict import Verdict
@@ -14,7 +12,6 @@ from firstfault.store.reader import EvidenceReader, Query
 
 EARLIEST_SHOWN = 5
 MAX_SHOWN = 14
-MAX_PAGES = 64  # of the store, searched for later errors
 PAGE_EVENTS = 20_000
 CLOCK_MARGIN_S = 5.0
 
@@ -25,31 +22,35 @@ def events_of(bundle: Bundle) -> list[Event]:
     return sorted(unique.values(), key=lambda event: (event.wall_ns, event.host, event.order))
 
 
-def stored_errors(reader: EvidenceReader, bundle: Bundle, verdict_ns: int) -> list[Event]:
-    """Each host's first error in the store, of the bundle's epoch and not from long before."""
-    view = bundle.views[-1]
-    since_ns = verdict_ns - (bundle.job.timing.stall_limit_s + CLOCK_MARGIN_S) * 1e9
-    unseen, cursor, found = view.places(bundle.job), "", []
-    for _ in range(MAX_PAGES):
-        query = Query(hosts=tuple(unseen), roles=("link", "symptom"), epoch=view.epoch)
-        page = reader.page(query, cursor, PAGE_EVENTS)
-        for event in page.events:
-            if event.wall_ns >= since_ns and unseen.pop(event.host, None) is not None:
-                found.append(event)
-        cursor = page.cursor
-        if not (unseen and page.more):
-            break
-    return found
+class Search:
+    """Collects each host's first error from the store, one bounded page for each request."""
+
+    def __init__(self, verdict: Verdict, bundle: Bundle, verdict_ns: int) -> None:
+        self._verdict, self._epoch = verdict, bundle.views[-1].epoch
+        self._errors = [
+            event
+            for event in events_of(bundle)
+            if event.fault or event.role in ("hardware", "software", "link", "symptom")
+        ]
+        self._pinned = {event.host for event in self._errors}
+        self._unseen = bundle.views[-1].places(bundle.job).keys() - self._pinned
+        self._since_ns = verdict_ns - (bundle.job.timing.stall_limit_s + CLOCK_MARGIN_S) * 1e9
+        self._cursor = ""
+
+    def advance(self, reader: EvidenceReader) -> Ordering:
+        more = False
+        if self._unseen:
+            query = Query(hosts=tuple(self._unseen), roles=("link", "symptom"), epoch=self._epoch)
+            page = reader.page(query, self._cursor, PAGE_EVENTS)
+            self._cursor, more = page.cursor, page.more
+            for event in page.events:
+                if event.wall_ns >= self._since_ns and event.host in self._unseen:
+                    self._unseen.remove(event.host)
+                    self._errors.append(event)
+        return _ordering(self._verdict, self._errors, self._pinned, more and bool(self._unseen))
 
 
-def ordering(verdict: Verdict, bundle: Bundle, stored: Iterable[Event] = ()) -> Ordering:
-    errors = [
-        event
-        for event in events_of(bundle)
-        if event.fault or event.role in ("hardware", "software", "link", "symptom")
-    ]
-    pinned = {event.host for event in errors}
-    errors += [event for event in stored if event.host not in pinned]
+def _ordering(verdict: Verdict, errors: list[Event], pinned: set[str], more: bool) -> Ordering:
     firsts: dict[str, Event] = {}
     for event in sorted(errors, key=lambda event: event.wall_ns):
         firsts.setdefault(event.host, event)
@@ -68,7 +69,7 @@ def ordering(verdict: Verdict, bundle: Bundle, stored: Iterable[Event] = ()) -> 
         else Sighting(host, "", None, None, relation)
         for host, relation in shown.items()
     )
-    return Ordering(len(firsts), sightings)
+    return Ordering(len(firsts), sightings, more)
 
 
 def _relations(verdict: Verdict) -> dict[str, Relation]:

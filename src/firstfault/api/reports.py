@@ -1,6 +1,10 @@
 """Every read that an operator can make, from a live coordinator or a stopped data directory."""
 
+import math
+import time
 from collections.abc import Iterable
+
+from msgspec.structs import replace
 
 from firstfault.api import hosts, incidents, status
 from firstfault.api.errors import NotFound
@@ -16,7 +20,7 @@ from firstfault.api.models import (
     Status,
     Why,
 )
-from firstfault.coordinator.calls import StoreStatus
+from firstfault.coordinator import calls
 from firstfault.coordinator.live import Live
 from firstfault.evidence.events import Event
 from firstfault.job import hostlist
@@ -24,6 +28,8 @@ from firstfault.ledger.status import Quorum
 from firstfault.recovery import records
 from firstfault.recovery.state import Incident
 from firstfault.store.reader import EvidenceReader, Query
+
+MAX_LIVE_AGE_S = 5.0
 
 
 class Reports:
@@ -34,10 +40,19 @@ class Reports:
         self.history = History()
         self.live: Live | None = None
         self.quorum: Quorum | None = None
-        self.stores: tuple[StoreStatus, ...] = ()
+        self.stores: tuple[calls.StoreStatus, ...] = ()
+        self.seen_at_s = -math.inf  # on the monotonic clock
+
+    def see(self, seen: calls.Status, now_s: float) -> None:
+        self.live, self.quorum, self.stores = seen.live, seen.quorum, seen.stores
+        self.seen_at_s = now_s
 
     def status(self) -> Status:
-        return status.status(self.history, self.live, self.quorum, self.stores)
+        found = status.status(self.history, self.live, self.quorum, self.stores)
+        if self.live and (age_s := time.monotonic() - self.seen_at_s) > MAX_LIVE_AGE_S:
+            old = f"This view is {age_s:.0f} s old: the coordinator is frozen or overloaded."
+            return replace(found, attention=(old, *found.attention))
+        return found
 
     def incidents(self, last: int = 0) -> list[IncidentRow]:
         return [incidents.row(incident) for incident in self.history.state.incidents[-last:]]

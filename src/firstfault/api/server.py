@@ -57,6 +57,6 @@ async def serve(config: Config, name: str, local: LocalClient) -> None:
     )
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(service.follow())
-        tasks.create_task(service.keep_counting())
+        tasks.create_task(service.keep_up())
         tasks.create_task(Hooks(service, config.hooks).run())
         tasks.create_task(_Server(settings).serve())

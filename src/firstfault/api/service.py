@@ -1,12 +1,14 @@
 """The API process's link to its coordinator: follows the ledger, and passes on requests.
 
 The coordinator's own process decides, so it is spared: however many clients ask at once, one
-request for its live view is in flight, and the answer serves them all for a moment.
+request for its live view is in flight, and the answer serves them all for a moment. When it is
+too busy to answer, which is when operators look, reads go on from the last view and say so.
 """
 
 import asyncio
 import time
 import uuid
+from collections import deque
 from contextlib import suppress
 
 from msgspec import to_builtins
@@ -14,7 +16,7 @@ from msgspec.structs import replace
 
 from firstfault.api import posting
 from firstfault.api.models import Action, Done, IncidentDetail, Ordering, Posted, Status
-from firstfault.api.ordering import ordering, stored_errors
+from firstfault.api.ordering import Search
 from firstfault.api.reports import Reports, bundle_in
 from firstfault.attribution import bundle
 from firstfault.config.job import JobFile
@@ -26,20 +28,22 @@ from firstfault.recovery import records
 from firstfault.recovery.state import JobState
 
 LIVE_FOR_S = 0.1
-BARRIER_TIMEOUT_S = 0.1  # past this a read is answered anyway, and marked as possibly stale
+READ_PATIENCE_S = 0.12  # past this a read is answered anyway, and marked as possibly stale
 REQUEST_TIMEOUT_S = 10.0
+LOOK_EVERY_S = 2.0
 COUNT_EVERY_S = 0.5
 FOLLOW_WAIT_S = 20.0
+KEPT_RULINGS = 4
 
 
 class Service:
     def __init__(self, local: LocalClient, reports: Reports) -> None:
         self.local = local
         self.reports = reports
-        self._looking = asyncio.Lock()
-        self._looked_at = -LIVE_FOR_S
-        self._ordering = asyncio.Lock()
-        self._orderings: dict[int, tuple[float, Ordering]] = {}  # a few lines each, by age
+        self._looking: asyncio.Task[bool] | None = None
+        self._rulings: deque[tuple[int, bytes]] = deque(maxlen=KEPT_RULINGS)  # slot, value
+        self._searching = asyncio.Lock()
+        self._searches: deque[tuple[int, Search]] = deque(maxlen=KEPT_RULINGS)
 
     @property
     def state(self) -> JobState:
@@ -50,9 +54,12 @@ class Service:
             with suppress(NoQuorum):  # the deciding process was frozen
                 await self._fold(FOLLOW_WAIT_S)
 
-    async def keep_counting(self) -> None:
-        """Counts events as they are stored, so that no single query pays for a whole storm."""
+    async def keep_up(self) -> None:
+        """Keeps a recent view, and counts events as they come, so no query pays for a storm."""
         while True:
+            if time.monotonic() - self.reports.seen_at_s > LOOK_EVERY_S:
+                with suppress(NoQuorum):
+                    await self.look()
             await asyncio.to_thread(self.reports.reader.counts_by_epoch)
             await asyncio.sleep(COUNT_EVERY_S)
 
@@ -61,54 +68,60 @@ class Service:
         values = await self.local.entries(since, wait_s)
         for value in values[self.state.slot - since :]:  # another caller may have got there first
             self.reports.history.apply(value)
+            if (last := self.reports.history.rows[-1]).kind == "ruling":
+                self._rulings.append((last.slot, value))
         return bool(values)
 
     async def _reach(self, slots: int) -> None:
         while self.state.slot < slots and await self._fold():
             pass
 
-    async def look(self) -> None:
-        """Brings the reports up to what this coordinator knows."""
-        async with self._looking:
-            if time.monotonic() - self._looked_at >= LIVE_FOR_S:
-                seen = await self.local.status()
-                await self._reach(seen.live.slot)
-                self.reports.live, self.reports.quorum = seen.live, seen.quorum
-                self.reports.stores = seen.stores
-                self._looked_at = time.monotonic()
+    async def look(self) -> bool:
+        """Brings the reports up to what this coordinator knows, or returns False if it is slow."""
+        if time.monotonic() - self.reports.seen_at_s < LIVE_FOR_S:
+            return True
+        if self._looking is None or self._looking.done():
+            self._looking = asyncio.create_task(self._look())
+        await asyncio.wait([self._looking], timeout=READ_PATIENCE_S if self.reports.live else None)
+        if self.reports.live is None:
+            raise NoQuorum("This coordinator's deciding process does not answer.")
+        return self._looking.done() and self._looking.result()
+
+    async def _look(self) -> bool:
+        try:
+            seen = await self.local.status()
+            await self._reach(seen.live.slot)
+        except NoQuorum:
+            return False
+        self.reports.see(seen, time.monotonic())
+        return True
 
     async def confirm(self) -> bool:
         """Looks, and returns whether the reports hold all that any client has been told."""
-        await self.look()
-        if self.reports.quorum and self.reports.quorum.has_quorum:
-            with suppress(NoQuorum):
-                await self._reach(await self.local.barrier(BARRIER_TIMEOUT_S))
+        began_s = time.monotonic()
+        if await self.look() and self.reports.quorum and self.reports.quorum.has_quorum:
+            with suppress(NoQuorum, TimeoutError):
+                async with asyncio.timeout(READ_PATIENCE_S - (time.monotonic() - began_s)):
+                    await self._reach(await self.local.barrier(READ_PATIENCE_S))
                 return True
         return False
 
     async def bundle(self, number: int) -> bytes:
-        values = await self.local.entries(self.reports.find(number).slot)
-        return bundle_in(values[0])
+        slot = self.reports.find(number).slot
+        value = dict(self._rulings).get(slot) or (await self.local.entries(slot))[0]
+        return bundle_in(value)
 
     async def detail(self, number: int) -> IncidentDetail:
         return self.reports.detail(number, await asyncio.to_thread(self.reports.storm, number))
 
     async def ordering(self, number: int) -> Ordering:
-        """Costly, so it is worked out again only each time that the incident's age doubles."""
         incident = self.reports.find(number)
-        async with self._ordering:
-            age_s = max(1.0, (time.time_ns() - incident.wall_ns) / 1e9)
-            if number not in self._orderings or age_s > 2 * self._orderings[number][0]:
+        async with self._searching:
+            if not (search := dict(self._searches).get(number)):
                 evidence = await asyncio.to_thread(bundle.decode, await self.bundle(number))
-                found = await asyncio.to_thread(
-                    lambda: ordering(
-                        incident.verdict,
-                        evidence,
-                        stored_errors(self.reports.reader, evidence, incident.wall_ns),
-                    )
-                )
-                self._orderings[number] = age_s, found
-        return self._orderings[number][1]
+                search = Search(incident.verdict, evidence, incident.wall_ns)
+                self._searches.append((number, search))
+            return await asyncio.to_thread(search.advance, self.reports.reader)
 
     async def act(self, verb: str, action: Action) -> Done:
         """Raises ValueError for a malformed action, and Refused or NoQuorum."""
@@ -129,15 +142,14 @@ class Service:
         if slot is None:
             slot = await self.local.request(request, request_id, actor, REQUEST_TIMEOUT_S)
         await self._reach(slot + 1)
-        self._looked_at = -LIVE_FOR_S
+        await self._look()  # so that the caller's next read shows what it did
         return slot
 
     async def recover(self, actor: str) -> Status:
         """Returns once the coordinators decide again."""
         await self.local.recover(actor)
         await self._reach(await self.local.barrier(REQUEST_TIMEOUT_S))
-        self._looked_at = -LIVE_FOR_S
-        await self.look()
+        await self._look()
         return self.reports.status()
 
     async def post(self, posted: Posted) -> tuple[str, ...]:

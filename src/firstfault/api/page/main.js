@@ -11,7 +11,8 @@ const MAX_INCIDENTS = 30;
 const MAX_HISTORY = 14;
 
 const grid = new Grid(byId("grid"));
-const orderings = { asking: false };
+const orderings = new Map();
+let searching = false;
 let timer;
 let round = 0;
 
@@ -41,19 +42,21 @@ async function section(path, view) {
 }
 
 // The two orders take a search of the store, so the rest of the page never waits for them.
-function ordering(incident) {
-  if (!orderings.asking) {
-    orderings.asking = true;
-    get(`incidents/${incident}/ordering`)
-      .then((answer) => {
-        const first = !orderings[incident];
-        orderings[incident] = answer;
-        if (first) refresh();
-      })
-      .catch(() => {}) // the next poll asks again, and reports an outage
-      .finally(() => (orderings.asking = false));
+async function order(incident) {
+  if (searching) return;
+  searching = true;
+  try {
+    const first = !orderings.has(incident);
+    let found;
+    do found = await get(`incidents/${incident}/ordering`);
+    while (found.more);
+    orderings.set(incident, found);
+    if (first) refresh();
+  } catch {
+    // The next poll asks again, and reports any outage.
+  } finally {
+    searching = false;
   }
-  return orderings[incident];
 }
 
 async function refresh() {
@@ -74,9 +77,10 @@ async function load(route) {
   );
   const chosen = Number(route.get("incident")) || status.incidents;
   const host = route.get("host");
+  if (chosen) order(chosen);
   const [layout, incident, why] = await Promise.all([
     cells.begun === grid.layout.begun ? grid.layout : get("layout"),
-    chosen && section(`incidents/${chosen}`, (detail) => incidentView(detail, ordering(chosen))),
+    chosen && section(`incidents/${chosen}`, (detail) => incidentView(detail, orderings.get(chosen))),
     host && section(`hosts/${encodeURIComponent(host)}`, whyView),
   ]);
   return { status, cells, incidents, history, layout, chosen, incident, why };
