@@ -51,14 +51,19 @@ def weigh(stories: Stories) -> list[Record]:
     span = _job_span(stories)
     records = []
     for host, lines in sorted(stories.records.items()):
+        boots = [line for line in lines if line.kind == "driver_load"]
+        ports = [line for line in lines if line.kind in ("port_down", "port_up")]
         for line in lines:
-            if line.role not in ("hardware", "software") or _restarted_since(line, lines):
-                continue
             stamp = stamps.wall(line.note.text)
-            if not (span and stamp) or span.holds(stamp):
+            # A dated record is judged by its date: a host may reboot because of the very fault.
+            if stamp is None and any(_later(line, boots)):
+                continue
+            if line.role in ("hardware", "software") and (
+                not (span and stamp) or span.holds(stamp)
+            ):
                 rank = _rank(stories, host, line)
                 standing = _standing(stories, host, line, rank, stamp)
-                ended = line.kind == "port_down" and _came_back(line, lines)
+                ended = line.kind == "port_down" and _came_back(line, ports)
                 if ended and standing == "firm":
                     standing = "plausible"
                 records.append(Record(host, line, standing, rank, ended))
@@ -94,22 +99,13 @@ def _is_recent(line: Line, stamp: Stamp | None) -> bool:
 
 def _rank(stories: Stories, host: str, line: Line) -> int | None:
     if line.role == "hardware" and (pci := line.text("pci")):
-        address = pci.partition(".")[0].replace(":", "")
-        if address.isalnum() and (found := _hexadecimal(address)) is not None:
-            return stories.ranks_by_bus.get(host, {}).get(found)
+        return stories.ranks_by_bus[host].get(pci.partition(".")[0].replace(":", "").lstrip("0"))
     if line.kind == "port_down" or line.text("host"):
         return None
     rank = line.note.writer[0]
     if line.role == "hardware" and rank in stories.layout.ranks_on(host):
         return rank
     return stories.rank_of(host, line)
-
-
-def _hexadecimal(text: str) -> int | None:
-    try:
-        return int(text, 16)
-    except ValueError:
-        return None
 
 
 def _stepped_on(stories: Stories, host: str, stamp: Stamp) -> bool:
@@ -122,31 +118,16 @@ def _stepped_on(stories: Stories, host: str, stamp: Stamp) -> bool:
     return False
 
 
-def _later(line: Line, lines: list[Line], kind: str) -> Iterator[Line]:
-    return (
-        each
-        for each in lines
-        if each.kind == kind and each.log is line.log and each.note.last > line.note.last
-    )
+def _later(line: Line, lines: list[Line]) -> Iterator[Line]:
+    return (each for each in lines if each.log is line.log and each.note.last > line.note.last)
 
 
-def _restarted_since(line: Line, lines: list[Line]) -> bool:
-    """A dated record is judged by its date: a host may reboot because of the very fault."""
-    undated = stamps.wall(line.note.text) is None
-    return undated and any(_later(line, lines, "driver_load"))
-
-
-def _came_back(down: Line, lines: list[Line]) -> bool:
-    if any(_same_port(down, up) for up in _later(down, lines, "port_up")):
+def _came_back(down: Line, ports: list[Line]) -> bool:
+    if any(up.kind == "port_up" and _same_port(down, up) for up in _later(down, ports)):
         return True
     # A rank that saw the port go down may have died before it returned. The kernel saw both.
-    return not down.text("pci") and any(
-        other.kind == "port_down"
-        and other.text("pci")
-        and _same_port(down, other)
-        and _came_back(other, lines)
-        for other in lines
-    )
+    seen = [x for x in ports if x.kind == "port_down" and x.text("pci") and _same_port(down, x)]
+    return not down.text("pci") and bool(seen) and all(_came_back(each, ports) for each in seen)
 
 
 def _same_port(one: Line, other: Line) -> bool:

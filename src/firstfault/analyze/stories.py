@@ -87,7 +87,7 @@ class Stories:
         self.launcher: dict[str, list[Line]] = defaultdict(list)
         self.job_logs: dict[str, list[Log]] = defaultdict(list)
         self.ranks_by_pid: dict[str, dict[str, int]] = defaultdict(dict)
-        self.ranks_by_bus: dict[str, dict[int, int]] = defaultdict(dict)
+        self.ranks_by_bus: dict[str, dict[str, int]] = defaultdict(dict)
         self.unplaced: list[Line] = []  # errors of no known host or rank
         self._by_address: dict[str, set[str]] = defaultdict(set)
         placed = [line for log in logs for line in self._place(log)]
@@ -120,9 +120,9 @@ class Stories:
             line = Line(note, log)
             host = folder or layout.named(line.text("printed_by"))
             rank = self._rank(note.writer, host)
-            if rank is not None and (not host or rank in layout.ranks_on(host) or folder):
+            if rank is not None and (folder or not host or rank in layout.ranks_on(host)):
                 host = layout.host(rank)
-            else:
+            else:  # in a file that hosts share, the rank before this line was another host's
                 rank = None
             placed.append((line, host, rank))
             ranks.add(rank)
@@ -150,7 +150,7 @@ class Stories:
         if rank is not None and line.text("pid"):
             self.ranks_by_pid[host][line.text("pid")] = rank
         if rank is not None and (bus_id := line.text("bus_id")):
-            self.ranks_by_bus[host][int(bus_id, 16) >> 4] = rank
+            self.ranks_by_bus[host][bus_id[:-1].lstrip("0")] = rank  # 3b000 is 0000:3b:00.0
 
     def _file(self, line: Line, host: str, rank: int | None) -> None:
         if about := line.text("host"):

@@ -1,0 +1,184 @@
+import gzip
+import json
+import os
+import random
+import shutil
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from firstfault.analyze.report import analyze
+from firstfault.attribution import bundle
+from firstfault.attribution.rules import attribute
+from firstfault.cli.main import main
+from tests.analyze.incidents import KINDS, Incident
+
+FIELD = Path(__file__).parents[3] / "shared" / "field" / "incidents"
+
+
+def named(folder):
+    verdict = analyze(folder).verdict
+    return verdict.outcome, set(verdict.hosts)
+
+
+def truth(incident):
+    return incident.outcome, incident.culprits
+
+
+def bystander(incident):
+    return next(rank for rank in incident.text if incident.host(rank) not in incident.culprits)
+
+
+@pytest.mark.skipif(not FIELD.exists(), reason="../shared/field is absent")
+@pytest.mark.parametrize("with_job_file", [True, False])
+def test_the_field_incidents(tmp_path, with_job_file):
+    for folder in sorted(FIELD.iterdir()):
+        expected = json.loads((folder / "expect.json").read_text())
+        source = folder if with_job_file else folder / "logs"
+        verdict = json.loads(CliRunner().invoke(main, ["analyze", str(source), "--json"]).stdout)
+        answer = {"outcome": verdict["outcome"], "hosts": verdict["hosts"]}
+        assert answer in expected["acceptable"], folder.name
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_each_fault_is_found_through_the_noise(tmp_path, kind):
+    for seed in range(8):
+        incident = Incident(seed, (kind,))
+        folder = incident.write(tmp_path / str(seed), job_file=seed % 4 > 0)
+        assert named(folder) == truth(incident), seed
+
+
+@pytest.mark.parametrize(
+    "kinds",
+    [("xid_crash", "silent"), ("port_down", "cuda_oom"), ("hang", "segfault"), ("xid_hang",) * 2],
+)
+def test_two_faults_are_both_named(tmp_path, kinds):
+    for seed in range(4):
+        incident = Incident(seed, kinds)
+        assert named(incident.write(tmp_path / str(seed))) == truth(incident), seed
+
+
+@pytest.mark.parametrize("kind", ["xid_crash", "silent", "hang", "dead_path", "same_exception"])
+@pytest.mark.parametrize("loss", ["missing", "empty", "cut", "cut gzip", "whole host"])
+def test_a_bystander_that_lost_its_log_is_not_blamed(tmp_path, kind, loss):
+    incident = Incident(3, (kind,))
+    path = incident.path(incident.write(tmp_path), bystander(incident))
+    text = path.read_bytes()
+    path.write_bytes({"cut": text[:900], "cut gzip": gzip.compress(text)[:300]}.get(loss, b""))
+    if loss == "missing":
+        path.unlink()
+    elif loss == "whole host":
+        shutil.rmtree(path.parent)
+    report = analyze(tmp_path)
+    assert (report.verdict.outcome, set(report.verdict.hosts)) == truth(incident)
+    if loss in ("empty", "cut gzip"):
+        assert [tmp_path / each.path for each in report.skipped] == [path]
+    if loss != "cut" and loss != "cut gzip":
+        assert bystander(incident) in report.ranks_without_files
+
+
+def test_a_dead_host_whose_logs_could_not_be_collected_is_named(tmp_path):
+    incident = Incident(1, ("silent",))
+    shutil.rmtree(incident.write(tmp_path) / "logs" / min(incident.culprits))
+    assert named(tmp_path) == truth(incident)
+
+
+@pytest.mark.parametrize(
+    "save",
+    [
+        gzip.compress,
+        lambda text: b"\xef\xbb\xbf" + text.replace(b"\n", b"\r\n"),
+        lambda text: b"".join(b"\x1b[1;31m" + x + b"\x1b[0m\n" for x in text.splitlines()),
+        lambda text: text.replace(b"\n", b"\n\xff\xfe\x00\x80\n") + b"\x00" * 4096,
+    ],
+)
+@pytest.mark.parametrize("kind", ["port_down", "exception", "silent", "dead_path"])
+def test_files_as_they_are_really_saved(tmp_path, save, kind):
+    incident = Incident(2, (kind,))
+    for path in incident.write(tmp_path).glob("logs/*/*.log"):
+        path.write_bytes(save(path.read_bytes()))
+    assert named(tmp_path) == truth(incident)
+
+
+@pytest.mark.parametrize("kind", ["xid_crash", "exception", "hang", "silent", "dead_path"])
+def test_one_file_for_each_host(tmp_path, kind):
+    incident = Incident(5, (kind,))
+    incident.write(tmp_path)
+    for host in incident.hosts:
+        folder = tmp_path / "logs" / host
+        ranks = enumerate(incident.ranks_on(host))
+        merged = [f"[default{at}]:{line}" for at, rank in ranks for line in incident.text[rank]]
+        (tmp_path / f"train-{host}.out").write_text("\n".join(merged))
+        (folder / "kernel.log").rename(tmp_path / f"{host}.dmesg")
+        shutil.rmtree(folder)
+    assert named(tmp_path) == truth(incident)
+
+
+def test_kernel_logs_alone_name_the_host_and_no_rank(tmp_path):
+    for host, xid in (("h1", 63), ("h2", 79)):
+        (tmp_path / host).mkdir()
+        (tmp_path / host / "dmesg").write_text(f"[5.000000] NVRM: Xid (PCI:0000:17:00): {xid}, x\n")
+    verdict = analyze(tmp_path).verdict
+    assert (verdict.hosts, verdict.ranks) == (("h2",), ())
+
+
+def test_the_verdict_is_the_rules_own_and_cites_the_line(tmp_path):
+    incident = Incident(0, ("xid_crash",))
+    report = analyze(incident.write(tmp_path))
+    assert attribute(bundle.decode(bundle.encode(report.bundle))) == report.verdict
+    path, number, text = report.verdict.findings[0].chain[0].text.split(":", 2)
+    assert (tmp_path / path).read_text().splitlines()[int(number) - 1] == text.strip()
+
+
+def test_answer_keys_and_pipes_are_never_opened(tmp_path):
+    incident = Incident(0, ("silent",))
+    folder = incident.write(tmp_path) / "logs" / incident.host(bystander(incident))
+    for name in ("expect.json", "fault_injection.log"):
+        (folder / name).write_text("RuntimeError: CUDA error: uncorrectable ECC error encountered")
+    os.mkfifo(folder / "pipe.log")
+    (folder / "loop").symlink_to(tmp_path)
+    report = analyze(tmp_path)
+    assert set(report.verdict.hosts) == incident.culprits
+    assert [Path(each.path).name for each in report.skipped] == ["loop", "pipe.log"]
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        ({"dp": 99}, "do not hold"),
+        ({"order": "tp-tp"}, "`order`"),
+        ({"ranks_per_host": 0}, "ranks_per_host"),
+        ({"hosts": ["a", "a"]}, "twice"),
+    ],
+)
+def test_a_bad_job_file_is_refused_with_its_cause(tmp_path, change, cause):
+    path = Incident(0, ("silent",)).write(tmp_path) / "job.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | change))
+    result = CliRunner().invoke(main, ["analyze", str(tmp_path)])
+    assert result.exit_code == 1
+    assert "job.json" in result.stderr
+    assert cause in result.stderr
+
+
+def test_a_folder_with_nothing_readable_says_why(tmp_path):
+    (tmp_path / "rank0.log").touch()
+    result = CliRunner().invoke(main, ["analyze", str(tmp_path), "--json"])
+    assert result.exit_code == 1
+    assert "rank0.log: it is empty" in result.stderr
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_scrambled_logs_still_get_a_verdict(tmp_path, seed):
+    rng = random.Random(seed)
+    incident = Incident(seed, (rng.choice(KINDS),))
+    paths = sorted(incident.write(tmp_path, job_file=seed % 2 == 0).glob("logs/*/*"))
+    lines = [line for path in paths for line in path.read_bytes().splitlines(keepends=True)]
+    for path in rng.sample(paths, len(paths) // 2):
+        data = bytearray(b"".join(rng.sample(lines, 60)))
+        for _ in range(60):
+            at = rng.randrange(len(data))
+            data[at : at + 1] = rng.choice((b"", b"0", b"-1", b"9" * 30, b"[", rng.randbytes(1)))
+        path.write_bytes(data)
+    result = CliRunner().invoke(main, ["analyze", str(tmp_path), "--json"], catch_exceptions=False)
+    assert json.loads(result.stdout)["outcome"] in ("attributed", "ambiguous", "unattributed")

@@ -1,0 +1,143 @@
+import json
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from firstfault.cli.main import main
+from firstfault.logs import patterns
+from firstfault.logs.classify import MAX_LINE_CHARS, Classifier, classify, signature
+
+FIELD = Path(__file__).parents[3] / "shared" / "field" / "lines.jsonl"
+OURS = [
+    row.split("\t")
+    for row in Path(__file__).with_name("lines.tsv").read_text().splitlines()
+    if not row.startswith("#")
+]
+PREFIXES = (
+    "",
+    "  17: ",
+    "[default3]:",
+    "[1,19]<stderr>:",
+    "2025-03-04T02:17:45.118204377Z stderr F ",
+    "Mar  4 02:17:45 h1 python[99]: ",
+    "[pod/trainer-3/main] ",
+    "h12: ",
+    "\x1b[36m(Worker pid=7, ip=10.0.0.9)\x1b[0m \x1b[31m",
+    " 63%|██████▎   | 630/1000 [52:10<30:38,  4.97s/it]",
+    "\ufeff\x00\x00",
+)
+SITE = """
+[[line]]
+means = "hardware/coolant_leak"
+words = "leak"
+regex = 'leak detected in tray (?P<tray>\\d+)'
+
+[table.xid]
+"hardware/row_remap" = [63]
+"""
+
+
+@pytest.mark.parametrize("prefix", PREFIXES)
+def test_each_source_is_read_behind_each_prefix(prefix):
+    wrong = []
+    for meaning, fields, line in OURS:
+        reading = classify(prefix + line)
+        if f"{reading.role}/{reading.kind}" != meaning or any(
+            reading.fields.get(name) != value for name, value in json.loads(fields).items()
+        ):
+            wrong.append((line, reading))
+    assert wrong == []
+
+
+@pytest.mark.skipif(not FIELD.exists(), reason="../shared/field is absent")
+def test_the_field_lines():
+    expected = [json.loads(row) for row in FIELD.read_text().splitlines()]
+    text = "".join(each["line"] + "\n" for each in expected)
+    output = CliRunner().invoke(main, ["classify", "--json"], input=text).stdout
+    for each, row in zip(expected, output.splitlines(), strict=True):
+        reading = json.loads(row)
+        assert reading["role"] == each["role"], each["id"]
+        assert reading["fields"] | each["fields"] == reading["fields"], each["id"]
+
+
+def test_the_command_answers_once_for_each_line_whatever_its_bytes():
+    lines = [
+        b"\xef\xbb\xbfKeyError: 1\r",
+        b"",
+        b"\xff\xfe\x00",
+        b"10%\r20%\rKeyError",
+        b"x" * 3_000_000,
+    ]
+    result = CliRunner().invoke(
+        main, ["classify", "--json"], input=b"\n".join([*lines, b"OSError"])
+    )
+    kinds = [json.loads(row)["kind"] for row in result.stdout.splitlines()]
+    assert kinds == ["exception", "unknown", "unknown", "exception", "unknown", "exception"]
+
+
+def test_log_text_cannot_drive_the_terminal():
+    output = CliRunner().invoke(main, ["classify"], input="KeyError: \x1b]0;owned\x07\n").stdout
+    assert "exception" in output
+    assert "\x1b" not in output
+
+
+def test_a_site_adds_lines_and_overrides_tables():
+    site = Classifier([SITE])
+    leak = site.classify("bmc: leak detected in tray 4")
+    assert (leak.role, leak.kind, leak.fields) == ("hardware", "coolant_leak", {"tray": "4"})
+    assert site.classify("NVRM: Xid (PCI:0000:17:00): 63, Row Remapper").role == "hardware"
+    assert site.classify("NVRM: Xid (PCI:0000:17:00): 92, High rate").role == "benign"
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "cause"),
+    [
+        ("hardware/coolant_leak", "fatal/leak", "ROLE is one of"),
+        ('"leak"', '"Leak 4"', "letters a to z"),
+        ("(?P<tray>", "(?P<tray", "number 1"),
+        ("regex", "regexp", "unknown field"),
+        ("[[line]]", "format = 2\n[[line]]", "format 2"),
+        ("[[line]]", "[[line", "line 2"),
+    ],
+)
+def test_a_bad_pattern_file_is_refused_with_its_cause(tmp_path, old, new, cause):
+    path = tmp_path / "site.toml"
+    path.write_text(SITE.replace(old, new))
+    result = CliRunner().invoke(main, ["classify", "--patterns", str(path)], input="")
+    assert result.exit_code == 1
+    assert "site.toml" in result.stderr
+    assert cause in result.stderr
+
+
+def test_the_built_in_files_pass_the_checks_for_a_site():
+    folder = Path(patterns.__file__).with_name("data")
+    assert sorted(path.stem for path in folder.iterdir()) == sorted(patterns.BUILT_IN)
+    assert all(patterns.parse(path.read_text()).line for path in folder.iterdir())
+
+
+def test_signatures_ignore_prefixes_and_numbers():
+    lines = [
+        "[rank3]: OSError: shard-12 at 0x7fab",
+        " 9: [default1]:[rank70]: OSError: shard-7 at 0x1",
+    ]
+    first, second = (signature(classify(line), line) for line in lines)
+    assert first == second != signature(classify("OSError: quota"), "OSError: quota")
+
+
+def test_an_error_at_the_end_of_a_very_long_line_is_seen():
+    assert classify("=" * 100 * MAX_LINE_CHARS + "[rank3]: KeyError: 'x'").kind == "exception"
+
+
+_pieces = st.sampled_from([word for _, _, line in OURS for word in line.split()] + ["9" * 5000])
+
+
+@settings(max_examples=500, deadline=None)
+@given(st.sampled_from(OURS), st.integers(0, 200), st.lists(_pieces | st.text(max_size=9)))
+def test_any_line_gets_an_answer_that_is_json(row, cut, pieces):
+    line = row[2][:cut] + " ".join(pieces) + row[2][cut:]
+    reading = classify(line)
+    assert json.loads(json.dumps(reading.fields)) == reading.fields
+    assert classify(line) == Classifier().classify(line)
