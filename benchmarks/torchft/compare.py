@@ -1,0 +1,169 @@
+"""Survivors' stall under firstfault and torchft, on the same Gloo job, in alternating runs.
+
+    python -m venv /tmp/torchft
+    /tmp/torchft/bin/pip install torch==2.13.0 torchft==0.2.0 opentelemetry-sdk==1.39.1
+    python benchmarks/torchft/compare.py /tmp/torchft --signal KILL --timeout 5
+
+Each run starts four one-rank replicas, measures the usual step, signals replica 3 at a random
+moment, and waits until a new process has taken its place. A stall is replica 0's longest gap
+between commits, less its usual step.
+"""
+
+import argparse
+import itertools
+import os
+import random
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import psutil
+
+from firstfault.run.local import free_ports
+
+WORKER = Path(__file__).with_name("worker.py")
+REPLICAS, VICTIM = 4, 3
+COMPUTE_S = 0.05
+PATIENCE_S = 60
+
+
+class Commit(NamedTuple):
+    replica: int
+    pid: int
+    at_s: float
+    members: int
+
+
+class Trial:
+    def __init__(self, system, options, stack):
+        self.system, self.options, self.stack = system, options, stack
+        self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        self.log = stack.enter_context((self.folder / "log").open("w"))
+        self.port = free_ports(1)
+        (self.folder / "commits").touch()
+
+    def spawn(self, *command, **environment):
+        environment = {"GLOO_SOCKET_IFNAME": "lo"} | environment
+        process = subprocess.Popen(
+            list(map(str, command)),
+            env=os.environ | {name: str(value) for name, value in environment.items()},
+            stdout=self.log,
+            stderr=self.log,
+        )
+        self.stack.callback(end, process)
+
+    def start(self):
+        timeout_s = self.options.timeout
+        if self.system == "firstfault":
+            self.spawn(
+                sys.executable, "-m", "firstfault", "run", "--elastic", "--spares=1",
+                f"--local-hosts={REPLICAS}", f"--collective-timeout={timeout_s}", "--step-time=0.06",
+                *["--sit-out"] * self.options.sit_out, "--log-dir", self.folder,
+                WORKER, "firstfault", self.folder, COMPUTE_S,
+            )  # fmt: skip
+            return
+        if self.system != "gloo":
+            # "eager" drops any replica that is 0.1 s late, however long the time-out is.
+            eager = self.system == "torchft eager"
+            join_ms, heartbeat_ms = (100, 250) if eager else (int(timeout_s * 1000),) * 2
+            self.spawn(
+                self.options.venv / "bin/torchft_lighthouse", f"--bind=127.0.0.1:{self.port}",
+                "--min_replicas=1", "--quorum_tick_ms=5", f"--join_timeout_ms={join_ms}",
+                f"--heartbeat_timeout_ms={heartbeat_ms}",
+            )  # fmt: skip
+        for replica in range(REPLICAS):
+            self.start_worker(replica)
+
+    def start_worker(self, replica):
+        self.spawn(
+            self.options.venv / "bin/python", WORKER, self.system.split()[0], self.folder, COMPUTE_S,
+            RANK=replica, WORLD_SIZE=REPLICAS, TIMEOUT_S=self.options.timeout,
+            TORCHFT_LIGHTHOUSE=f"http://127.0.0.1:{self.port}",
+        )  # fmt: skip
+
+    def commits(self, replica=0, after_s=0.0, members=None):
+        rows = map(str.split, (self.folder / "commits").read_text().splitlines())
+        commits = (Commit(int(r), int(p), float(t), int(m)) for r, p, t, m in rows)
+        return [
+            commit
+            for commit in commits
+            if commit.replica == replica and commit.at_s > after_s
+            if members in (None, commit.members)
+        ]
+
+    def await_commits(self, count, after_s, members):
+        deadline_s = time.monotonic() + PATIENCE_S
+        while len(found := self.commits(0, after_s, members)) < count:
+            if time.monotonic() > deadline_s:
+                tail = (self.folder / "log").read_text()[-3000:]
+                raise TimeoutError(f"{self.system} never trained with {members} replicas:\n{tail}")
+            time.sleep(0.1)
+        return found
+
+    def gaps(self, start_s, end_s):
+        times = [commit.at_s for commit in self.commits()]
+        pairs = itertools.pairwise(times)
+        return [later - earlier for earlier, later in pairs if start_s < later <= end_s]
+
+    def measure(self):
+        """The usual step, the stall at the fault, and the pause at the rejoin, in seconds."""
+        self.start()
+        whole = self.await_commits(40, 0.0, REPLICAS)
+        step_s = statistics.median(self.gaps(whole[5].at_s, whole[-1].at_s))
+        if self.system == "gloo":
+            return step_s, 0.0, 0.0
+        victim = self.commits(VICTIM)[-1].pid
+        time.sleep(random.uniform(0, step_s))
+        fault_s = time.monotonic()
+        os.kill(victim, signal.Signals[f"SIG{self.options.signal}"])
+        short_s = self.await_commits(3, fault_s, REPLICAS - 1)[2].at_s
+        if self.system != "firstfault":  # torchft leaves restarting to a scheduler
+            os.kill(victim, signal.SIGKILL)
+            self.start_worker(VICTIM)
+        again_s = self.await_commits(5, short_s, REPLICAS)[4].at_s
+        stall_s, pause_s = max(self.gaps(fault_s, short_s)), max(self.gaps(short_s, again_s))
+        return step_s, stall_s - step_s, pause_s - step_s
+
+
+def end(process):
+    with suppress(psutil.NoSuchProcess):
+        children = psutil.Process(process.pid).children(recursive=True)
+        process.terminate()
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(3)
+        for each in (process, *children):
+            with suppress(psutil.NoSuchProcess):
+                each.kill()
+    process.wait()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("venv", type=Path, help="a virtual environment with torchft")
+    parser.add_argument("--signal", choices=["KILL", "STOP"], default="KILL")
+    parser.add_argument("--timeout", type=float, default=5.0)
+    parser.add_argument("--sit-out", action="store_true")
+    parser.add_argument("--runs", type=int, default=5)
+    systems = ["firstfault", "torchft", "torchft eager", "gloo"]
+    parser.add_argument("--systems", nargs="+", choices=systems, default=systems)
+    options = parser.parse_args()
+    results = {system: [] for system in options.systems}
+    for _, system in itertools.product(range(options.runs), results):
+        with ExitStack() as stack:
+            results[system].append(Trial(system, options, stack).measure())
+        print(f"{system}:", *(f"{value:.4f}" for value in results[system][-1]), flush=True)
+    print(f"{'median (range), ms':20}{'step':>24}{'stall':>24}{'pause at rejoin':>24}")
+    for system, rows in results.items():
+        columns = ([value * 1000 for value in column] for column in zip(*rows, strict=True))
+        cells = (f"{statistics.median(c):.1f} ({min(c):.0f}-{max(c):.0f})" for c in columns)
+        print(f"{system:20}" + "".join(f"{cell:>24}" for cell in cells))
+
+
+if __name__ == "__main__":
+    main()

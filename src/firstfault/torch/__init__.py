@@ -1,0 +1,16 @@
+"""Partial restart for a PyTorch training loop.
+
+    job = firstfault.torch.join(checkpoints="/shared/run-7")
+    job.track(model, optimizer)
+    for step in job.steps(1000):
+        with step:
+            model(data[step.batch]).backward()
+
+Leaving the `with` block averages the gradients, votes, and steps the optimizer. See
+docs/pytorch.md.
+"""
+
+from firstfault.torch.runtime import Interrupted
+from firstfault.torch.training import Step, Training, join
+
+__all__ = ["Interrupted", "Step", "Training", "join"]

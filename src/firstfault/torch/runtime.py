@@ -1,0 +1,252 @@
+"""What a real rank's threads share: the step protocol, its inbox, and its published position.
+
+The mesh's thread learns views and takes messages at any time. The training thread acts on them
+only where it waits, and every wait ends with `Interrupted` once the view is gone. The position
+follows the training thread, so a rank that hangs shows as one, whatever its other threads do.
+
+All of it is guarded by `changed`.
+"""
+
+import secrets
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from math import inf
+from typing import Any, NoReturn, TypeVar, cast
+
+from firstfault.agent.client import RankClient
+from firstfault.agent.contract import Progress
+from firstfault.config.cluster import Config
+from firstfault.evidence.positions import Op, RankState
+from firstfault.job.topology import Topology
+from firstfault.job.view import View
+from firstfault.rank.fence import Sender, outdated
+from firstfault.rank.protocol import StepProtocol
+from firstfault.rank.routes import Address, Route, Routes, address
+from firstfault.torch.mesh import Mesh
+from firstfault.torch.messages import Message, News, Part, Value
+
+MAX_INBOX = 1 << 16
+MAX_AWAITS = 8
+
+T = TypeVar("T")
+V = TypeVar("V", bound=Value)
+
+
+class Interrupted(Exception):
+    """The view changed under the step in progress. `with step:` catches this; let it pass."""
+
+
+class Runtime:
+    def __init__(self, client: RankClient, config: Config) -> None:
+        self.client, seat = client, client.seat
+        self.job, view = client.orders()
+        self.topology = Topology(self.job)
+        self.sender = Sender(seat.rank, seat.generation, secrets.randbits(63))
+        self.protocol = StepProtocol(self.topology, self.sender, view)
+        self.changed = threading.Condition()
+        self.interrupted = False
+        self.inbox: dict[tuple[int, str, str], dict[int, Part]] = {}
+        self.handlers: dict[type, Callable[[str, Any], None]] = {}  # given the sending host too
+        self.on_view: Callable[[View], None] = lambda _: None
+        self.mesh = Mesh(config, (seat.host, seat.rank), self.job.ranks_per_host, self._receive)
+        # The position.
+        self._view, self._step = self.protocol.view, 0
+        self.state: RankState = "loading"
+        self._pending: list[Op] = []
+        self._done: dict[str, int] = {}
+        self._enqueued = 0
+        self._awaits: tuple[int, ...] = ()
+        self._moved_at_s, self._allowed_s, self._noticed = time.monotonic(), 0.0, False
+
+    def start(self) -> None:
+        self.mesh.start()
+        self.mesh.loop.call_soon_threadsafe(
+            self.mesh.loop.add_reader,
+            self.client.fileno(),
+            lambda: self.learn(self.client.orders()[1], told_host=self.client.seat.host),
+        )
+
+    def address(self, rank: int) -> Address:
+        return address(self.topology, self.protocol.latest, rank)
+
+    # For the training thread.
+
+    @contextmanager
+    def acting(self) -> Iterator[StepProtocol]:
+        """The protocol, held still, and known to be in the view that this thread last saw."""
+        with self.changed:
+            if self.interrupted:
+                raise Interrupted
+            yield self.protocol
+
+    def wait(self, ready: Callable[[], T | None], timeout_s: float = inf) -> T | None:
+        """What `ready` gives, or None after the time-out."""
+        give_up_s = time.monotonic() + timeout_s
+        with self.changed:
+            while not self.interrupted:
+                if (result := ready()) is not None:
+                    return result
+                if (left_s := give_up_s - time.monotonic()) <= 0:
+                    return None
+                self.changed.wait(min(left_s, threading.TIMEOUT_MAX))
+        raise Interrupted
+
+    def wait_for(self, ready: Callable[[], T | None]) -> T:
+        """Never times out: a peer may be in a long section, which only coordinators can see."""
+        return cast(T, self.wait(ready))
+
+    def fail(self, error: BaseException) -> NoReturn:
+        """Becomes a victim: keeps its state and its position, until a view says what to do."""
+        with self.acting():
+            self.client.log([f"[rank{self.sender.rank}]: {type(error).__name__}: {error}"])
+            self.state, self._noticed = "failed", True
+            self._publish()
+        self.wait(lambda: None)
+        raise Interrupted
+
+    def reduce(self, route: Route, seq: int, value: V, merge: Callable[[V, V], V]) -> V:
+        """A vote or a regroup."""
+        with self.acting() as protocol:
+            key = (protocol.view.number, route.channel, str(seq))
+            op = self.enqueue(route.channel, seq, "all_reduce")
+            for part in self._gather(key, route.gather):
+                value = merge(value, cast(V, part))
+            if route.up:
+                self.mesh.send(route.up, Part(self.sender, *key, value))
+                value = cast(V, self._gather(key, (route.up[0][1],))[0])
+            self.mesh.send(route.down, Part(self.sender, *key, value))
+            for seen in [k for k in self.inbox if k[:2] == key[:2] and int(k[2]) <= seq]:
+                del self.inbox[seen]
+            self.complete(op)
+        return value
+
+    def enter(self) -> None:
+        """Takes notice of the view that interrupted this thread."""
+        with self.changed:
+            self.interrupted = False
+            self._pending, self._done, self._awaits, self._noticed = [], {}, (), False
+
+    def advance(self, state: RankState | None = None, allowed_s: float | None = None) -> None:
+        """Publishes a new view, step or state. Each is a move."""
+        with self.changed:
+            protocol = self.protocol
+            if not self.interrupted:
+                self._view = protocol.latest if protocol.phase == "healing" else protocol.view
+            self._step, self._enqueued = max(protocol.step, 0), 0
+            self.state = state or self.state
+            self._allowed_s = self._allowed_s if allowed_s is None else allowed_s
+            self._move()
+
+    @contextmanager
+    def allowing(self, seconds: float) -> Iterator[None]:
+        before = self._allowed_s
+        self._allow(max(seconds, before))
+        try:
+            yield
+        finally:
+            self._allow(before)
+
+    # For any thread.
+
+    def enqueue(self, channel: str, seq: int, name: str) -> Op:
+        with self.changed:
+            self._pending.append(op := Op(channel, seq, name))
+            self._enqueued += self.protocol.phase != "regrouping"
+            self._move()
+        return op
+
+    def complete(self, op: Op) -> None:
+        """Does nothing for an operation of a view that has been left."""
+        with self.changed:
+            if any(op is pending for pending in self._pending):
+                self._pending.remove(op)
+                self._done[op.channel] = op.seq
+                self._move()
+
+    def _allow(self, seconds: float) -> None:
+        with self.changed:
+            self._allowed_s = seconds
+            self._move()
+
+    def _gather(self, key: tuple[int, str, str], peers: tuple[int, ...]) -> list[Value]:
+        def gathered() -> list[Value] | None:
+            parts = self.inbox.get(key, {})
+            self._awaits = tuple(peer for peer in peers if peer not in parts)[:MAX_AWAITS]
+            if not self._awaits:
+                return [parts[peer].value for peer in peers]
+            self._publish()
+            return None
+
+        return self.wait_for(gathered)
+
+    def _move(self) -> None:
+        self._moved_at_s = time.monotonic()
+        self._publish()
+
+    def _publish(self) -> None:
+        view, protocol = self._view, self.protocol
+        self.client.publish(
+            Progress(
+                view.number, self._step, self._enqueued, self.state, tuple(self._pending),
+                self._done, self._moved_at_s, self._allowed_s, self._noticed, view.epoch,
+                view.regroup, protocol.trained, protocol.checkpoint, protocol.fence.refused,
+                self._awaits,
+            )
+        )  # fmt: skip
+
+    # Mostly on the mesh's thread.
+
+    def _receive(self, host: str, message: Message) -> None:
+        with self.changed:
+            if not self._speaks_for(host, message.sender):
+                return
+            if self.protocol.fence.refuse(message.sender):
+                self._publish()
+            elif isinstance(message, News):
+                self.learn(message.view)
+            elif not isinstance(message, Part):
+                if handler := self.handlers.get(type(message)):
+                    handler(host, message)
+            elif message.view >= self.protocol.view.regroup and len(self.inbox) < MAX_INBOX:
+                key = (message.view, message.channel, message.key)
+                self.inbox.setdefault(key, {})[message.sender.rank] = message
+            self.changed.notify_all()
+
+    def _speaks_for(self, host: str, sender: Sender) -> bool:
+        """A host speaks only for its own ranks. Other generations are the fence's to judge."""
+        if not 0 <= sender.rank < self.job.ranks:
+            return False
+        known = self.protocol.latest.generation(self.topology.replica(sender.rank))
+        return sender.generation != known or self.address(sender.rank)[0] == host
+
+    def learn(self, view: View, told_host: str = "") -> None:
+        """`told_host` needs no gossip, since its agent tells all its ranks."""
+        with self.changed:
+            protocol = self.protocol
+            if view.number <= protocol.latest.number:
+                return
+            interrupts = protocol.learn(view)
+            self.interrupted |= interrupts
+            self._forget_before(view)
+            if interrupts and protocol.phase == "regrouping":
+                tree = Routes(self.topology, protocol.view, self.sender.rank).regroup
+                peers = [peer for peer in tree.up + tree.down if peer[0] != told_host]
+                self.mesh.send(peers, News(self.sender, view))
+            self.on_view(view)
+            self.changed.notify_all()
+
+    def _forget_before(self, view: View) -> None:
+        """Also fences parts that came early, before the view that could judge their senders."""
+        replica = self.topology.replica
+        self.inbox = {
+            key: {
+                rank: part
+                for rank, part in parts.items()
+                if not outdated(view, replica(rank), part.sender.generation)
+            }
+            for key, parts in self.inbox.items()
+            if key[0] >= view.regroup
+        }
+        self.mesh.keep_only(lambda peer: peer == self.address(peer[1]))

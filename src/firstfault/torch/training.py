@@ -1,0 +1,273 @@
+"""The training loop's side of the step protocol."""
+
+import os
+import threading
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, suppress
+from operator import or_
+from pathlib import Path
+from types import TracebackType
+
+from firstfault.agent.client import RankClient
+from firstfault.agent.contract import METRIC_PREFIX
+from firstfault.agent.seat import Seat
+from firstfault.config.cluster import load_config
+from firstfault.job.view import Checkpoint, View
+from firstfault.rank.agreement import Ballot
+from firstfault.rank.checkpoints import Learn, Load, Save
+from firstfault.rank.directory import DirectoryStore
+from firstfault.rank.routes import Routes
+from firstfault.torch.groups import Group, Work
+from firstfault.torch.lanes import Lane, Lanes
+from firstfault.torch.resync import Donor, Follower
+from firstfault.torch.runtime import Interrupted, Runtime
+from firstfault.torch.state import State, Stateful, Update
+
+START_UP_S = 300.0  # for building the model, and for the other ranks to appear
+CHECKPOINT_S = 600.0  # for one rank to write or read its shard
+AFTERWARDS_S = 86_400.0  # for whatever the script does after its last step
+
+
+def join(checkpoints: str | os.PathLike[str], checkpoint_steps: int = 100) -> "Training":
+    """Takes the place of `init_process_group`. Every host must be able to reach `checkpoints`."""
+    if checkpoint_steps < 1:
+        raise ValueError(f"checkpoint_steps must be at least 1, not {checkpoint_steps}")
+    client = RankClient(Seat.from_environment())
+    runtime = Runtime(client, load_config(Path(os.environ["FIRSTFAULT_CONFIG"])))
+    job = runtime.job
+    if not job.elastic:
+        raise RuntimeError("firstfault.torch needs an elastic job: use `firstfault run --elastic`")
+    if job.ep > 1 or job.shard > 1 or job.groups:
+        raise RuntimeError("firstfault.torch does not support groups that tie replicas together")
+    runtime.advance("loading", START_UP_S)
+    runtime.start()
+    return Training(runtime, Path(checkpoints), checkpoint_steps)
+
+
+class Step:
+    """One attempt at a step. If it is interrupted, the loop is given a new one."""
+
+    def __init__(self, training: "Training", members: tuple[int, ...]) -> None:
+        self._training = training
+        self._reduced = False
+        self.number = training.step  # steps applied before it
+        self.members = members  # the replicas that take part
+        self.batch = training.batches + members.index(training.replica)  # this replica's, from 0
+        self.ended = False
+        self.committed = False  # an interrupted step may still be applied, when the ranks regroup
+
+    def reduce(self) -> None:
+        """Averages the gradients now, to clip them, say. Otherwise leaving the block does."""
+        if not self._reduced:
+            self._training._average_gradients()
+            self._reduced = True
+
+    def __enter__(self) -> "Step":
+        return self
+
+    def __exit__(
+        self, kind: type | None, error: BaseException | None, trace: TracebackType | None
+    ) -> bool:
+        self.ended = True
+        if error is None:
+            with suppress(Interrupted):
+                self.reduce()
+                self._training._commit()
+                self.committed = True
+        return isinstance(error, Interrupted)
+
+
+class Training:
+    """This rank's part in the job."""
+
+    def __init__(self, runtime: Runtime, checkpoints: Path, checkpoint_steps: int) -> None:
+        self._runtime, self._protocol, self._lanes = runtime, runtime.protocol, Lanes(runtime)
+        self._checkpoints, self._checkpoint_steps = checkpoints, checkpoint_steps
+        self._store = DirectoryStore(checkpoints)
+        self._tracks = False
+        topology, self.rank = runtime.topology, runtime.sender.rank
+        self.replica, self.stage = topology.replica(self.rank), topology.stage(self.rank)
+        self.generation = runtime.sender.generation  # 0 unless this process replaced another
+        self._shard = topology.shard(self.rank)
+        stages = range(self._shard % topology.width, topology.shards, topology.width)
+        pipeline = [topology.rank(self.replica, shard) for shard in stages]
+        self.tensor_group = Group(runtime, self._lanes, "tp", topology.tensor_group(self.rank))
+        self.pipeline_group = Group(runtime, self._lanes, "pipeline", pipeline)
+        self._routes = Routes(topology, self._protocol.view, self.rank)
+        self._prepared = Update([], 0)
+        runtime.on_view = self._fence_store
+
+    @property
+    def step(self) -> int:
+        """Steps applied."""
+        return max(self._protocol.step, 0)
+
+    @property
+    def batches(self) -> int:
+        """Batches used by those steps, over all replicas."""
+        return self._state.batches
+
+    def track(self, *state: Stateful) -> None:
+        """Names all that a step changes: the model, its optimizer, and any scheduler."""
+        self._state = State(state)
+        self._donor = Donor(self._runtime, self._state)
+        self._follower = Follower(self._runtime, self._state)
+        self._tracks = True
+
+    def digest(self) -> str:
+        """A SHA-256 of the tracked state, equal for twins at the same step."""
+        return self._state.digest()
+
+    def long_section(self, seconds: float) -> AbstractContextManager[None]:
+        """Declares that this rank may stand still for so long without being stalled."""
+        return self._runtime.allowing(seconds)
+
+    def steps(self, total: int) -> Iterator[Step]:
+        """Yields attempts until `total` steps are applied, or an operator stops the job."""
+        if not self._tracks:
+            raise RuntimeError("call track(model, optimizer) before steps()")
+        while step := self._next_step(total):
+            yield step
+            if not step.ended:
+                raise RuntimeError("put the body of the training loop inside `with step:`")
+        self._lanes.close(wait_s=1.0)
+        self._runtime.advance("running", AFTERWARDS_S)
+
+    def _next_step(self, total: int) -> Step | None:
+        runtime = self._runtime
+        while True:
+            try:
+                with runtime.acting() as protocol:
+                    if protocol.phase == "stepping" and protocol.step >= total:
+                        protocol.finish()
+                    phase = protocol.phase
+                    if protocol.view is not self._routes.view:
+                        self._routes = Routes(runtime.topology, protocol.view, self.rank)
+                if phase == "stepping":
+                    return self._begin()
+                if phase == "closing":
+                    self._close()
+                    return None
+                if phase == "loading":
+                    self._restore()
+                elif phase == "regrouping":
+                    self._regroup()
+                elif phase == "healing":
+                    self._donor.forget()
+                    self._follower.heal()
+                else:
+                    runtime.wait(lambda: None)  # fenced: its agent ends it
+            except Interrupted:
+                self._lanes.close()
+                runtime.enter()
+
+    def _begin(self) -> Step:
+        self._runtime.advance("running", 0.0)
+        self._donor.serve()
+        # Connecting the usual groups side by side is quicker than as the step comes to each.
+        self._data_lane()
+        if self.tensor_group.size() > 1:
+            self.tensor_group.lane()
+        for neighbour in {self.stage - 1, self.stage + 1} & set(range(self.pipeline_group.size())):
+            self.pipeline_group.pair_lane(self.stage, neighbour)
+            self.pipeline_group.pair_lane(neighbour, self.stage)
+        self._state.clear_gradients()
+        return Step(self, self._routes.members)
+
+    def _data_lane(self) -> Lane:
+        twins = self._runtime.topology.data_group(self.rank)
+        ranks = [twins[replica] for replica in self._routes.members]
+        return self._lanes.get(self._routes.data.channel, ranks, elastic=True)
+
+    def _average_gradients(self) -> None:
+        gradients, lane = self._state.gradients(), self._data_lane()
+        calls = [
+            lane.submit("all_reduce", lambda gloo, flat=flat: gloo.allreduce([flat]))  # type: ignore[misc]
+            for flat in gradients
+        ]
+        for call in calls:
+            Work(self._runtime, call, [], []).wait()
+        self._state.set_gradients([flat.div_(len(lane.ranks)) for flat in gradients])
+
+    def _commit(self) -> None:
+        runtime = self._runtime
+        update = Update(self._state.gradients(), len(self._routes.members))
+        with runtime.acting() as protocol:
+            self._prepared, ballot = update, protocol.prepare()
+        result = runtime.reduce(self._routes.vote, protocol.step + 1, ballot, Ballot.merge)
+        with self._state.lock:
+            with runtime.acting():
+                protocol.commit(result)
+            self._apply()
+        self._after_step()
+
+    def _regroup(self) -> None:
+        runtime = self._runtime
+        with runtime.acting() as protocol:
+            claims = protocol.claims()
+            runtime.advance(None if runtime.state == "loading" else "running")
+        claims = runtime.reduce(self._routes.regroup, 1, claims, or_)
+        with self._state.lock:
+            with runtime.acting():
+                applies = protocol.open(claims)
+            if applies:
+                self._apply()
+        if applies:
+            self._after_step()
+
+    def _apply(self) -> None:
+        self._donor.buffer(self._prepared)
+        self._state.apply(self._prepared)
+
+    def _after_step(self) -> None:
+        runtime = self._runtime
+        runtime.advance()
+        self._donor.serve()
+        if runtime.client.seat.local_rank == 0:
+            runtime.client.log([f"{METRIC_PREFIX}step={self.step} batches={self.batches}"])
+        if self.step % self._checkpoint_steps == 0:
+            self._save()
+
+    def _close(self) -> None:
+        runtime = self._runtime
+        runtime.advance("running", 0.0)
+        self._donor.serve()
+        self._save()
+        with runtime.acting() as protocol:
+            ballot = protocol.last_ballot()
+        result = runtime.reduce(self._routes.vote, protocol.step + 1, ballot, Ballot.merge)
+        with runtime.acting():
+            protocol.close(result)
+        runtime.mesh.flush()
+
+    def _restore(self) -> None:
+        view, step = self._protocol.view, 0
+        if self._store.used_by_another_run(self._protocol.latest):
+            raise FileExistsError(
+                f"{self._checkpoints} holds another run's checkpoints; give each run its own folder"
+            )
+        if view.restore:
+            with self.long_section(CHECKPOINT_S):
+                reply = self._store.handle(Load(view, view.restore, self._shard))
+                if reply.error:
+                    raise FileNotFoundError(f"{self._checkpoints}: {reply.error}")
+                self._state.load(reply.data)
+            step = view.restore.step
+        with self._runtime.acting() as protocol:
+            protocol.restored(step)
+
+    def _save(self) -> None:
+        protocol = self._protocol
+        if protocol.writes_checkpoints:
+            checkpoint = Checkpoint(protocol.view.lineage, protocol.step)
+            with self.long_section(CHECKPOINT_S):
+                data = self._state.dump()
+                save = Save(
+                    protocol.latest, protocol.sender, self.replica, checkpoint, self._shard, data
+                )
+                if not self._store.handle(save).error:
+                    protocol.saved(checkpoint.step)
+
+    def _fence_store(self, view: View) -> None:
+        if self._shard == 0 and self._protocol.trained and self._protocol.writes_checkpoints:
+            threading.Thread(target=self._store.handle, args=[Learn(view)], daemon=True).start()

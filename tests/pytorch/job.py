@@ -1,0 +1,62 @@
+"""The example's model, with a tally of the batches that reach the parameters, and faults on cue.
+
+A rank acts out the fault named in the file FOLDER/RANK-STEP, once.
+"""
+
+import json
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+import torch
+
+import firstfault.torch
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "examples"))
+from train import Stage, forward_backward, read_batch
+
+folder = Path(sys.argv[1])
+torch.set_num_threads(1)
+job = firstfault.torch.join(folder / "checkpoints", checkpoint_steps=5)
+stage = Stage(job.tensor_group, job.pipeline_group)
+optimizer = torch.optim.AdamW(stage.parameters(), lr=3e-3)
+schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.999)
+tally = torch.nn.ParameterList([torch.zeros(20_000, dtype=torch.float64)])
+job.track(stage, optimizer, schedule, tally, torch.optim.SGD(tally, lr=1.0))
+
+
+def say(**facts):
+    print("job:", json.dumps({"rank": job.rank, "pid": os.getpid(), **facts}), flush=True)
+
+
+def cue(step):
+    path = folder / f"{job.rank}-{step}"
+    if not path.exists():
+        return ""
+    fault = path.read_text()
+    path.unlink()
+    return fault
+
+
+for step in job.steps(5000):
+    with step:
+        fault = cue(step.number)
+        if fault == "hang":
+            time.sleep(3600)
+        if fault == "long section":
+            with job.long_section(60):
+                time.sleep(6)
+        forward_backward(stage, read_batch(step.batch))
+        time.sleep(0.05)
+        tally[0].grad = torch.zeros_like(tally[0])
+        tally[0].grad[step.batch] = -len(step.members)
+        if fault == "pause before reducing":
+            os.kill(os.getpid(), signal.SIGSTOP)
+        step.reduce()
+        if fault == "pause at the commit":
+            os.kill(os.getpid(), signal.SIGSTOP)
+    say(step=step.number, members=step.members, committed=step.committed)
+say(step=job.step, digest=job.digest(), batches=job.batches, tally=sorted({*tally[0][: job.batches].tolist()}),
+    beyond=tally[0][job.batches :].abs().sum().item())  # fmt: skip

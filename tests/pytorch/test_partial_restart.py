@@ -1,0 +1,124 @@
+"""`firstfault.torch` on Gloo, under real agents and a real coordinator."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+from importlib.util import find_spec
+from pathlib import Path
+
+import pytest
+
+from firstfault.recovery import records
+from tests.run.conftest import run, until  # noqa: F401
+
+pytestmark = [
+    pytest.mark.processes,
+    pytest.mark.skipif(not find_spec("torch"), reason="needs the torch extra"),
+]
+
+JOB = Path(__file__).with_name("job.py")
+EXAMPLE = Path(__file__).parents[2] / "examples" / "train.py"
+
+
+class Job:
+    def __init__(self, run, folder, *flags):  # noqa: F811
+        self.folder = folder
+        self.run = run(
+            "--elastic", "--collective-timeout=4", "--step-time=0.5", *flags, JOB, folder
+        )
+
+    def said(self, rank):
+        facts = map(json.loads, re.findall(r"job: (\{.*\})", self.run.output))
+        return [fact for fact in facts if fact["rank"] == rank]
+
+    def pid(self, rank):
+        return until(lambda: self.said(rank))[-1]["pid"]
+
+    def cue(self, faults):
+        step = until(lambda: self.said(0))[-1]["step"] + 15
+        for rank, fault in faults.items():
+            (self.folder / f"{rank}-{step}").write_text(fault)
+        return step
+
+    def count(self, kind):
+        return sum(isinstance(record, kind) for record in self.run.records())
+
+    def whole_again(self, admissions):
+        until(lambda: self.count(records.Admit) == admissions)
+        step = self.said(0)[-1]["step"]
+        until(lambda: self.said(0)[-1]["step"] > step + 3 and len(self.said(0)[-1]["members"]) == 2)
+
+    def finish(self, shards, replicas=2):
+        """Stops the job. Twins must be bit-identical, and have used each batch exactly once."""
+        config = next(self.run.folder.glob("*/firstfault.toml"))
+        stop = [sys.executable, "-m", "firstfault", "stop", "--config", config, "--yes", "--wait=0"]
+        subprocess.run(stop, check=True)
+        assert self.run.wait() == 0
+        ends = [self.said(rank)[-1] for rank in range(shards * replicas)]
+        assert all(end["digest"] == ends[end["rank"] % shards]["digest"] for end in ends)
+        assert len({end["digest"] for end in ends}) == shards
+        assert all((end["tally"], end["beyond"]) == ([1.0], 0.0) for end in ends)
+
+
+def test_a_kill_a_stop_and_a_hang_each_restart_one_replica(run, tmp_path):  # noqa: F811
+    shape = ["--tp=2", "--pp=2", "--local-hosts=4", "--nproc-per-node=2", "--spares=4"]
+    job = Job(run, tmp_path, *shape)
+    survivors = [job.pid(rank) for rank in range(4)]
+    faults = [
+        (5, lambda: os.kill(job.pid(5), signal.SIGKILL)),
+        (6, lambda: os.kill(job.pid(6), signal.SIGSTOP)),
+        (4, lambda: job.cue({4: "hang"})),
+    ]
+    holders = {2: "node2", 3: "node3"}
+    for number, (rank, inject) in enumerate(faults, 1):
+        inject()
+        job.whole_again(number)
+        verdict, plan = job.run.verdicts()[-1], job.run.plans()[-1]
+        assert (verdict.outcome, verdict.hosts) == ("attributed", (holders[rank // 2],))
+        assert (plan.epoch, plan.scope, plan.replicas) == (number, "partial", (1,))
+        holders |= plan.moves
+    job.finish(shards=4)
+    assert [job.pid(rank) for rank in range(4)] == survivors
+
+
+def test_a_replica_that_pauses_at_the_commit_wakes_while_the_step_is_redone(run, tmp_path):  # noqa: F811
+    job = Job(run, tmp_path, "--pp=2", "--local-hosts=4", "--sit-out", "--collective-timeout=60")
+    paused = [job.pid(2), job.pid(3)]
+    step = job.cue({2: "pause at the commit", 3: "pause before reducing"})
+    until(lambda: job.count(records.SitOut))
+    for pid in paused:
+        os.kill(pid, signal.SIGCONT)
+    job.whole_again(1)
+    attempts = [
+        (said["members"], said["committed"]) for said in job.said(0) if said["step"] == step
+    ]
+    assert attempts == [([0, 1], False), ([0], True)]
+    assert job.run.plans() == []
+    job.finish(shards=2)
+    assert [job.pid(2), job.pid(3)] == paused
+
+
+def test_a_long_section_is_no_stall_and_a_lone_replica_resumes_from_its_checkpoint(run, tmp_path):  # noqa: F811
+    job = Job(run, tmp_path, "--pp=2", "--local-hosts=2")
+    step = job.cue({1: "long section"})
+    until(lambda: job.said(0)[-1]["step"] > step + 20)
+    assert job.run.verdicts() == []
+    before = job.pid(0)
+    os.kill(job.pid(1), signal.SIGKILL)
+    first = until(lambda: [said for said in job.said(0) if said["pid"] != before])[0]
+    (plan,) = job.run.plans()
+    assert (plan.scope, plan.restore.step) == ("full", first["step"])
+    job.finish(shards=2, replicas=1)
+
+
+def test_the_example_ends_with_equal_twins_and_refuses_a_used_folder(run, tmp_path):  # noqa: F811
+    script = [EXAMPLE, "--checkpoints", tmp_path / "checkpoints", "--steps=12", "--pause=0"]
+    first = run("--elastic", "--local-hosts=2", *script)
+    assert first.wait() == 0
+    one, other = re.findall(r"step 12: (\w+)", first.output)
+    assert one == other
+    second = run("--elastic", "--max-restarts=0", *script)
+    until(lambda: "holds another run's checkpoints" in second.output)
