@@ -93,17 +93,16 @@ def test_a_rank_left_behind_by_a_regroup_keeps_its_age(scene):
 
 
 @pytest.mark.parametrize(
-    ("probe", "silent_s", "seen_alive", "answer"),
+    ("probe", "silent_s", "answer"),
     [
-        (SILENT, LONG, False, ("attributed", "h2")),
-        (SILENT, SHORT, False, None),
-        (SILENT, 60.0, True, None),  # cut off from the coordinators for long, paused only briefly
-        (ANSWERED, 60.0, True, None),
-        (None, 60.0, False, None),
+        (SILENT, LONG, ("attributed", "h2")),
+        (SILENT, SHORT, None),
+        (ANSWERED, 60.0, None),
+        (None, 60.0, None),
     ],
 )
-def test_silence_convicts_only_with_failed_probes(scene, probe, silent_s, seen_alive, answer):
-    scene.silence(2, silent_s, seen_alive=seen_alive)
+def test_silence_convicts_only_with_failed_probes(scene, probe, silent_s, answer):
+    scene.silence(2, silent_s)
     scene.others_wait_on_rank_2(probes=probe and {"h2": probe})
     assert scene.answer() == answer
 

@@ -178,3 +178,12 @@ def test_any_run_of_failures_leaves_each_running_place_one_sound_holder(data):
             assert all(
                 holders[p] and holders[p] not in state.aside for p in topology.places_of(replica)
             )
+
+
+def test_a_job_that_cannot_run_without_a_hung_host_gives_it_strikes_instead():
+    cluster = Cluster(elastic=False)
+    hang = Verdict(
+        "attributed", ("h3",), (), "", (Finding("hang", "attributed", ("h3",), (), "", ()),), (), 1
+    )
+    assert [isinstance(cluster.fail(hang), Hold) for _ in range(3)] == [False, False, True]
+    assert (cluster.state.aside, cluster.state.strikes) == ({}, {"h3": 2})

@@ -21,9 +21,8 @@ class Silence(Struct, frozen=True, order=True, array_like=True):
     """A majority of coordinators have not heard a host, each while it was itself running."""
 
     host: str
-    for_s: float
+    for_s: float  # since it was last heard, or last responded to a probe
     by: tuple[str, ...]
-    seen_alive: bool = False  # it responded to a probe at some time during this silence
 
 
 class Ruled(Struct, frozen=True, array_like=True):

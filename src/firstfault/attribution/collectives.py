@@ -126,7 +126,7 @@ def no_root(case: Case) -> None:
     allowed_s = max((position.allowed_s for position in facts.positions if position), default=0.0)
     patience_s = PATIENCE_TIMEOUTS * timing.collective_timeout_s + timing.step_s
     stalled_s = math.inf if facts.bundle.final else facts.bundle.stalled_s - allowed_s
-    if case.claims or stalled_s < min(patience_s, MAX_WAIT_S):
+    if case.claims or case.graph.is_winding_down() or stalled_s < min(patience_s, MAX_WAIT_S):
         return
     open_leads = "; ".join(
         f"{name_hosts(lead.hosts)}: {lead.because}" if lead.hosts else lead.because

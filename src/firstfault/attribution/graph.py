@@ -88,6 +88,10 @@ class WaitGraph:
         replica = self._facts.topology.replica
         return [rank for rank in ranks if replica(rank) not in replicas_out]
 
+    def is_winding_down(self) -> bool:
+        """Some ranks have finished and nobody waits, so the rest may take as long as they like."""
+        return not self.nodes and any(position.state == "finished" for position in self.idle)
+
     def unknown_ends(self) -> list[int]:
         """Ranks that others wait on, and that are not known to hold still."""
         facts = self._facts

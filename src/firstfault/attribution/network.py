@@ -21,9 +21,9 @@ def silent_host(case: Case) -> None:
             continue
         failed = _failed_probes(case, host)
         # Probes start a little after the silence does. A rank that has waited out the whole
-        # limit vouches for that gap, unless the host was seen alive in it.
+        # limit vouches for that gap.
         long_enough = any(facts.past_limit(probe.for_s) for probe in failed.values()) or (
-            anyone_overdue and facts.past_limit(silence.for_s) and not silence.seen_alive
+            anyone_overdue and facts.past_limit(silence.for_s)
         )
         if failed and long_enough:
             due[host] = failed
@@ -35,7 +35,7 @@ def silent_host(case: Case) -> None:
         return
     late_s = min(facts.silences[host].for_s for host in due) - timing.stall_limit_s
     wait_for_more = nearly_due and late_s < 4 * timing.heartbeat_s
-    if wait_for_more or not any(_is_awaited(case, host) for host in due):
+    if wait_for_more or not (any(_is_awaited(case, host) for host in due) or _none_left(case)):
         case.leads.append(Lead(tuple(due), "it has gone silent"))  # they share one verdict
         return
     hosts, first = tuple(due), next(iter(due))
@@ -135,6 +135,15 @@ def _exchange_data(case: Case, ends: tuple[str, ...]) -> bool:
 def _is_awaited(case: Case, host: str) -> bool:
     facts = case.facts
     return facts.is_healing(host) or not case.graph.blocking.isdisjoint(facts.ranks_on(host))
+
+
+def _none_left(case: Case) -> bool:
+    """Whether every host that trains is silent, so that nobody is left to report waiting."""
+    facts = case.facts
+    return all(
+        host in facts.silences or facts.is_healing(host) or not facts.is_running(host)
+        for host in facts.places
+    )
 
 
 def _responds(case: Case, host: str) -> bool:

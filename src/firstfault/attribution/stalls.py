@@ -63,6 +63,8 @@ def ended_outage(case: Case) -> None:
 def hang(case: Case) -> None:
     """A rank that waits on nobody, where a twin got through, is hung."""
     facts = case.facts
+    if case.graph.is_winding_down():
+        return
     by_host: dict[str, list[Position]] = {}
     by_point: dict[tuple[object, ...], set[int]] = {}
     for position in case.graph.idle:

@@ -53,6 +53,8 @@ def compare_with_twins(
 
 
 def _is_ahead(case: Case, theirs: Position, ours: Position, by_peers: bool) -> bool:
+    if ours.state == "loading" and theirs.state in ("ready", "running", "failed"):
+        return True
     if not by_peers:
         if progress(theirs) == progress(ours):  # it went on waiting where this one raised
             return ours.state == "crashed" and theirs.state == "failed" and bool(ours.pending)

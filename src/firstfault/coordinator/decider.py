@@ -85,7 +85,7 @@ class Decider:
             if event.snapshot or event.fault:
                 self._stopwatch.on_event(event, now)
                 self._dispatcher.hlc = max(self._dispatcher.hlc, event.hlc)
-                telling = self._watch.add(event) or event.host in self._suspected
+                telling = self._watch.add(event, now.mono_s) or event.host in self._suspected
                 soon_s = now.mono_s + GATHER_S
                 self._think_by(soon_s if telling else max(soon_s, self._rested_at_s))
         return []

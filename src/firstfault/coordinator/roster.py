@@ -5,8 +5,10 @@ becomes evidence only when a majority of coordinators agree on it.
 """
 
 from collections.abc import Iterable
+from math import inf
 
 from firstfault.attribution.bundle import Silence
+from firstfault.evidence.positions import Probe
 from firstfault.job.spec import Timing
 from firstfault.job.view import Checkpoint
 from firstfault.recovery.planner import Supply
@@ -23,11 +25,11 @@ class Roster:
         self.beats: dict[str, Heartbeat] = {}
         self.step = 0  # the highest reported in this lineage
         self.checkpoint: Checkpoint | None = None
-        self.seen_alive: set[str] = set()  # responded to a probe while unheard
         self.listening_since_s = now_s
         self._name, self._majority = name, coordinators // 2 + 1
         self._heard_at_s: dict[str, float] = {}  # longest silent first
         self._heard_any_at_s = now_s
+        self._alive_until_s: dict[str, float] = {}  # by probes, since its last heartbeat
         self._peers: dict[str, tuple[float, dict[str, float]]] = {}
 
     @property
@@ -46,7 +48,7 @@ class Roster:
         self._heard_any_at_s = now_s
         heard_at_s.pop(host, None)
         heard_at_s[host] = now_s
-        self.seen_alive.discard(host)
+        self._alive_until_s.pop(host, None)
         if (
             previous is not None
             and previous.incarnation == beat.incarnation
@@ -70,8 +72,16 @@ class Roster:
     def hear_peer(self, peer: str, silent_s: dict[str, float], now_s: float) -> None:
         self._peers[peer] = now_s, silent_s
 
+    def hear_of(self, probe: Probe, now_s: float) -> None:
+        """A host that responds to probes is only cut off. Its silence starts when that ends."""
+        if probe.result != "silent":
+            if probe.host in self._heard_at_s:
+                self._alive_until_s[probe.host] = inf
+        elif self._alive_until_s.get(probe.host) == inf:
+            self._alive_until_s[probe.host] = now_s - probe.for_s
+
     def silent_s(self, host: str, now_s: float) -> float:
-        return now_s - self._heard_at_s[host] if host in self.beats else float("inf")
+        return now_s - self._heard_at_s[host] if host in self.beats else inf
 
     def unheard_s(self, now_s: float) -> dict[str, float]:
         patience_s = self.patience_s
@@ -97,7 +107,8 @@ class Roster:
             majority = [(own_s, self._name), *sorted(agreed, reverse=True)][: self._majority]
             if len(majority) == self._majority:
                 by = tuple(sorted(name for _, name in majority))
-                found.append(Silence(host, min(majority)[0], by, host in self.seen_alive))
+                unseen_s = max(0.0, now_s - self._alive_until_s.get(host, -inf))
+                found.append(Silence(host, min(min(majority)[0], unseen_s), by))
         return tuple(found)
 
     def duty(self, host: str, replica: int, state: JobState) -> Duty | None:

@@ -31,10 +31,10 @@ class Watch:
     def quiet(self) -> bool:
         return not (self.stalled or self.cut_off or self._faults or self.lagging_since_s)
 
-    def add(self, event: Event) -> bool:
+    def add(self, event: Event, now_s: float) -> bool:
         """Returns whether it is a new record of a fault."""
         if event.snapshot:
-            self._add_snapshot(event, event.snapshot)
+            self._add_snapshot(event, event.snapshot, now_s)
         return self._add_fault(event)
 
     def _add_fault(self, event: Event) -> bool:
@@ -44,7 +44,7 @@ class Watch:
         self._faults.setdefault(event.host, {})[event.id] = event
         return True
 
-    def _add_snapshot(self, event: Event, snapshot: Snapshot) -> None:
+    def _add_snapshot(self, event: Event, snapshot: Snapshot, now_s: float) -> None:
         host, roster = event.host, self._roster
         if event.role in ("symptom", "link"):
             first = self._first_symptom.get(host)
@@ -66,7 +66,8 @@ class Watch:
         failing = any(probe.result == "silent" for probe in snapshot.probes)
         _mark(self.stalled, host, stalled)
         _mark(self.cut_off, host, failing or snapshot.port_down_s is not None)
-        roster.seen_alive.update(p.host for p in snapshot.probes if p.result != "silent")
+        for probe in snapshot.probes:
+            roster.hear_of(probe, now_s)
 
     def _supersedes(self, event: Event) -> bool:
         latest, beat = self._latest.get(event.host), self._roster.beats.get(event.host)

@@ -15,6 +15,7 @@ from firstfault.recovery.placement import Placement, places_of
 from firstfault.recovery.records import Begin, Escalation, Plan, Trigger
 from firstfault.recovery.state import JobState
 
+_HANGS = ("hang", "stuck_in_operation", "ended_outage")
 _WHY: dict[Escalation, str] = {
     "closure_is_whole_job": "every replica depends on the failed ranks",
     "no_live_holder": "no surviving replica holds the state",
@@ -124,9 +125,13 @@ class Planner:
                 "fix the cause, then run `firstfault resume`"
             )
         replicas = set(range(job.dp))
-        placement = self._placement(replicas)
-        placement.fill(replicas, at_least=job.min_replicas)
         needed = job.min_replicas if job.elastic else job.dp
+        for reprieved in (set(), self._worth_another_try()):
+            self._barred -= reprieved
+            placement = self._placement(replicas)
+            placement.fill(replicas, at_least=job.min_replicas)
+            if job.dp - len(placement.parked) >= needed:
+                break
         if (running := job.dp - len(placement.parked)) < needed:
             return Hold(
                 f"a full restart is needed, as {_WHY[escalation]}, but the healthy hosts make "
@@ -134,6 +139,14 @@ class Planner:
             )
         self._replace_doubtful(placement, list(placement.holders))
         return self._plan(placement, replicas, trigger, f"{_WHY[escalation]}: {reason}", escalation)
+
+    def _worth_another_try(self) -> set[str]:
+        """Hosts that only hung. If the job cannot run without them, a strike is enough."""
+        findings = [f for verdict in self._verdicts.values() for f in verdict.findings]
+        hung = {host for f in findings if f.rule in _HANGS for host in f.hosts}
+        worse = {host for f in findings if f.rule not in _HANGS for host in f.hosts}
+        strikes, limit = self._state.strikes, self._job.policy.max_strikes
+        return {host for host in hung - worse if strikes.get(host, 0) + 1 < limit}
 
     def _replace_doubtful(self, placement: Placement, places: list[int]) -> None:
         """Unreachable hosts and struck roots may stay, but only for want of a spare."""

@@ -204,6 +204,7 @@ class JobState:
             incident = self.incidents[number - 1]
             incident.plan, incident.epoch, incident.status = plan, plan.epoch, "healing"
             self._penalise(incident)
+        set_aside = {host for host, why in self.aside.items() if why.incident in plan.incidents}
         started = _without(plan.replicas, plan.parked)
         self.unproven.update(plan.replicas)
         self.sitting.difference_update(plan.replicas)
@@ -223,6 +224,10 @@ class JobState:
             )
         self._next_view(plan.scope == "full" or any(map(view.trains, plan.replicas)), **changes)
         self.places = self.view.places(self.job)
+        for host in set_aside & self.places.keys():
+            if not self.topology.replicas_at(self.places[host]) <= set(self.view.parked):
+                del self.aside[host]  # the plan could not do without it
+                self.strikes[host] = self.strikes.get(host, 0) + 1
         for replica in plan.replicas:
             self.since[replica], self.sit_outs[replica] = self.view.number, 0
 

@@ -1,0 +1,43 @@
+"""What a coordinator may count as silence."""
+
+import pytest
+
+from firstfault.coordinator.roster import Roster
+from firstfault.evidence.positions import Probe
+from firstfault.wire.messages import Heartbeat
+
+BEAT = Heartbeat(1, 1, 1, 0, (), True)
+
+
+def roster_that_lost_h1(coordinators=1, until_s=10):
+    roster = Roster("c0", coordinators, 0.0)
+    roster.hear("h1", BEAT, 0, 0.0)
+    for tenth in range(10 * until_s + 1):
+        roster.hear("h0", BEAT, 0, tenth / 10)
+    return roster
+
+
+def silences(roster, now_s):
+    return {each.host: each.for_s for each in roster.silences(roster.unheard_s(now_s), now_s)}
+
+
+def test_silence_needs_a_majority_and_lasts_as_long_as_they_agree():
+    roster = roster_that_lost_h1(coordinators=3)
+    assert silences(roster, 10.0) == {}
+    roster.hear_peer("c2", {"h1": 4.0}, 10.0)
+    assert silences(roster, 10.0) == {"h1": 4.0}
+
+
+def test_a_coordinators_own_pause_is_nobodys_silence():
+    roster = roster_that_lost_h1(until_s=2)
+    assert silences(roster, 60.0) == {}
+    roster.hear("h0", BEAT, 0, 60.0)
+    assert silences(roster, 60.0) == {"h1": pytest.approx(2.0)}
+
+
+def test_a_host_that_was_only_cut_off_is_timed_from_its_last_answer():
+    roster = roster_that_lost_h1()
+    roster.hear_of(Probe("h1", "answered", 5.0), 6.0)
+    assert silences(roster, 10.0) == {"h1": 0.0}
+    roster.hear_of(Probe("h1", "silent", 1.0), 10.0)
+    assert silences(roster, 10.0) == {"h1": 1.0}
