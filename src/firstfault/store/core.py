@@ -57,6 +57,11 @@ class EvidenceStore:
         self.serving = serving
         return self._pay()
 
+    def knows(self, batch: Batch) -> bool:
+        """Whether it is synced, or on its way to the disk."""
+        key = (batch.host, batch.incarnation, batch.first)
+        return key in self._senders or self.held.covers(batch)
+
     def on_batch(self, sender: str, batch: Batch) -> list[Effect]:
         """Raises BadBatch for a header that cannot be right."""
         if batch.lane != self.lane or not (0 < batch.first < batch.first + batch.count < MAX_SEQ):
