@@ -4,9 +4,9 @@ What a kind does to the world is in firstfault.sim.physics, and when in firstfau
 """
 
 from collections.abc import Iterator
-from typing import Annotated, ClassVar, Literal
+from typing import Annotated, ClassVar, Literal, get_args
 
-from pydantic import Field
+from pydantic import Field, PlainValidator
 
 from firstfault.config.loading import Table
 
@@ -188,10 +188,31 @@ class CoordPartition(_Fault):
     sides: list[Annotated[list[str], Field(min_length=1)]] = Field(min_length=2)
 
 
-Fault = Annotated[
+_AnyFault = (
     GpuFatal | GpuHang | RankCrash | CollectiveMismatch | HostCrash | HostFreeze | Straggler
     | NicDown | PathBlackhole | SwitchDown | MgmtPartition | ReporterCrash | TelemetryLag
     | ClockStep | BenignError | LogFlood | CommonCause | StaleRejoin
-    | CoordCrash | CoordStall | CoordPartition,
-    Field(discriminator="kind"),
-]  # fmt: skip
+    | CoordCrash | CoordStall | CoordPartition
+)  # fmt: skip
+KINDS: dict[str, type[Table]] = {
+    get_args(table.model_fields["kind"].annotation)[0]: table for table in get_args(_AnyFault)
+}
+
+
+class _Kind(Table):
+    kind: str
+
+    def problems(self) -> Iterator[tuple[str, str]]:
+        if self.kind not in KINDS:
+            yield "kind", f"should be one of {', '.join(KINDS)}"
+
+
+def _by_kind(table: object) -> object:
+    """pydantic's own choice of a class would put the kind into the key of every error."""
+    if not isinstance(table, dict):
+        return _Kind.model_validate(table)
+    chosen = _Kind.model_validate({"kind": table["kind"]} if "kind" in table else {})
+    return KINDS[chosen.kind].model_validate(table)
+
+
+Fault = Annotated[_AnyFault, PlainValidator(_by_kind)]

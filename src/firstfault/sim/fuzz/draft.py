@@ -32,6 +32,14 @@ def small_job(rng: random.Random) -> Tables:
     }  # fmt: skip
 
 
+def tied(rng: random.Random, job: Tables) -> Tables:
+    """Now and then, adds groups that tie replicas together, or a floor on their number."""
+    extras: list[Tables] = [{"min_replicas": rng.randint(1, job["dp"])}]
+    if job["dp"] % 2 == 0:
+        extras += [{"ep": 2}, {"shard": 2}]
+    return job | rng.choice(extras) if rng.random() < 0.25 else job
+
+
 def small_timing(rng: random.Random) -> Tables:
     step_s, timeout_s = rng.choice(((0.5, 3.0), (0.5, 2.0), (1.0, 4.0), (2.0, 6.0), (1.0, 10.0)))
     return {"step_s": step_s, "collective_timeout_s": timeout_s, "resync_s": rng.choice((1.0, 3.0))}

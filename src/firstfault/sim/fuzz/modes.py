@@ -12,6 +12,7 @@ from firstfault.sim.fuzz.draft import (
     Tables,
     small_job,
     small_timing,
+    tied,
 )
 
 OVERLAPPING = "two or three at once"
@@ -22,7 +23,7 @@ HARMLESS_S = 600.0  # so 144 seeds are 24 hours
 DISTURBANCES = 7  # in each of them, so 1,008 in all
 
 PHASES = ("compute", "allreduce", "commit")
-MOMENTS = ("injected", "first_symptom", "root_acked", "verdict", "plan", "resync", "recovered")
+MOMENTS = ("injected", "first_symptom", "verdict", "plan", "resync", "recovered")
 
 
 class Case(NamedTuple):
@@ -98,30 +99,42 @@ def _add_incidents(draft: Draft, label: str, incidents: list[kinds.Lasting]) -> 
 
 def _everything(rng: random.Random, seed: int) -> tuple[str, Draft]:
     """Any fault at any moment of another's recovery. The job must be whole once they stop."""
-    draft = Draft(rng, small_job(rng), small_timing(rng))
+    draft = Draft(rng, tied(rng, small_job(rng)), small_timing(rng))
     first = kinds.lasting(draft, list(kinds.LASTING))
     names = [draft.add(first.fault, {"at_s": draft.seconds(0, 12 * draft.step_s)})]
     lost = first.costs
     for _ in range(rng.randint(1, 5)):
-        when: Tables = {"on": rng.choice(MOMENTS), "of": rng.choice(names)}
-        when["delay_s"] = rng.choice((0.0, 0.0, 0.002, draft.seconds(0, draft.limit_s)))
         fault, hosts = _any_fault(draft, first)
+        when = _any_moment(draft, fault, rng.choice(names))
         if fault["kind"] == "stale_rejoin":
             when = {"on": rng.choice(("resync", "recovered")), "of": names[0]}
-        elif when["on"] == "root_acked" and first.fault["kind"] != "gpu_fatal":
-            when["on"] = "injected"
         name = draft.add(fault, when)
         if hosts:
             names.append(name)
         lost += hosts
-    draft.tables["job"]["spares"] = rng.choice((0, 1, len(draft.job.hosts) // 2))
+    draft.tables["job"]["spares"] = rng.choice((1, 2, len(draft.job.hosts) // 2))
     draft.tables["job"]["spare_arrivals"] = [
         {"at_s": draft.seconds(0, 12 * draft.step_s + 3 * draft.limit_s), "count": 2 * lost + 1}
     ]
     draft.tables["policy"] = {"swap": rng.choice(("replica", "root")), "max_full_restarts": 20}
+    draft.tables["policy"]["sit_out"] = rng.random() < 0.3
     draft.tables["expect"]["final_replicas"] = draft.job.dp
     _allow_time(draft)
     return "everything", draft
+
+
+def _any_moment(draft: Draft, fault: Tables, of: str) -> Tables:
+    rng, of_hosts = draft.rng, not fault["kind"].startswith("coord_")
+    earlier = next(each for each in draft.tables["fault"] if each["id"] == of)
+    moments = [*MOMENTS, *(["target_notices"] if of_hosts else [])]
+    moments += ["root_acked"] if earlier["kind"] in ("gpu_fatal", "nic_down") else []
+    delay_s = rng.choice((0.0, 0.0, 0.002, draft.seconds(0, draft.limit_s)))
+    when: Tables = {"on": rng.choice(moments), "of": of, "delay_s": delay_s}
+    if rng.random() < 0.15:
+        when = {"at_s": draft.seconds(0, 12 * draft.step_s)}
+    if of_hosts and rng.random() < 0.15:
+        when["step_phase"] = rng.choice(PHASES)
+    return when
 
 
 def _any_fault(draft: Draft, first: kinds.Lasting) -> tuple[Tables, int]:
@@ -141,7 +154,8 @@ def _any_fault(draft: Draft, first: kinds.Lasting) -> tuple[Tables, int]:
     fault = drawn.fault
     if len(drawn.hosts) == 1 and fault["kind"] != "switch_down":
         place = rng.choice([*first.hosts, draft.host()])
-        fault["target"] = [rng.choice((drawn.hosts[0], f"holder:{place}", f"donor:{place}"))]
+        victims = (drawn.hosts[0], f"holder:{place}", f"donor:{place}", "spare0")
+        fault["target"] = [rng.choice(victims)]
     if drawn.hosts and rng.random() < 0.4:
         fault["for_s"] = draft.seconds(0.5 * draft.limit_s, 3 * draft.limit_s)
     return fault, drawn.costs

@@ -1,0 +1,24 @@
+"""Failures that the fuzzer found, each cut down to the faults that it needs."""
+
+from tests.virtual.scenes import fault, outcome_of, scene
+
+
+def test_a_rank_that_hangs_while_a_full_restart_loads_is_named():
+    scenario = scene(
+        fault("common_cause", "all", id="all", mode="raise"),
+        fault("gpu_hang", "h3", on="resync", of="all"),
+        duration_s=40,
+        expect={"final_replicas": 4, "incident": [{"faults": ["gpu_hang"], "accept": ["root:h3"]}]},
+    )
+    assert outcome_of(scenario).violations == []
+
+
+def test_the_checkpoint_store_fences_a_zombie_although_its_usual_writer_is_dead():
+    scenario = scene(
+        fault("gpu_fatal", "h3"),
+        fault("host_crash", "h0"),
+        fault("stale_rejoin", "h3", on="resync", of="gpu_fatal", actions=["commit_step"]),
+        job={"spares": 4},
+        expect={"final_replicas": 4},
+    )
+    assert outcome_of(scenario).violations == []

@@ -1,0 +1,86 @@
+import os
+import subprocess
+import sys
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+
+from firstfault.agent.core import Agent
+from firstfault.sim.virtual.run import digest, run
+from firstfault.sim.virtual.world import Cores
+from tests.virtual.scenes import fault, outcome_of, scene
+
+ROOT = Path(__file__).parents[2]
+
+
+def eventful(seed):
+    return scene(
+        fault("host_crash", "h3", id="host", storm=True, for_s=5),
+        fault("coord_crash", "leader", on="verdict", of="host", disk="corrupt", for_s=1),
+        fault("telemetry_lag", "h0..h2", lag_s=0.4, duplicate=0.5, reorder=True),
+        seed=seed,
+        clock={"skew_ms": 50},
+        storm={"events": 500, "burst_share": 1.0, "burst_s": 1},
+        network={"loss": 0.01, "duplicate": 0.05, "reorder": 0.1},
+    )
+
+
+def test_a_seed_repeats_exactly_under_any_hash_seed():
+    program = f"from {__name__} import *; print(digest(run(eventful(7))))"
+    elsewhere = {
+        subprocess.check_output(
+            [sys.executable, "-c", program], cwd=ROOT, text=True,
+            env=os.environ | {"PYTHONHASHSEED": hash_seed},
+        ).strip()
+        for hash_seed in ("1", "2")
+    }  # fmt: skip
+    assert elsewhere == {digest(run(eventful(7)))}
+    assert digest(run(eventful(8))) not in elsewhere
+
+
+def test_a_long_time_out_delays_the_plan_but_not_the_verdict():
+    timing = {"step_s": 2.0, "collective_timeout_s": 600.0}
+    outcome = outcome_of(scene(fault("gpu_hang", "h3"), timing=timing, duration_s=640))
+    assert outcome.violations == []
+    assert outcome.verdicts[0].hosts == ["h3"]
+    assert outcome.verdicts[0].at_s - outcome.faults[0].at_s < 60
+    assert [plan.at_s >= 600 for plan in outcome.plans] == [True]
+    assert outcome.final.replicas == 4
+
+
+@pytest.mark.parametrize("kind", ["nic_down", "host_freeze", "gpu_hang", "switch_down"])
+def test_the_job_really_waits_out_a_pause_of_nine_tenths_of_the_time_out(kind):
+    outcome = outcome_of(scene(fault(kind, "h3", for_s=2.7)))
+    steps = outcome.steps_at_s
+    assert max(later - earlier for earlier, later in pairwise(steps)) > 2.2
+    assert (outcome.violations, outcome.verdicts, outcome.plans) == ([], [], [])
+
+
+def test_a_host_that_reboots_at_once_cannot_resume_its_ranks():
+    outcome = outcome_of(scene(fault("host_crash", "h3", for_s=0.2)))
+    assert outcome.violations == []
+    assert [verdict.hosts for verdict in outcome.verdicts] == [["h3"]]
+    assert outcome.restarts == {1: 1}
+
+
+def test_a_fault_stays_with_its_host_and_meets_the_ranks_started_there():
+    scenario = scene(
+        fault("gpu_hang", "spare1", id="latent", at_s=0),
+        fault("gpu_fatal", "h3"),
+        job={"spares": 4},
+        duration_s=25,
+    )
+    outcome = outcome_of(scenario)
+    assert outcome.violations == []
+    assert (outcome.restarts, outcome.final.replicas) == ({1: 2}, 4)
+    assert "spare1" not in outcome.final.hosts
+
+
+def test_a_core_that_raises_fails_the_run_with_its_traceback():
+    class Brittle(Agent):
+        def on_exit(self, *_):
+            raise KeyError("planted")
+
+    outcome = outcome_of(scene(fault("rank_crash", "h3")), Cores(agent=Brittle))
+    assert any("KeyError: 'planted'" in violation for violation in outcome.violations)
