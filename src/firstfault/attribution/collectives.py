@@ -46,7 +46,6 @@ def mismatch(case: Case) -> None:
                 ranks=tuple(ranks),
                 links=[_entered(case, waiter, "entered") for waiter in odd[:2]],
                 sinks=[node],
-                sound_hardware=True,
                 check="" if decided else "No majority says which is right. Compare their code.",
             )
         )
@@ -114,7 +113,6 @@ def wait_cycle(case: Case) -> None:
             hosts=hosts if few else (),
             ranks=tuple(ranks) if few else (),
             links=[_entered(case, waiter, "waits in") for waiter in named[:3]],
-            sound_hardware=True,
             check="" if len(hosts) == 1 else "They wait on each other. Compare their call order.",
         )
     )

@@ -38,7 +38,9 @@ class WaitGraph:
         self.nodes = self._gather_waiters()
         views = {view.number: {*view.healing, *view.parked} for view in facts.bundle.views}
         for node in self.nodes:
-            self._sort_members(node, views.get(node.view, views[facts.view.number]))
+            out = views.get(node.view, views[facts.view.number])
+            outside_the_view = facts.topology.replica(node.waiters[0].rank) in out
+            self._sort_members(node, set() if outside_the_view else out)
         self.sinks = [node for node in self.nodes if not node.blockers]
         self.blocking = {rank for node in self.nodes for rank in node.blockers}
 
@@ -49,7 +51,7 @@ class WaitGraph:
             if position is None or not facts.held(position):
                 continue
             # A healthy rank leaves an old view at once, whatever it was waiting for.
-            if position.view < regroup or position.state not in ("running", "failed"):
+            if position.view < regroup or position.state not in ("loading", "running", "failed"):
                 self.idle.append(position)
             elif position.pending:
                 op = position.pending[0]
@@ -61,7 +63,7 @@ class WaitGraph:
                     node = nodes[key] = Node(position.view, op)
                 node.waiters.append(position)
                 self.node_of[position.rank] = node
-            elif position.state == "running":
+            elif position.state != "failed":
                 self.idle.append(position)
         return list(nodes.values())
 

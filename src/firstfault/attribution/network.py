@@ -30,12 +30,10 @@ def silent_host(case: Case) -> None:
             continue
         local = bool(failed) and silence.for_s >= timing.settle_s and _is_awaited(case, host)
         case.leads.append(Lead((host,), "it has gone silent", local))
-        nearly_due |= silence.for_s >= timing.stall_limit_s - 2 * timing.heartbeat_s
+        nearly_due |= -2 <= (silence.for_s - timing.stall_limit_s) / timing.heartbeat_s < 4
     if not due:
         return
-    late_s = min(facts.silences[host].for_s for host in due) - timing.stall_limit_s
-    wait_for_more = nearly_due and late_s < 4 * timing.heartbeat_s
-    if wait_for_more or not (any(_is_awaited(case, host) for host in due) or _none_left(case)):
+    if nearly_due or not (any(_is_awaited(case, host) for host in due) or _none_left(case)):
         case.leads.append(Lead(tuple(due), "it has gone silent"))  # they share one verdict
         return
     hosts, first = tuple(due), next(iter(due))

@@ -20,6 +20,7 @@ RULES: tuple[Rule, ...] = (
     network.failed_probes,
     collectives.missing_reports,
     collectives.stuck_in_operation,
+    stalls.stuck_loading,
     collectives.wait_cycle,
     collectives.no_root,
 )

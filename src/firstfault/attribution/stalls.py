@@ -62,12 +62,26 @@ def ended_outage(case: Case) -> None:
 
 def hang(case: Case) -> None:
     """A rank that waits on nobody, where a twin got through, is hung."""
+    if not case.graph.is_winding_down():
+        _judge_idle(case, [position for position in case.graph.idle if not _loads(case, position)])
+
+
+def stuck_loading(case: Case) -> None:
+    """A rank that loads depends on donors and storage, so it is suspected last."""
+    loading = [position for position in case.graph.idle if _loads(case, position)]
+    if loading and case.unexplained:
+        _judge_idle(case, loading)
+
+
+def _loads(case: Case, position: Position) -> bool:
+    return position.state == "loading" and position.view >= case.facts.view.regroup
+
+
+def _judge_idle(case: Case, ranks: list[Position]) -> None:
     facts = case.facts
-    if case.graph.is_winding_down():
-        return
     by_host: dict[str, list[Position]] = {}
     by_point: dict[tuple[object, ...], set[int]] = {}
-    for position in case.graph.idle:
+    for position in ranks:
         if position.state != "finished" or position.rank in case.graph.blocking:
             by_host.setdefault(facts.host(position.rank), []).append(position)
         by_point.setdefault(_point(position), set()).add(position.rank)

@@ -53,7 +53,7 @@ def compare_with_twins(
 
 
 def _is_ahead(case: Case, theirs: Position, ours: Position, by_peers: bool) -> bool:
-    if ours.state == "loading" and theirs.state in ("ready", "running", "failed"):
+    if ours.state == "loading" and (theirs.pending or theirs.state in ("ready", "running")):
         return True
     if not by_peers:
         if progress(theirs) == progress(ours):  # it went on waiting where this one raised

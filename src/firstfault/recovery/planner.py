@@ -15,7 +15,7 @@ from firstfault.recovery.placement import Placement, places_of
 from firstfault.recovery.records import Begin, Escalation, Plan, Trigger
 from firstfault.recovery.state import JobState
 
-_HANGS = ("hang", "stuck_in_operation", "ended_outage")
+_HANGS = ("hang", "stuck_in_operation", "ended_outage", "mismatch", "wait_cycle")
 _WHY: dict[Escalation, str] = {
     "closure_is_whole_job": "every replica depends on the failed ranks",
     "no_live_holder": "no surviving replica holds the state",
@@ -149,9 +149,9 @@ class Planner:
         return {host for host in hung - worse if strikes.get(host, 0) + 1 < limit}
 
     def _replace_doubtful(self, placement: Placement, places: list[int]) -> None:
-        """Unreachable hosts and struck roots may stay, but only for want of a spare."""
+        """Struck roots and unreachable hosts may stay, but only for want of a spare."""
         running = [p for p in places if not self._topology.replicas_at(p) <= placement.parked]
-        for doubtful in (self._supply.unreachable, self._roots):
+        for doubtful in (self._roots, self._supply.unreachable):
             placement.move(place for place in running if placement.holder(place) in doubtful)
 
     def _placement(self, replicas: Iterable[int]) -> Placement:
