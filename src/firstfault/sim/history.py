@@ -9,7 +9,7 @@ import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Literal, TypeVar, cast
+from typing import Literal, Self, TypeVar, cast
 
 import msgspec
 from msgspec import Struct
@@ -137,6 +137,19 @@ class StaleAct(_Observation, frozen=True):
     accepted: bool = False
 
 
+class Disturbed(_Observation, frozen=True):
+    """These hosts' real machine failed or was cut off, outside the scenario."""
+
+    hosts: tuple[str, ...]
+
+
+class Stages(_Observation, frozen=True):
+    """How a coordinator splits an incident's lost time. For benchmarks; no check uses it."""
+
+    incident: int
+    spent_s: dict[str, float]
+
+
 class Trouble(_Observation, frozen=True):
     """A failure that no fault explains, such as a traceback or the oracle's objection."""
 
@@ -153,7 +166,7 @@ class Finished(_Observation, frozen=True):
 
 Observation = (
     Fired | Lifted | Noticed | Started | Exited | Applied | Offered | Spooled | Acked | ReadBack
-    | Chosen | Coordinator | StaleAct | Trouble | Finished
+    | Chosen | Coordinator | StaleAct | Disturbed | Stages | Trouble | Finished
 )  # fmt: skip
 
 _O = TypeVar("_O", bound=_Observation)
@@ -187,10 +200,8 @@ class History:
         return min((seen.at_s for seen in first), default=0.0)
 
     def save(self, path: Path) -> None:
-        encode = msgspec.json.Encoder().encode
         with path.open("wb") as file:
-            file.write(encode(_Header(FORMAT)) + b"\n")
-            file.writelines(encode(seen) + b"\n" for seen in self)
+            file.writelines(map(_line, [_Header(FORMAT), *self]))
 
     @classmethod
     def load(cls, path: Path) -> "History":
@@ -201,6 +212,29 @@ class History:
                 found = msgspec.json.decode(file.readline(), type=_Header).format
                 if found != FORMAT:
                     raise ValueError(f"{path} has format {found}, and this release reads {FORMAT}")
-                return cls(map(decode, file))
+                # A last line with no end is one that a killed writer did not finish.
+                return cls(decode(line) for line in file if line.endswith(b"\n"))
             except msgspec.DecodeError as error:
                 raise ValueError(f"{path} is not a history ({error})") from error
+
+
+class Journal:
+    """A history that is written as it happens, so that it outlives its process."""
+
+    def __init__(self, path: Path, resume: bool) -> None:
+        self.earlier = History.load(path) if resume and path.exists() else History()
+        self.earlier.save(path)
+        self._file = path.open("ab", buffering=0)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *error: object) -> None:
+        self._file.close()
+
+    def add(self, observation: Observation) -> None:
+        self._file.write(_line(observation))
+
+
+def _line(value: object) -> bytes:
+    return msgspec.json.encode(value) + b"\n"

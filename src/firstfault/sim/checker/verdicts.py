@@ -11,7 +11,7 @@ from firstfault.attribution.verdict import Finding, to_json
 from firstfault.evidence.events import Event
 from firstfault.sim import faults
 from firstfault.sim.checker.run import Injected, Judgement, Run
-from firstfault.sim.history import Noticed
+from firstfault.sim.history import Disturbed, Noticed
 
 _KILLS = faults.GpuFatal | faults.RankCrash | faults.HostCrash | faults.CollectiveMismatch
 _BLOCKS = (
@@ -45,11 +45,12 @@ def causes(run: Run, by_s: float) -> list[Injected]:
 
 
 def no_innocent_host(run: Run) -> Iterator[str]:
+    disturbed = {host for outside in run.history.of(Disturbed) for host in outside.hosts}
     for judged in run.judgements:
         real = causes(run, judged.at_s)
         own = (hit for hit in real if not isinstance(hit.fault, faults.CommonCause))
-        guilty = {host for hit in own for host in hit.targets}
-        if not real:
+        guilty = {host for hit in own for host in hit.targets} | disturbed
+        if not real and not disturbed:
             yield f"verdict {judged.number} came with no fault that the job could not ride out"
         for finding in judged.verdict.findings:
             innocent = ", ".join(host for host in finding.hosts if host not in guilty)

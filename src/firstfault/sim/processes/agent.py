@@ -18,11 +18,14 @@ from firstfault.evidence.batch import Batch
 from firstfault.sim import history as seen
 from firstfault.sim.processes import control
 from firstfault.sim.processes.setting import Surroundings, WallClock
+from firstfault.sim.scenario import STORM_S
 from firstfault.sim.storm import Noise
 from firstfault.wire.peers import Peer
 
 NOISE_GAP_S = 0.05  # noise is printed in lumps at most this often
-DRAIN_SPEED = 20  # what is left of a storm at the scenario's end is printed this much faster
+# What is left of a storm at the scenario's end is printed at about this rate, if that is faster.
+DRAIN_LINES_PER_S = 100_000
+MAX_DRAIN_SPEED = 60.0
 MAX_QUEUED_INPUTS = 10_000  # while paused, as its sockets' buffers would hold them
 
 
@@ -71,6 +74,8 @@ class SimulatedAgent(HostAgent):
         self._unread_s = boot.unread_s
         self._printer = Alarm(self._print)
         self._drained_from_s = math.inf
+        speed = DRAIN_LINES_PER_S * STORM_S / max(setting.scenario.storm.events, 1)
+        self._drain_speed = min(max(speed, 1.0), MAX_DRAIN_SPEED)
         self._queued: deque[Input] | None = None
         self._draw = random.Random(f"{setting.scenario.seed}/{host}/lag")
         self._regroup = 0
@@ -125,7 +130,7 @@ class SimulatedAgent(HostAgent):
             if not self._noise.storming:
                 return
             self._drained_from_s = min(self._drained_from_s, now_s)
-            due_s += (now_s - self._drained_from_s) * (DRAIN_SPEED - 1)
+            due_s += (now_s - self._drained_from_s) * (self._drain_speed - 1)
         for printed in self._noise.due(due_s):
             self._around.recorder.add(seen.Offered(now_s, len(printed.lines)))
             self.feed(printed.lines, printed.epoch)

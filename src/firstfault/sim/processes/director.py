@@ -6,6 +6,7 @@ import math
 import ssl
 import time
 from collections.abc import Callable
+from typing import Literal
 
 import httpx
 import msgspec
@@ -25,6 +26,7 @@ from firstfault.wire import tls
 START_LIMIT_S = 300.0  # for coordinators to answer, and again for the first step
 END_LIMIT_S = 300.0  # for a share to drain or to finish; a machine may be gone for good
 LONG_POLL_S = 5.0
+ASK_S = 3.0
 RETRY_S = 0.05
 
 
@@ -58,7 +60,7 @@ class Director:
         async with httpx.AsyncClient(verify=trusted, headers=headers, trust_env=False) as client:
             follows = [asyncio.create_task(self._follow(client, n)) for n in self._config.names]
             try:
-                await self._play(machines, duration_s)
+                await self._play(client, machines, duration_s)
             finally:
                 for follow in follows:
                     follow.cancel()
@@ -69,7 +71,7 @@ class Director:
         if self._injector.origin_s is None:
             self._failure = self._failure or why
 
-    async def _play(self, machines: int, duration_s: float) -> None:
+    async def _play(self, client: httpx.AsyncClient, machines: int, duration_s: float) -> None:
         names = self._config.names
         if not await self._until(lambda: len(self.shares) == machines, START_LIMIT_S):
             missing = sorted(set(range(machines)) - set(self.shares))
@@ -84,12 +86,29 @@ class Director:
             await asyncio.sleep(origin_s + duration_s - time.monotonic())
         self._fire()
         self._over, self._failure = True, ""
-        for phase in ("drain", "finish"):
-            self._direct(control.Phase(phase))
-            done = self._done[phase]
-            await self._until(lambda done=done: done >= self.shares.keys(), END_LIMIT_S)
+        await self._enter("drain")
+        await self._ask_for_stages(client)
+        await self._enter("finish")
 
-    async def _until(self, holds: Callable[..., bool], limit_s: float) -> bool:
+    async def _enter(self, phase: Literal["drain", "finish"]) -> None:
+        self._direct(control.Phase(phase))
+        await self._until(lambda: self._done[phase] >= self.shares.keys(), END_LIMIT_S)
+
+    async def _ask_for_stages(self, client: httpx.AsyncClient) -> None:
+        """A coordinator knows the last stages only of incidents that it lived through."""
+        troubled = {name for fired in self._injector.fired.values() for name in fired.targets}
+        for name in sorted(self.live_coordinators(), key=lambda name: name in troubled)[:1]:
+            with contextlib.suppress(httpx.HTTPError):
+                for number in range(1, len(self._state.incidents) + 1):
+                    reply = await client.get(self._url(name, f"incidents/{number}"), timeout=ASK_S)
+                    spent_s = reply.raise_for_status().json()["spent_s"]
+                    self._record(seen.Stages(time.monotonic(), number, spent_s))
+
+    def _url(self, name: str, path: str) -> str:
+        scheme = "https" if self._config.credentials else "http"
+        return f"{scheme}://{self._config.coordinator(name).api_address}/v1/{path}"
+
+    async def _until(self, holds: Callable[[], bool], limit_s: float) -> bool:
         deadline_s = time.monotonic() + limit_s
         while not holds() and not self._failure and time.monotonic() < deadline_s:
             await asyncio.sleep(RETRY_S)
@@ -167,8 +186,7 @@ class Director:
 
     async def _follow(self, client: httpx.AsyncClient, name: str) -> None:
         """After any break it reads from the start again, to see a coordinator change its story."""
-        scheme = "https" if self._config.credentials else "http"
-        url = f"{scheme}://{self._config.coordinator(name).api_address}/v1/ledger"
+        url = self._url(name, "ledger")
         said: dict[int, bytes] = {}
         while True:
             slot = 0

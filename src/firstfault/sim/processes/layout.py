@@ -9,6 +9,7 @@ import os
 import random
 import socket
 from collections.abc import Sequence
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -60,7 +61,13 @@ class Layout:
         self.first_in_pack: dict[str, str] = {}  # host -> the host whose port its pack uses
         if packs:
             self._fill_packs()
-        self._ips = [socket.gethostbyname(machine.host) for machine in machines]
+
+    @cached_property
+    def _ips(self) -> list[str]:
+        try:
+            return [socket.gethostbyname(name := machine.host) for machine in self.machines]
+        except OSError as error:
+            raise OSError(f"cannot find the address of {name}: {error.strerror}") from error
 
     def probe_address(self, host: str) -> Address:
         return Address(self._ips[self.machine_of[host]], self._ports[host])

@@ -46,12 +46,13 @@ class RankShell:
         self._loop = asyncio.get_running_loop()
         self._clock = WallClock(around.physics, seat.host)
         self._client: RankClient | None = None  # no agent knows of a stale rank
+        job = around.setting.job
         if (view := launch.stale) is None:
             self._client = RankClient(seat)
-            view = self._client.orders()[1]
+            job, view = self._client.orders()
             self._loop.add_reader(self._client.fileno(), self._read_view)
         self._core = Rank(
-            around.setting.job, seat.rank, view, generation=seat.generation,
+            job, seat.rank, view, generation=seat.generation,
             process=secrets.randbits(62), host=seat.host, now=self._clock.now(),
             cascade_s=self._scenario.clock.cascade_ms / 1000,
         )  # fmt: skip

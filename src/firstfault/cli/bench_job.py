@@ -1,0 +1,113 @@
+"""`firstfault bench job`."""
+
+import secrets
+import tempfile
+from pathlib import Path
+from typing import get_args
+
+import click
+
+from firstfault.bench.spread import spread_ms
+from firstfault.cli.render import inert
+from firstfault.cli.sim import plain_errors
+from firstfault.config.cluster import dump_config
+from firstfault.config.loading import read_toml, validate
+from firstfault.sim import benchmark as bench
+from firstfault.sim import history, outcome
+from firstfault.sim.processes import layout, run
+from firstfault.sim.scenario import Scenario
+
+_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+_FOLDER = click.Path(file_okay=False, path_type=Path)
+
+
+@click.command()
+@click.option(
+    "--size",
+    type=click.Choice(list(bench.SIZES)),
+    default="small",
+    show_default=True,
+    help="64, 1,024 or 24,576 ranks.",
+)
+@click.option("--like", type=_FILE, help="Take the job, timing and storm from this scenario.")
+@click.option(
+    "--kind",
+    "kinds",
+    type=click.Choice(bench.KINDS),
+    multiple=True,
+    default=bench.KINDS[:4],
+    show_default=True,
+)
+@click.option(
+    "--each",
+    type=click.IntRange(1, 1000),
+    default=3,
+    show_default=True,
+    help="Faults of each kind.",
+)
+@click.option(
+    "--lose",
+    type=click.Choice(get_args(bench.Loss)),
+    default="none",
+    help="Kill or freeze the largest minority of coordinators for 5 s, at each fault.",
+)
+@click.option("--seed", type=int, help="Fresh by default.")
+@click.option("--packs", type=click.IntRange(0, 4096), help="As for `sim run`.")
+@click.option("--out", type=_FOLDER, help="Keep the run here. [default: nothing is kept]")
+@click.option(
+    "--write",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="Only write the scenario to this file, to run it on several machines.",
+)
+@click.option("--report", type=_FILE, help="Only report on a run of this scenario, found in --out.")
+def job(
+    size: str,
+    like: Path | None,
+    kinds: tuple[str, ...],
+    each: int,
+    lose: bench.Loss,
+    seed: int | None,
+    packs: int | None,
+    out: Path | None,
+    write: Path | None,
+    report: Path | None,
+) -> None:
+    """Break a running job again and again, and time each verdict and recovery."""
+    if report and not out:
+        raise click.UsageError("--report needs --out, the folder of the finished run.")
+    with plain_errors():
+        if report and out:
+            scenario = validate(read_toml(report), Scenario, str(report))
+            _show(scenario, history.History.load(out / history.FILE_NAME))
+            return
+        base = read_toml(like) if like else bench.sized(size)
+        seed = secrets.randbits(32) if seed is None else seed
+        tables = bench.with_faults(base, kinds, each, lose, seed)
+        scenario = validate(tables, Scenario)
+        if write:
+            write.write_text(dump_config(tables))
+            return
+        click.echo(f"{len(kinds) * each} faults over {scenario.duration_s:.0f} s; seed {seed}")
+        with tempfile.TemporaryDirectory(prefix="firstfault-bench-", dir=".") as scratch:
+            observed = run.run(layout.on_this_machine(scenario, packs), out or Path(scratch))
+        if out:
+            outcome.write(scenario, observed, out)
+        _show(scenario, observed)
+
+
+def _show(scenario: Scenario, observed: history.History) -> None:
+    result, shape, timing = outcome.conclude(scenario, observed), scenario.job, scenario.timing
+    click.echo(
+        f"{shape.ranks:,} ranks on {shape.places:,} hosts, in {result.rank_processes:,} processes; "
+        f"{shape.coordinators} coordinators; {timing.step_s:g} s steps; "
+        f"{timing.collective_timeout_s:g} s time-out; {scenario.storm.events:,} events a storm"
+    )
+    for kind, rows in sorted(bench.samples(scenario, observed, result).items()):
+        click.echo(kind)
+        for label, values in rows.items():
+            click.echo(f"  {label:<32}{spread_ms(values)}")
+    for violation in result.violations:
+        click.echo(f"violation: {inert(violation)}")
+    click.echo(result.headline())
+    if result.violations:
+        raise SystemExit(1)

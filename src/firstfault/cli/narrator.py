@@ -1,0 +1,72 @@
+"""Tells a simulated run's story as it happens, for `demo` and `up`."""
+
+import click
+
+from firstfault.api import words
+from firstfault.cli import render
+from firstfault.recovery import records
+from firstfault.sim import history as seen
+from firstfault.sim.scenario import Scenario
+
+
+def heading(text: str) -> None:
+    click.secho(f"\n{text}", bold=True)
+
+
+class Narrator:
+    """Unless `every_step`, it mentions a step only when the replicas that train have changed."""
+
+    def __init__(self, scenario: Scenario, every_step: bool) -> None:
+        self._scenario, self._every_step = scenario, every_step
+        self._zero_s: float | None = None
+        self._step = (0, 0)
+        self._members: tuple[int, ...] = ()
+        self._slots = 0
+
+    def introduce(self) -> None:
+        job = self._scenario.job
+        click.echo(
+            f"Starting {job.ranks:,} simulated ranks on {job.places:,} hosts: "
+            f"{words.count(job.dp, 'replica')} of {words.count(job.pp, 'stage')}, with "
+            f"{words.count(job.spares, 'spare')} and "
+            f"{words.count(job.coordinators, 'coordinator')}."
+        )
+
+    def watch(self, observed: seen.Observation) -> None:
+        match observed:
+            case seen.Applied() if (observed.lineage, observed.step) > self._step:
+                self._stepped(observed)
+            case seen.Fired():
+                kind = self._scenario.fault(observed.fault).kind
+                self._say(observed, f"FAULT {kind} on {render.hosts(observed.targets)}", "red")
+            case seen.Lifted():
+                self._say(observed, f"fault {observed.fault} ends")
+            case seen.Chosen() if observed.slot == self._slots:
+                self._slots += 1
+                self._decided(observed, records.decode(observed.value).record)
+            case seen.Trouble():
+                self._say(observed, observed.text, "red")
+
+    def _stepped(self, step: seen.Applied) -> None:
+        self._zero_s = step.at_s if self._zero_s is None else self._zero_s
+        self._step, before, self._members = (step.lineage, step.step), self._members, step.members
+        text = f"step {step.step} by {words.replicas(step.members)}"
+        if before and (back := sorted(set(step.members) - set(before))):
+            self._say(step, f"{text}: {words.replicas(back)} rejoined", "green")
+        elif before != step.members or (
+            self._every_step and step.at_s <= self._zero_s + self._scenario.duration_s
+        ):
+            self._say(step, text)
+
+    def _decided(self, chosen: seen.Chosen, record: records.Record) -> None:
+        if isinstance(record, records.Ruling):
+            first, *chain = render.verdict_lines(record.verdict)
+            self._say(chosen, first, "yellow")
+            for line in chain:
+                click.echo(f"{'':11}{line}")
+        if plan := records.plan_of(record):
+            self._say(chosen, f"Plan for {words.plan_line(plan)}", "yellow")
+
+    def _say(self, observed: seen.Observation, text: str, colour: str | None = None) -> None:
+        at_s = 0.0 if self._zero_s is None else observed.at_s - self._zero_s
+        click.echo(f"{at_s:7.2f} s  {click.style(render.inert(text), fg=colour)}")
