@@ -63,8 +63,8 @@ class Trial:
         if self.system == "firstfault":
             self.spawn(
                 sys.executable, "-m", "firstfault", "run", "--elastic", "--spares=1",
-                f"--local-hosts={REPLICAS}", f"--collective-timeout={timeout_s}", "--step-time=0.06",
-                *["--sit-out"] * self.options.sit_out, "--log-dir", self.folder,
+                f"--local-hosts={REPLICAS}", f"--collective-timeout={timeout_s}",
+                "--step-time=0.06", *["--sit-out"] * self.options.sit_out, "--log-dir", self.folder,
                 WORKER, "firstfault", self.folder, COMPUTE_S,
             )  # fmt: skip
             return
@@ -82,8 +82,8 @@ class Trial:
 
     def start_worker(self, replica):
         self.spawn(
-            self.options.venv / "bin/python", WORKER, self.system.split()[0], self.folder, COMPUTE_S,
-            RANK=replica, WORLD_SIZE=REPLICAS, TIMEOUT_S=self.options.timeout,
+            self.options.venv / "bin/python", WORKER, self.system.split()[0], self.folder,
+            COMPUTE_S, RANK=replica, WORLD_SIZE=REPLICAS, TIMEOUT_S=self.options.timeout,
             TORCHFT_LIGHTHOUSE=f"http://127.0.0.1:{self.port}",
         )  # fmt: skip
 

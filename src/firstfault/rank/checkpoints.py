@@ -2,7 +2,9 @@
 
 1. The store remembers the highest view that anyone has shown it, and refuses writers that this
    view has replaced.
-2. A shard is written once. Replicas never diverge, so a second writer has nothing to add.
+2. A shard is written once, and a save succeeds only if the store then holds exactly its data.
+   So a zombie that writes before the store has heard of its end can at worst cost one
+   checkpoint, which is never reported complete.
 3. Nothing is deleted: a plan may name any checkpoint that was ever reported complete.
 """
 
@@ -55,6 +57,9 @@ class CheckpointStore(ABC):
                 self.refused += 1
                 return Reply(request, error=reason)
             self._write_once(request.checkpoint, request.shard, request.data)
+            if self._read(request.checkpoint, request.shard) != request.data:
+                taken = f"shard {request.shard} of {request.checkpoint} already holds other data"
+                return Reply(request, error=taken)
         elif isinstance(request, Load):
             data = self._read(request.checkpoint, request.shard)
             if data is None:

@@ -19,6 +19,7 @@ Address = tuple[str, int]  # host, rank
 
 MAX_ALL_TO_ALL = 8
 FAN_OUT = 16
+INFORMERS = 8
 
 
 class Route(Struct, frozen=True, gc=False):
@@ -50,6 +51,14 @@ def donor_for(topology: Topology, view: View, rank: int, attempt: int) -> Addres
     twins = [twin for twin in topology.twins(rank) if view.trains(topology.replica(twin))]
     turn = topology.stage(rank) + attempt
     return address(topology, view, twins[turn % len(twins)]) if twins else None
+
+
+def informs_store(topology: Topology, view: View, rank: int) -> bool:
+    """Several replicas show each view to the checkpoint store, since any one may be stuck."""
+    return (
+        not topology.shard(rank)
+        and topology.replica(rank) in members_of(topology, view)[:INFORMERS]
+    )
 
 
 def _branch(group: Sequence[int], member: int) -> tuple[list[int], list[int]]:

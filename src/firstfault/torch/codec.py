@@ -50,8 +50,8 @@ def _plain(tree: object) -> object:
     if tree is None or isinstance(tree, bool | int | float | str | bytes):
         return tree
     raise TypeError(
-        f"a tracked state_dict holds a {type(tree).__name__}; only tensors, numbers, strings, "
-        "bytes and None, in dicts, lists and tuples, can be sent to another rank"
+        f"a tracked state_dict holds the type {type(tree).__name__}; only tensors, numbers, "
+        "strings, bytes and None, in dicts, lists and tuples, can be sent to another rank"
     )
 
 

@@ -34,6 +34,12 @@ class Follow(_Message, frozen=True):
     patient: bool  # answer only when there is something new
 
 
+class Accepted(_Message, frozen=True):
+    """The donor is making up the transfer, which can take as long as copying the state."""
+
+    ticket: int
+
+
 class More(_Message, frozen=True):
     ticket: int
     offset: int
@@ -57,4 +63,4 @@ class Transfer(Struct, frozen=True):
     digest: str  # of the state that results
 
 
-Message = Part | News | Follow | More | Piece
+Message = Part | News | Follow | Accepted | More | Piece

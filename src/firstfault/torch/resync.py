@@ -15,7 +15,7 @@ from firstfault.rank.agreement import NOTHING
 from firstfault.rank.routes import Address, donor_for
 from firstfault.torch import codec
 from firstfault.torch.mesh import PIECE_BYTES
-from firstfault.torch.messages import Follow, More, Piece, Transfer
+from firstfault.torch.messages import Accepted, Follow, More, Piece, Transfer
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.state import State, Update
 
@@ -53,6 +53,9 @@ class Donor:
 
     def _on_follow(self, host: str, follow: Follow) -> None:
         self._asked[host, follow.sender.rank] = follow
+        if self._runtime.protocol.holder and not follow.patient:
+            accepted = Accepted(self._runtime.sender, follow.ticket)
+            self._runtime.mesh.send([(host, follow.sender.rank)], accepted)
         self.serve()
 
     def _on_more(self, host: str, more: More) -> None:
@@ -97,7 +100,8 @@ class Follower:
         self._tickets = itertools.count(runtime.sender.process // 2)
         self._awaited = (0, 0)  # a ticket and an offset
         self._piece: Piece | None = None
-        runtime.handlers[Piece] = self._on_piece
+        self._accepted = NOTHING  # a ticket
+        runtime.handlers |= {Accepted: self._on_accepted, Piece: self._on_piece}
 
     def heal(self) -> None:
         """Returns once the rank has joined a view."""
@@ -117,9 +121,11 @@ class Follower:
                 taken = transfer is not None and self._take(transfer)
             transfers += taken
             ready = transfers > 1 and not protocol.view.trains(protocol.replica)
-            if taken or not protocol.latest.trains(protocol.replica):  # else the job waits on it
-                runtime.advance("ready" if ready else "loading")
+            runtime.advance("ready" if ready else "loading")
             patient = taken and transfers > 1
+
+    def _on_accepted(self, host: str, accepted: Accepted) -> None:
+        self._accepted = accepted.ticket
 
     def _on_piece(self, host: str, piece: Piece) -> None:
         if (piece.ticket, piece.offset) == self._awaited:
@@ -128,8 +134,7 @@ class Follower:
     def _fetch(self, donor: Address | None, since: int, patient: bool) -> Transfer | None:
         runtime, timing = self._runtime, self._runtime.job.timing
         ticket, data = next(self._tickets), bytearray()
-        # Making up a transfer means copying the whole state, which `resync_s` is the guide to.
-        timeout_s = timing.settle_s / 2 + (timing.step_s if patient else timing.resync_s / 2)
+        timeout_s = timing.settle_s / 2 + patient * timing.step_s
         request: Follow | More = Follow(runtime.sender, ticket, since, patient)
 
         def piece_or_gone() -> Piece | bool | None:
@@ -142,6 +147,8 @@ class Follower:
                 self._awaited, self._piece = (ticket, len(data)), None
                 runtime.mesh.send([donor] if donor else [], request)
             piece = runtime.wait(piece_or_gone, timeout_s)
+            if piece is None and not data and self._accepted == ticket:
+                piece = runtime.wait(piece_or_gone, timing.resync_s)
             if not isinstance(piece, Piece):
                 return None
             data += piece.data

@@ -16,7 +16,7 @@ from firstfault.job.view import Checkpoint, View
 from firstfault.rank.agreement import Ballot
 from firstfault.rank.checkpoints import Learn, Load, Save
 from firstfault.rank.directory import DirectoryStore
-from firstfault.rank.routes import Routes
+from firstfault.rank.routes import Routes, informs_store
 from firstfault.torch.groups import Group, Work
 from firstfault.torch.lanes import Lane, Lanes
 from firstfault.torch.resync import Donor, Follower
@@ -265,9 +265,11 @@ class Training:
                 save = Save(
                     protocol.latest, protocol.sender, self.replica, checkpoint, self._shard, data
                 )
-                if not self._store.handle(save).error:
+                if error := self._store.handle(save).error:
+                    self._runtime.client.log([f"firstfault: no checkpoint was saved: {error}"])
+                else:
                     protocol.saved(checkpoint.step)
 
     def _fence_store(self, view: View) -> None:
-        if self._shard == 0 and self._protocol.trained and self._protocol.writes_checkpoints:
+        if self._protocol.trained and informs_store(self._runtime.topology, view, self.rank):
             threading.Thread(target=self._store.handle, args=[Learn(view)], daemon=True).start()

@@ -16,6 +16,7 @@ from firstfault.job.spec import Job
 from firstfault.job.view import View
 from firstfault.rank.checkpoints import Learn, Reply
 from firstfault.rank.fence import Sender
+from firstfault.rank.routes import informs_store
 from firstfault.sim.rank.device import Device
 from firstfault.sim.rank.effects import Effect, Post, Refused, StepPhase
 from firstfault.sim.rank.messages import (
@@ -268,7 +269,7 @@ class Rank:
         process.changes += 1
         left = protocol.view
         interrupted = protocol.learn(view)
-        if process.shard == 0 and protocol.phase != "fenced" and protocol.writes_checkpoints:
+        if informs_store(process.topology, view, self.sender.rank):
             process.effects.append(Learn(view))
         if not interrupted:
             return self._resume(now)

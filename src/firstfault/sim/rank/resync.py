@@ -151,10 +151,7 @@ class Follower:
         """One exchange with a donor. After a failure, the next one is with another."""
         process = self._process
         yield from process.while_stuck()
-        if process.protocol.latest.trains(process.protocol.replica):
-            process.become(process.state)  # the job waits for it, so only an answer is progress
-        else:
-            process.move()
+        process.move()  # a rank that is kept waiting by its donors must not look hung
         self._since, self._answer = since, None
         if donor := self._choose():
             follow = Follow(process.sender, process.host, since, patient)

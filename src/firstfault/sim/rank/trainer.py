@@ -9,8 +9,8 @@ from operator import add, or_
 
 from firstfault.agent.contract import METRIC_PREFIX
 from firstfault.job.view import Checkpoint
-from firstfault.rank.agreement import Ballot
-from firstfault.rank.checkpoints import Load, Reply, Save
+from firstfault.rank.agreement import NOTHING, Ballot
+from firstfault.rank.checkpoints import Learn, Load, Reply, Save
 from firstfault.rank.routes import Routes
 from firstfault.sim.rank.device import Device, Planned
 from firstfault.sim.rank.effects import Applied, Reached, ResyncBegan, StepPhase
@@ -56,6 +56,8 @@ class Trainer:
     def run(self) -> Work[None]:
         """Takes over from whichever phase the protocol is in."""
         process, protocol = self._process, self._process.protocol
+        if protocol.step == NOTHING and process.shard == 0:
+            process.effects.append(Learn(protocol.latest))
         if protocol.phase == "loading":
             yield from self._restore()
         if protocol.phase == "regrouping":
@@ -98,8 +100,10 @@ class Trainer:
         yield from process.while_stuck()
         step, weights = 0, initial_state(process.shard)
         if view.restore:
-            data = yield from self._use_store(Load(view, view.restore, process.shard))
-            step, weights = view.restore.step, int(data)
+            reply = yield from self._use_store(Load(view, view.restore, process.shard))
+            if reply.error:
+                yield from self._raise(f"RuntimeError: {reply.error}")
+            step, weights = view.restore.step, int(reply.data)
         process.load(step, weights)
         process.protocol.restored(step)
 
@@ -189,21 +193,18 @@ class Trainer:
         due = step % CHECKPOINT_STEPS == 0 or protocol.phase == "closing"
         if due and protocol.writes_checkpoints:
             checkpoint, data = Checkpoint(lineage, step), b"%d" % weights
-            yield from self._use_store(
+            reply = yield from self._use_store(
                 Save(protocol.latest, sender, protocol.replica, checkpoint, process.shard, data)
             )
-            protocol.saved(step)
+            if not reply.error:
+                protocol.saved(step)
 
-    def _use_store(self, request: Save | Load) -> Work[bytes]:
+    def _use_store(self, request: Save | Load) -> Work[Reply]:
         self._process.effects.append(request)
         while self.stored is None or self.stored.request != request:
             self._process.wake_at = inf
             yield
-        if self.stored.error and isinstance(request, Load):
-            yield from self._raise(f"RuntimeError: {self.stored.error}")
-        if self.stored.error:  # fenced, so its agent is about to stop it
-            yield from self._process.idle()
-        return self.stored.data
+        return self.stored
 
     def _hold(self, phase: StepPhase) -> Work[None]:
         self._process.effects.append(Reached(self._process.sender.rank, phase))

@@ -1,0 +1,61 @@
+"""Tracked state survives the trip to a twin bit for bit, and replays to the same bits."""
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from firstfault.torch import codec  # noqa: E402
+from firstfault.torch.state import State, Update  # noqa: E402
+
+
+def make_state(seed):
+    torch.manual_seed(seed)
+    model = torch.nn.Sequential(torch.nn.Linear(3, 4), torch.nn.Linear(4, 2).to(torch.bfloat16))
+    optimizer = torch.optim.AdamW(model.parameters())
+    return State([model, optimizer, torch.optim.lr_scheduler.StepLR(optimizer, 2)])
+
+
+def random_update(state):
+    return Update([torch.randn_like(flat) for flat in state.gradients()], 3)
+
+
+def test_a_copy_and_a_replay_reach_the_donors_digest():
+    donor, follower = make_state(0), make_state(1)
+    donor.apply(random_update(donor))
+    copy, buffered = donor.dump(), []
+    for _ in range(4):
+        update = random_update(donor)
+        buffered.append(codec.encode(list(update)))
+        donor.apply(update)
+    follower.load(copy)
+    assert follower.digest() != donor.digest()
+    for data in buffered:
+        follower.apply(Update(*codec.decode(data)))
+    assert (follower.digest(), follower.batches) == (donor.digest(), 15)
+
+
+def test_odd_tensors_and_containers_round_trip():
+    tensors = [
+        torch.tensor(1.5),
+        torch.empty(0, 3),
+        torch.eye(3)[:, 1],
+        torch.ones(2, dtype=torch.bool),
+    ]
+    plain = {1: (0.9, None), "name": [b"x", True]}
+    got_tensors, got_plain = codec.decode(codec.encode([tensors, plain]))
+    assert got_plain == plain
+    for got, sent in zip(got_tensors, tensors, strict=True):
+        assert got.dtype == sent.dtype
+        assert torch.equal(got, sent)
+
+
+def test_what_cannot_be_sent_is_refused_when_it_is_tracked():
+    class Odd(torch.nn.Linear):
+        def get_extra_state(self):
+            return object()
+
+    model = Odd(1, 1)
+    with pytest.raises(TypeError, match="holds the type object"):
+        State([model, torch.optim.SGD(model.parameters())])
+    with pytest.raises(ValueError, match="optimizer"):
+        State([model])
