@@ -8,7 +8,6 @@ from firstfault.attribution.verdict import Outcome, Verdict
 from firstfault.coordinator.live import Suspect
 from firstfault.evidence.events import Lane
 from firstfault.job.spec import Job
-from firstfault.job.view import Checkpoint
 from firstfault.ledger.status import Quorum
 from firstfault.recovery.records import Plan
 
@@ -55,7 +54,7 @@ class Status(Struct, frozen=True, kw_only=True):
     epoch: int
     view: int
     step: int
-    checkpoint: Checkpoint | None
+    checkpoint_step: int | None  # of the checkpoint that a full restart would load
     ranks: int
     hosts: int
     replicas: int

@@ -33,7 +33,7 @@ def status(
         epoch=view.epoch,
         view=view.number,
         step=live.step if live else 0,
-        checkpoint=state.checkpoint,
+        checkpoint_step=state.checkpoint.step if state.checkpoint else None,
         ranks=job.ranks if state.begun else 0,
         hosts=len(job.hosts),
         replicas=job.dp if state.begun else 0,

@@ -93,8 +93,8 @@ def _trains(found: Status) -> bool:
 
 
 def _from_checkpoint(found: Status) -> str:
-    if found.checkpoint:
-        return f"from the checkpoint of step {found.checkpoint.step:,}"
+    if found.checkpoint_step:
+        return f"from the checkpoint of step {found.checkpoint_step:,}"
     return "from step 0, as there is no checkpoint"
 
 
@@ -115,8 +115,8 @@ def start(
     from firstfault.config.job import load_job
 
     job = load_job(job_file) if job_file else None
-    if fresh and (checkpoint := client.status().checkpoint):
-        _confirm(f"This leaves the checkpoint of step {checkpoint.step:,} unused.", yes)
+    if fresh and (step := client.status().checkpoint_step):
+        _confirm(f"This leaves the checkpoint of step {step:,} unused.", yes)
     _follow(client, _act(client, as_json, "start", job=job, fresh=fresh), wait_s, _trains)
 
 
