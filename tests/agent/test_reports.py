@@ -94,6 +94,20 @@ def test_a_rank_left_behind_by_a_new_view_is_reported_again():
     assert (last.view, round(last.view_age_s, 2), last.positions[0].view) == (1, 0.5, 0)
 
 
+def test_waiting_for_others_is_not_held_against_a_rank_that_then_misses_a_view():
+    driver = Driver.training()
+    driver.block(0)
+    driver.block(1, pending=())
+    driver.wait(40)
+    driver.effects.clear()
+    for number in (1, 2):
+        driver.do("on_message", "c0", orders(number + 1, View(number=number, regroup=number)))
+        driver.wait(27)
+    assert [position.still_s for position in driver.snapshots()[-1].positions] == pytest.approx(
+        [50, 90]
+    )
+
+
 def test_a_port_is_reported_down_at_each_threshold_and_up():
     driver = Driver.training()
     driver.do("on_lines", [PORT_DOWN, PORT_DOWN])

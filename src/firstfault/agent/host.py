@@ -15,6 +15,7 @@ from functools import partial
 from math import inf
 from pathlib import Path
 
+import structlog
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -41,6 +42,8 @@ from firstfault.wire.peers import Peer
 
 BOOKMARK_S = 1.0  # at most this much reading is repeated after a crash
 MAX_BOOKMARK_AGE_S = 300.0  # an idle host's older records are from before any job of ours
+
+_log = structlog.get_logger()
 
 Input = Callable[[Now], list[Effect]]
 
@@ -109,9 +112,10 @@ class HostAgent:
         if not self._open:
             return
         now = Now(time.monotonic(), self._seams.wall_ns())
-        self._carry_out(step(now))
+        effects = step(now)
         if self._core.wake_at < self._timer_at_s:
             self._arm()
+        self._carry_out(effects)
 
     def _start(self) -> None:
         later = self._cleanup.callback
@@ -129,7 +133,7 @@ class HostAgent:
         later(self._health.set_idle, False)
         later(self._disarm)
         memory = self._spool.memory() or Memory()
-        found = self._adopt(memory)
+        found, self._slot_at_start = self._adopt(memory), memory.slot
         self._core = Agent(
             self._settings, secrets.randbits(63), self._seats.progress,
             Now(time.monotonic(), self._seams.wall_ns()),
@@ -186,6 +190,14 @@ class HostAgent:
 
     def _on_message(self, coordinator: str, message: Orders | Ask | Ack) -> None:
         if isinstance(message, Orders) and message.job:
+            if message.slot < self._slot_at_start:
+                _log.warning(
+                    "ignoring orders from before this host's last; for a new cluster, "
+                    "remove the agent's folder",
+                    folder=str(self._paths.state),
+                    coordinator=coordinator,
+                )
+                self._slot_at_start = 0  # said once
             message = replace(message, job=files.shared(message.job))
         self.apply(partial(self._core.on_message, coordinator, message))
 

@@ -18,7 +18,6 @@ from firstfault.watch import with_hook
 
 OnExit = Callable[[int | None], None]  # negative for a signal; None if it was not our child
 
-CANNOT_RUN = 127  # as a shell reports it
 # Each lineage meets on a port of its own, so that no new rank can reach a fenced rank's store.
 MASTER_PORTS = 8
 
@@ -26,7 +25,8 @@ MASTER_PORTS = 8
 class Launcher(Protocol):
     """`on_exit` is called once, from the event loop, and never before the method has returned."""
 
-    def start(self, seat: Seat, on_exit: OnExit) -> None: ...
+    def start(self, seat: Seat, on_exit: OnExit) -> None:
+        """Raises OSError if it cannot."""
 
     def adopt(self, seat: Seat, on_exit: OnExit) -> bool:
         """Whether the process that an earlier agent started in this seat still runs."""
@@ -61,21 +61,17 @@ class Subprocesses:
             return
         environment = self._environment | self._torch_variables(seat) | seat.environment()
         with open(seat.log_path, "ab") as log:
-            try:
-                child = subprocess.Popen(
-                    self._command,
-                    env=environment,
-                    stdin=subprocess.DEVNULL,
-                    stdout=log,
-                    stderr=log,
-                    start_new_session=True,
-                )
-            except OSError as error:
-                log.write(f"{type(error).__name__}: {error}\n".encode(errors="replace"))
-                asyncio.get_running_loop().call_soon(on_exit, CANNOT_RUN)
-                return
+            child = subprocess.Popen(
+                self._command,
+                env=environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
         self._watch(seat, child.pid, os.pidfd_open(child.pid), child.wait, on_exit)
-        files.replace_file(seat.path("pid"), f"{child.pid} {_born(child.pid)}".encode())
+        with suppress(OSError):  # it runs all the same, though no successor could adopt it
+            files.replace_file(seat.path("pid"), f"{child.pid} {_born(child.pid)}".encode())
 
     def adopt(self, seat: Seat, on_exit: OnExit) -> bool:
         try:

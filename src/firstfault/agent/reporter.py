@@ -128,4 +128,5 @@ class Reporter:
         self._recorder.epoch = max(self._recorder.epoch, epoch)
         if regroup > self._regroup:
             self._regroup, self._regroup_at_s = regroup, now_s
+            self._stillness.regroups.append((regroup, now_s))
             self._settled_at_s = now_s + self._timing.settle_s / 2 + PAST_S

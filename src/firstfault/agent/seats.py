@@ -1,5 +1,7 @@
 """The shell's hold on each rank: its process, its board and its log."""
 
+import asyncio
+import os
 import time
 from collections.abc import Callable
 from functools import partial
@@ -20,6 +22,7 @@ from firstfault.job.view import View
 LOG_GAP_S = 0.02  # a rank's lines gather for this long, so that a storm is read in chunks
 STOP_CHECK_AFTER_S = 0.1  # a rank that is moving is spared the system calls
 MAX_OLD_LOGS = 64
+CANNOT_RUN = 127  # as a shell reports it
 
 Key = tuple[int, int]  # rank, generation
 
@@ -72,11 +75,17 @@ class Seats:
             files.ring(held.seat.path("bell"))
 
     def start(self, key: Key) -> None:
-        seat = self._seat(key, self._job or files.read_job(self._run_dir))
-        seat.path("board").unlink(missing_ok=True)
-        Path(seat.log_path).write_bytes(b"")
-        self._hold(key, seat, START)
-        self._launcher.start(seat, partial(self._on_exit, key))
+        try:
+            seat = self._seat(key, self._job or files.read_job(self._run_dir))
+            seat.path("board").unlink(missing_ok=True)
+            Path(seat.log_path).write_bytes(b"")
+            self._hold(key, seat, START)
+            self._launcher.start(seat, partial(self._on_exit, key))
+        except OSError as error:
+            # It is told as the rank's own error, since the rank's log may be what is wrong.
+            later = asyncio.get_running_loop().call_soon
+            later(self._on_lines, key, [f"{type(error).__name__}: {error}"], None)
+            later(self._on_exit, key, CANNOT_RUN)
 
     def adopt(self, key: Key, job: Job, cursors: dict[str, Cursor]) -> bool | None:
         """Whether it still runs; None if there is no trace of it, as after a reboot."""
@@ -103,10 +112,12 @@ class Seats:
             log.close()
             for suffix in ("board", "bell", "pid"):
                 seat.path(suffix).unlink(missing_ok=True)
-        if gone and not self._held:
-            logs = sorted(self._log_dir.glob("rank-*.log"), key=lambda path: path.stat().st_mtime)
-            for path in logs[: -max(MAX_OLD_LOGS, len(keys))]:
-                path.unlink(missing_ok=True)
+        if gone:
+            in_use = {files.stem(*key) for key in keys}
+            old = [path for path in self._log_dir.glob("rank-*.log") if path.stem not in in_use]
+            if len(old) > MAX_OLD_LOGS:
+                for path in sorted(old, key=os.path.getmtime)[:-MAX_OLD_LOGS]:
+                    path.unlink(missing_ok=True)
 
     def close(self) -> None:
         self._launcher.close()

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import socket
 import stat
 import tempfile
 import time
@@ -9,13 +10,19 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+import structlog
+
 from firstfault.agent.contract import Effect, Settings
 from firstfault.agent.spool import StateError
 from firstfault.config.cluster import Config
 from firstfault.evidence.batch import Batch
+from firstfault.job.hostlist import is_host_name
 from firstfault.wire.connection import Gate
 
 SHARED_MEMORY = Path("/dev/shm")
+CONFIG_VARIABLE = "FIRSTFAULT_CONFIG"  # tells a rank where the cluster's file is
+
+_log = structlog.get_logger()
 
 
 @dataclass(frozen=True)
@@ -29,7 +36,7 @@ class Paths:
         state = (config.agent.data / host).absolute()
         memory = SHARED_MEMORY if SHARED_MEMORY.is_dir() else Path(tempfile.gettempdir())
         run = memory / f"firstfault-{hashlib.sha256(os.fsencode(state)).hexdigest()[:16]}"
-        return cls(state, run, config.agent.kernel_log)
+        return cls(state, run, _kernel_log(config))
 
     @property
     def logs(self) -> Path:
@@ -64,3 +71,29 @@ def settings_for(config: Config, host: str, spare: bool) -> Settings:
         checks_health=bool(table.health_check),
         max_spool_bytes=table.spool_mib << 20,
     )
+
+
+def host_name(config: Config, given: str | None) -> str:
+    """Unless given, this machine's name as the job spells it: with its domain, or without."""
+    known = (*config.job.hosts, *config.job.spares) if config.job else ()
+    full = socket.gethostname()
+    name = given if given is not None else full if full in known else full.partition(".")[0]
+    if not is_host_name(name):
+        raise ValueError(f"{name!a} is not a host's name; give one with --host")
+    return name
+
+
+def _kernel_log(config: Config) -> Path | None:
+    """One that was asked for must be readable. The default may need privileges."""
+    path = config.agent.kernel_log
+    if "kernel_log" not in config.agent.model_fields_set:
+        try:
+            path.open("rb").close()
+        except OSError as error:
+            _log.warning(
+                "cannot read the kernel log, so device faults will show only as exits and stalls",
+                reason=str(error),
+                fix="grant CAP_SYSLOG, or set agent.kernel_log to a file",
+            )
+            return None
+    return path

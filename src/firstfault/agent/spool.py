@@ -26,7 +26,7 @@ MAX_DEAD_BYTES = 4 << 20  # of acknowledged batches, beyond as much again as is 
 _log = structlog.get_logger()
 
 
-class StateError(Exception):
+class StateError(OSError):
     """The agent's folder cannot be used."""
 
 

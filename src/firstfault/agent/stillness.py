@@ -3,6 +3,9 @@
 A rank is *stalled* after `settle_s`, or as soon as it fails or ends; *overdue* after the stall
 limit; *expired* after the job's time-out. Stillness declared in advance is added to each, and
 time for which the agent itself was paused never counts. A `ready` rank waits on purpose.
+
+A rank that was waiting for others was not at fault for that time. So if it then fails to follow
+a view that takes effect at once, its stillness counts from when the host learned of that view.
 """
 
 from bisect import bisect_right
@@ -18,6 +21,7 @@ from firstfault.job.spec import Timing
 
 COALESCE_S = 0.03  # ranks that cross a threshold this close together share one report
 MAX_PAUSES = 256
+MAX_REGROUPS = 64
 PAST_S = 1e-6  # timers aim this far past a threshold, so that rounding cannot leave it uncrossed
 OVERDUE = 2
 
@@ -45,6 +49,7 @@ class Stillness:
         self._roster = roster
         self._pauses = pauses
         self._outage_ends_with: tuple[tuple[int, int, int], ...] = ()
+        self.regroups: deque[tuple[int, float]] = deque(maxlen=MAX_REGROUPS)  # view, learned at
         self.outage: Outage | None = None
         self.wake_at = inf
         self.set_timing(Timing())
@@ -70,8 +75,9 @@ class Stillness:
                 process.stall, report = 0, report or "moving"
             state = process.state
             stall = 0
+            since_s = self._still_since_s(process)
             if state != "ready":
-                over_s = self._pauses.awake_s(progress.moved_at_s, now_s) - progress.allowed_s
+                over_s = self._pauses.awake_s(since_s, now_s) - progress.allowed_s
                 stall = bisect_right(self._limits_s, over_s)
                 if stall < len(self._limits_s):
                     crossings_s.append(now_s + self._limits_s[stall] - over_s)
@@ -79,7 +85,7 @@ class Stillness:
                     stall = 1
             if stall > process.stall or (stall and state != process.stalled_as):
                 report = "stall"
-            elif stall < process.stall:
+            elif stall < process.stall and since_s == progress.moved_at_s:
                 report = report or "moving"
             process.stall, process.stalled_as = stall, state
         self.wake_at = inf
@@ -103,11 +109,20 @@ class Stillness:
     def positions(self, now_s: float) -> tuple[Position, ...]:
         return tuple(self._position(process, now_s) for process in self._roster.current)
 
+    def _still_since_s(self, process: Process) -> float:
+        at = process.progress
+        behind = self.regroups and at.view < self.regroups[-1][0] and not process.ended
+        if behind and (at.pending or at.state == "failed"):
+            learned_s = next(at_s for view, at_s in self.regroups if view > at.view)
+            return max(at.moved_at_s, learned_s)
+        return at.moved_at_s
+
     def _position(self, process: Process, now_s: float) -> Position:
         at = process.progress
+        still_s = self._pauses.awake_s(self._still_since_s(process), now_s)
         return Position(
             process.rank, process.generation, at.view, at.step, at.enqueued, process.state,
-            at.pending, at.done, self._pauses.awake_s(at.moved_at_s, now_s), at.allowed_s,
+            at.pending, at.done, still_s, at.allowed_s,
             at.noticed or process.ended == "failed", at.awaits,
         )  # fmt: skip
 

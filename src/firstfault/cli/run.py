@@ -5,8 +5,7 @@ import shutil
 import socket
 import sys
 import tempfile
-from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -14,17 +13,15 @@ from typing import Any
 import click
 import uvloop
 
-from firstfault.agent.host import HostAgent
-from firstfault.agent.launch import Subprocesses
-from firstfault.agent.setup import Paths, Seams
+from firstfault.agent.setup import CONFIG_VARIABLE, Paths, host_name
 from firstfault.api.errors import Rejected, Unreachable
-from firstfault.cli import render
-from firstfault.cli.agent import host_name, paths_for, plain_errors
+from firstfault.cli.agent import plain_errors
 from firstfault.cli.connect import connect
+from firstfault.cli.console import Console
+from firstfault.cli.logfmt import log_to_stderr
 from firstfault.cli.torchrun import Flags, torchrun_options
 from firstfault.config.cluster import Config, dump_config, load_config
 from firstfault.config.loading import validate
-from firstfault.recovery import records
 from firstfault.run import local
 from firstfault.run.session import Member, Session, Terms
 
@@ -46,23 +43,6 @@ class Options:
     local_hosts: int
     spares: int
     kernel_log: Path | None
-
-
-class _Console:
-    def say(self, text: str) -> None:
-        click.echo(f"[firstfault] {render.inert(text)}", err=True)
-
-    def record(self, entry: records.Entry) -> None:
-        record = entry.record
-        if isinstance(record, records.Ruling):
-            for line in render.verdict_lines(record.verdict):
-                self.say(line)
-            if record.held:
-                self.say(f"The plan waits: {record.held}")
-        if plan := records.plan_of(record):
-            self.say(f"Plan: {render.plan_line(plan)}")
-        if isinstance(record, records.End):
-            self.say(f"the job has {record.reason}")
 
 
 _seconds = click.FloatRange(0, LONGEST_START_S, min_open=True)
@@ -105,10 +85,12 @@ def run(script: str, arguments: tuple[str, ...], **given: Any) -> None:
     A rank that dies or hangs gets a verdict, and the job is restarted. Without --config the
     coordinator is started too, on this machine. Exits 0 once the job has finished.
     """
+    log_to_stderr()
     options = Options(**{name: given.pop(name) for name in Options.__dataclass_fields__})
     flags = Flags.of(given)
     command = [*_interpreter(script, flags), script, *arguments]
     with plain_errors(), ExitStack() as stack:
+        console = stack.enter_context(closing(Console(flags.local_ranks_filter)))
         if options.config:
             path, config = options.config, load_config(options.config)
             _check_agreement(config, flags, options)
@@ -117,9 +99,17 @@ def run(script: str, arguments: tuple[str, ...], **given: Any) -> None:
         else:
             path, hosts, terms = _own_cluster(flags, options, stack)
             config = load_config(path)
-        members = [_member(config, path, host, command, flags, options) for host in hosts]
+            console.say(
+                f"logs and evidence are in {path.parent}; see `firstfault status -c {path}`"
+            )
+        console.ranks_per_host = config.job.ranks_per_host if config.job else 1
+        environment = _environment(config, path, flags)
+        members = [
+            Member.of(config, host, _paths(config, host, options), command, environment, console)
+            for host in hosts
+        ]
         try:
-            status = uvloop.run(Session(members, connect(path, (), None), _Console(), terms).run())
+            status = uvloop.run(Session(members, connect(path, (), None), console, terms).run())
         except (Rejected, Unreachable) as error:
             raise click.ClickException(str(error)) from error
     sys.exit(status)
@@ -181,7 +171,6 @@ def _own_cluster(flags: Flags, options: Options, stack: ExitStack) -> tuple[Path
     folder = Path(tempfile.mkdtemp(prefix="firstfault-", dir=flags.log_dir)).absolute()
     path, log = folder / "firstfault.toml", folder / "coordinator.log"
     path.write_text(dump_config(data), "utf-8")
-    _Console().say(f"logs and evidence are in {folder}; see `firstfault status -c {path}`")
     hosts, spares = data["job"]["hosts"], data["job"]["spares"]
     terms = Terms(lasting=False, shutdown_s=flags.shutdown_timeout)
     if node:
@@ -230,27 +219,17 @@ def _tables(flags: Flags, options: Options, hosts: int, port: int | None) -> dic
     }
 
 
-def _member(
-    config: Config, path: Path, host: str, command: list[str], flags: Flags, options: Options
-) -> Member:
+def _paths(config: Config, host: str, options: Options) -> Paths:
+    paths = Paths.of(config, host)
     several = config.job is not None and len(config.job.hosts) + len(config.job.spares) > 1
     if several and not options.config and not options.kernel_log:
         # Hosts that are played on one machine would all be blamed for one record in its log.
-        paths = replace(Paths.of(config, host), kernel_log=None)
-    else:
-        paths = paths_for(config, host)
-    environment = {"FIRSTFAULT_CONFIG": str(path.absolute()), "ROLE_NAME": flags.role}
+        return replace(paths, kernel_log=None)
+    return paths
+
+
+def _environment(config: Config, path: Path, flags: Flags) -> dict[str, str]:
+    environment = {CONFIG_VARIABLE: str(path.absolute()), "ROLE_NAME": flags.role}
     if "OMP_NUM_THREADS" not in os.environ and config.job and config.job.ranks > 1:
         environment["OMP_NUM_THREADS"] = "1"  # or each rank would start a thread for every core
-    launcher = Subprocesses(config, command, environment)
-    per_host = config.job.ranks_per_host if config.job else 1
-    seams = Seams(echo=_echo(flags.local_ranks_filter, per_host))
-    return Member(HostAgent(config, host, paths, launcher, seams=seams), launcher, paths)
-
-
-def _echo(local_ranks: frozenset[int], per_host: int) -> Callable[[int, list[str]], None]:
-    def echo(rank: int, lines: list[str]) -> None:
-        if not local_ranks or rank % per_host in local_ranks:
-            click.echo("\n".join(render.inert(click.unstyle(line).expandtabs()) for line in lines))
-
-    return echo
+    return environment

@@ -11,7 +11,9 @@ Argument = Annotated[str, Field(pattern=r"^[^\x00]*$")]
 
 
 class AgentTable(Table):
-    data: FilePath = Field(Path("agent"), validate_default=True)  # each host has a folder in it
+    data: FilePath = Field(
+        Path("data/agents"), validate_default=True
+    )  # each host has a folder in it
     command: tuple[Argument, ...] = ()  # what a rank runs; no shell reads it
     master_port: int = Field(29_500, ge=1, le=65_500)
     kernel_log: FilePath = Path("/dev/kmsg")

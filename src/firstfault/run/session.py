@@ -8,15 +8,16 @@ import asyncio
 import shutil
 import signal
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
 from firstfault.agent.host import HostAgent
 from firstfault.agent.launch import Subprocesses
-from firstfault.agent.setup import Paths
+from firstfault.agent.setup import Paths, Seams
 from firstfault.api.client import Client
 from firstfault.api.errors import Unreachable
+from firstfault.config.cluster import Config
 from firstfault.recovery.records import Entry
 from firstfault.recovery.state import JobState
 
@@ -25,11 +26,12 @@ POLL_S = 0.5
 HOLD_PATIENCE_S = 5.0  # a spare may be a moment from ready
 KILL_WAIT_S = 10.0
 JOIN_WAIT_S = 120.0  # for the run's own coordinator, which another command may be starting
-LINGER_S = 2.0  # so that the other commands of this run read its end too
+LINGER_S = 2.0  # so that the other commands of this run, or `firstfault stop`, read its end too
 
 
 class Console(Protocol):
     def say(self, text: str) -> None: ...
+    def echo(self, rank: int, lines: list[str]) -> None: ...
     def record(self, entry: Entry) -> None: ...
 
 
@@ -38,6 +40,20 @@ class Member:
     agent: HostAgent
     launcher: Subprocesses
     paths: Paths
+
+    @classmethod
+    def of(
+        cls,
+        config: Config,
+        host: str,
+        paths: Paths,
+        command: Sequence[str],
+        environment: Mapping[str, str],
+        console: Console,
+    ) -> "Member":
+        launcher = Subprocesses(config, command, environment)
+        agent = HostAgent(config, host, paths, launcher, seams=Seams(echo=console.echo))
+        return cls(agent, launcher, paths)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -70,7 +86,7 @@ class Session:
                 await member.agent.start()
                 started.append(member)
             status = await self._follow()
-            if self._terms.serves_others:
+            if self._terms.serves_others or self._state.ended == "stopped":
                 await asyncio.sleep(LINGER_S)
             return status
         finally:

@@ -1,0 +1,41 @@
+"""What `firstfault run` prints: the ranks' lines on standard output, and its own on the other."""
+
+import click
+
+from firstfault.agent.contract import METRIC_PREFIX
+from firstfault.cli import render
+from firstfault.recovery import records
+from firstfault.run.printer import Printer
+
+
+class Console:
+    def __init__(self, local_ranks: frozenset[int]) -> None:
+        """If `local_ranks` is not empty, only their lines are shown."""
+        self.ranks_per_host = 1
+        self._local_ranks = local_ranks
+        self._printer = Printer(lambda text, err: click.echo(text, err=err))
+
+    def say(self, text: str) -> None:
+        self._printer.print(f"[firstfault] {render.inert(text)}", err=True)
+
+    def echo(self, rank: int, lines: list[str]) -> None:
+        if self._local_ranks and rank % self.ranks_per_host not in self._local_ranks:
+            return
+        plain = [click.unstyle(line) for line in lines if not line.startswith(METRIC_PREFIX)]
+        if plain:
+            self._printer.print("\n".join(render.inert(line.expandtabs()) for line in plain))
+
+    def record(self, entry: records.Entry) -> None:
+        record = entry.record
+        if isinstance(record, records.Ruling):
+            for line in render.verdict_lines(record.verdict):
+                self.say(line)
+            if record.held:
+                self.say(f"The plan waits: {record.held}")
+        if plan := records.plan_of(record):
+            self.say(f"Plan: {render.plan_line(plan)}")
+        if isinstance(record, records.End):
+            self.say(f"the job has {record.reason}")
+
+    def close(self) -> None:
+        self._printer.close()
