@@ -3,8 +3,9 @@
 import os
 import signal
 import sys
+from collections.abc import Iterator
+from concurrent.futures.process import BrokenProcessPool, ProcessPoolExecutor
 from functools import partial
-from multiprocessing import Pool
 from pathlib import Path
 
 import click
@@ -18,6 +19,8 @@ from firstfault.sim.fuzz import modes, report
 from firstfault.sim.fuzz.draft import Tables
 from firstfault.sim.fuzz.trial import Result, shrink, trial
 
+MAX_RUNS = 200_000
+PLAIN_PROGRESS_RUNS = 500  # between progress lines, where there is no terminal for a bar
 MAX_LISTED = 40  # failing seeds, one a line
 TABLE_WIDTH = 160
 
@@ -28,7 +31,7 @@ TABLE_WIDTH = 160
     help="attribution: each class of fault among decoys. everything: all kinds at once. "
     "harmless: ten minutes of disturbances that must change nothing. brief: 24,576 ranks.",
 )  # fmt: skip
-@click.option("--runs", type=click.IntRange(1, 10**7), default=300, show_default=True)
+@click.option("--runs", type=click.IntRange(1, MAX_RUNS), default=300, show_default=True)
 @click.option("--seed", type=click.IntRange(0), default=0, show_default=True, help="The first.")
 @click.option("--jobs", type=click.IntRange(1, 4096), help="Processes.  [default: every core]")
 @click.option(
@@ -46,20 +49,18 @@ def fuzz(mode: str, runs: int, seed: int, jobs: int | None, out: Path | None) ->
         except OSError as error:
             raise click.ClickException(f"cannot make {out}: {error.strerror}") from error
     workers = min(runs, jobs or len(os.sched_getaffinity(0)))
-    columns = (*Progress.get_default_columns(), MofNCompleteColumn())
-    # Ctrl-C is the parent's to handle: leaving the block ends the workers.
-    with (
-        Pool(workers, signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool,
-        Progress(*columns, console=Console(stderr=True), transient=True) as progress,
-    ):
-        task, results, failures = progress.add_task(mode, total=runs), [], []
-        for result in pool.imap_unordered(partial(trial, mode), range(seed, seed + runs)):
-            results.append(result)
-            failures += [result] if result.violations else []
-            progress.update(task, advance=1, description=f"{mode}: {len(failures)} failed")
-        failures.sort(key=lambda result: result.seed)
-        progress.update(task, description="shrinking")
-        shrunk = pool.map(partial(shrink, mode), failures[: MAX_LISTED if out else 1], 1)
+    # Ctrl-C reaches the workers too, and should end them without a traceback.
+    pool = ProcessPoolExecutor(workers, None, signal.signal, (signal.SIGINT, signal.SIG_DFL))
+    try:
+        results = _with_progress(
+            mode, runs, pool.map(partial(trial, mode), range(seed, seed + runs))
+        )
+        failures = [result for result in results if result.violations]
+        shrunk = list(pool.map(partial(shrink, mode), failures[: MAX_LISTED if out else 1]))
+    except BrokenProcessPool as error:
+        raise click.ClickException("a worker was killed; if for memory, lower --jobs") from error
+    finally:
+        pool.shutdown(cancel_futures=True)
     _list(failures)
     for tables, result in shrunk if out else ():
         Path(out or "", f"{tables['name']}.toml").write_text(_scenario_file(tables, result))
@@ -69,6 +70,20 @@ def fuzz(mode: str, runs: int, seed: int, jobs: int | None, out: Path | None) ->
         _print_accuracy(results)
     click.echo(report.summary(results))
     sys.exit(1 if failures else 0)
+
+
+def _with_progress(mode: str, runs: int, coming: Iterator[Result]) -> list[Result]:
+    columns = (*Progress.get_default_columns(), MofNCompleteColumn())
+    results, failed = [], 0
+    with Progress(*columns, console=Console(stderr=True), transient=True) as progress:
+        task = progress.add_task(mode, total=runs)
+        for result in coming:
+            results.append(result)
+            failed += bool(result.violations)
+            progress.update(task, advance=1, description=f"{mode}: {failed} failed")
+            if not progress.console.is_terminal and len(results) % PLAIN_PROGRESS_RUNS == 0:
+                click.echo(f"{len(results):,} of {runs:,} runs, {failed:,} failed", err=True)
+    return results
 
 
 def _list(failures: list[Result]) -> None:

@@ -61,7 +61,7 @@ class _Fault(Table):
             yield "at_s", "give either at_s, or on and of"
         if self.on is None and (self.of or self.delay_s):
             yield "on", "of and delay_s go with on"
-        if self.step_phase and self.hits != "hosts":
+        if self.step_phase and self.hits == "coordinators":
             yield "step_phase", "only a fault of hosts can wait for a step's phase"
 
 
