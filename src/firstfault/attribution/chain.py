@@ -5,7 +5,7 @@ from typing import Literal
 
 from firstfault.attribution.case import Case, Claim, name_op
 from firstfault.attribution.facts import position_in
-from firstfault.attribution.graph import Node
+from firstfault.attribution.graph import Node, Wait
 from firstfault.attribution.verdict import Cleared, Finding, Link
 from firstfault.evidence.events import Event
 from firstfault.job import channels
@@ -16,13 +16,13 @@ MAX_LINK_CHARS = 400
 
 def finding(case: Case, claim: Claim) -> Finding:
     behind = case.graph.behind(claim.ends, claim.sinks) if claim.ends or claim.sinks else []
-    nodes = {node for node, _ in behind}
-    symptoms = [event for event in _symptoms(case) if _arose_in(case, event, nodes)]
+    waits = {wait.node: wait for wait in behind}
+    symptoms = [event for event in _symptoms(case) if _explains(case, claim, waits, event)]
     kinds = dict(sorted(Counter(event.kind for event in symptoms).items()))
-    waiting = sum(len(node.waiters) for node in nodes)
+    waiting = sum(len(node.waiters) for node in waits)
     chain = [*map(_clipped, claim.links), *_wait_links(case, claim, behind)]
     if waiting:
-        text = f"{waiting:,} ranks are known to wait on it"
+        text = f"{waiting:,} {'rank is' if waiting == 1 else 'ranks are'} known to wait on it"
         if kinds:
             text += "; hosts first logged " + ", ".join(f"{n:,} {k}" for k, n in kinds.items())
         chain.append(Link("symptoms", claim.hosts[0], text))
@@ -52,24 +52,33 @@ def _symptoms(case: Case) -> list[Event]:
     return [e for e in case.facts.events if e.role in ("symptom", "link") and not e.fault]
 
 
-def _arose_in(case: Case, event: Event, nodes: set[Node]) -> bool:
-    """Whether the rank that logged this was then in the operation that it still waits in."""
-    then = position_in(event, event.rank)
-    node = case.graph.node_of[event.rank] if event.rank in case.facts.ranks_on(event.host) else None
-    if then is None or node is None or node not in nodes or not then.pending:
+def _explains(case: Case, claim: Claim, waits: dict[Node, Wait], symptom: Event) -> bool:
+    """Whether the rank that logged this was then held up by the claim's root, and by it alone.
+
+    An operation that also waits on others may have been blocked before the root was, unless the
+    symptom itself is the loss of its connection to the root.
+    """
+    then = position_in(symptom, symptom.rank)
+    own = symptom.rank in case.facts.ranks_on(symptom.host)
+    node = case.graph.node_of[symptom.rank] if own else None
+    if then is None or not then.pending or node is None or node not in waits:
         return False
-    op = then.pending[0]
-    return (then.view, op.channel, op.seq) == (node.view, node.op.channel, node.op.seq)
+    op, wait = then.pending[0], waits[node]
+    if (then.view, op.channel, op.seq) != (node.view, node.op.channel, node.op.seq):
+        return False
+    return wait.other_ends == 0 or (symptom.peer in claim.hosts and wait.on_rank in claim.ends)
 
 
-def _wait_links(case: Case, claim: Claim, behind: list[tuple[Node, int | None]]) -> list[Link]:
+def _wait_links(case: Case, claim: Claim, behind: list[Wait]) -> list[Link]:
     """The nearest operation of each kind, which shows how the stall spread."""
     facts = case.facts
     links: dict[str, Link] = {}
-    for node, on_rank in behind:
-        kind = channels.label(node.op.channel)
+    for wait in behind:
+        node, on_rank, kind = wait.node, wait.on_rank, channels.label(wait.node.op.channel)
         if on_rank is None or kind in links:
             continue
+        if node.finished and facts.positions[on_rank] is None:
+            continue  # others finished, so the member that has not reported may have as well
         elsewhere = (w for w in node.waiters if facts.host(w.rank) not in claim.hosts)
         waiter = next(elsewhere, node.waiters[0])
         host, on_host, op = facts.host(waiter.rank), facts.host(on_rank), waiter.pending[0]

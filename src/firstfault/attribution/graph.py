@@ -30,6 +30,15 @@ class Node:
         return sorted([waiter.rank for waiter in self.waiters] + self.finished + self.blockers)
 
 
+@dataclass(slots=True)
+class Wait:
+    """How an operation is held up by a root."""
+
+    node: Node
+    on_rank: int | None  # the member nearest to the root; None if the operation is the root's own
+    other_ends: int  # members that it also waits on, for reasons that the root may not explain
+
+
 class WaitGraph:
     def __init__(self, facts: Facts) -> None:
         self._facts = facts
@@ -104,32 +113,28 @@ class WaitGraph:
             and ((position := facts.positions[rank]) is None or not facts.held(position))
         )
 
-    def behind(self, ranks: Sequence[int], sinks: Sequence[Node]) -> list[tuple[Node, int | None]]:
-        """The operations whose waiting ends only at these ranks and sinks, nearest first.
-
-        Each comes with the member that it waits on most directly, or None if it is one of the
-        sinks. An operation that also waits on anything else is left out: it may have been
-        blocked before these ends were.
-        """
+    def behind(self, ranks: Sequence[int], sinks: Sequence[Node]) -> list[Wait]:
+        """The operations that wait on these ranks and sinks, directly or not, nearest first."""
         waited_on_by: dict[int, list[Node]] = {}
         for node in self.nodes:
             for rank in node.blockers:
                 waited_on_by.setdefault(rank, []).append(node)
-        found: list[tuple[Node, int | None]] = [(sink, None) for sink in sinks]
-        queue = list(dict.fromkeys([*ranks, *(w.rank for sink in sinks for w in sink.waiters)]))
-        seen = set(queue)
-        unexplained: dict[Node, int] = {}
-        nearest: dict[Node, int] = {}
+        waits = {sink: Wait(sink, None, 0) for sink in sinks}
+        ends = [*ranks, *(waiter.rank for sink in sinks for waiter in sink.waiters)]
+        queue = list(dict.fromkeys(ends))
         for rank in queue:
             for node in waited_on_by.get(rank, ()):
-                nearest.setdefault(node, rank)
-                unexplained[node] = unexplained.get(node, len(node.blockers)) - 1
-                if unexplained[node] == 0:
-                    found.append((node, nearest[node]))
-                    fresh = [waiter.rank for waiter in node.waiters if waiter.rank not in seen]
-                    seen.update(fresh)
-                    queue.extend(fresh)
-        return found
+                if node not in waits:
+                    waits[node] = Wait(node, rank, len(node.blockers))
+                    queue.extend(waiter.rank for waiter in node.waiters)
+        queue, seen = list(dict.fromkeys(ends)), set(ends)
+        for rank in queue:
+            for node in waited_on_by.get(rank, ()):
+                wait = waits[node]
+                wait.other_ends -= 1
+                if wait.other_ends == 0:
+                    queue.extend(w.rank for w in node.waiters if w.rank not in seen)
+        return list(waits.values())
 
     def cycles(self) -> list[Node]:
         """The operations that wait on each other, without those that merely wait on them."""

@@ -84,6 +84,9 @@ def _not_victims(case: Case, event: Event) -> list[int]:
     facts, ends = case.facts, []
     for rank in facts.ranks_on(event.host):
         position = position_in(event, rank)
+        latest = facts.positions[rank]
+        if latest is not None and not facts.held(latest):
+            continue  # it still moves, so nothing is shown to wait on it
         if position is None:
             ends.append(rank)
         elif not position.noticed and position.state != "failed":

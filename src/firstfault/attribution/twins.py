@@ -31,10 +31,11 @@ def compare_with_twins(
     by_peers = not twins or not facts.view.trains(replica)
     if by_peers:  # it has no twin, or none that runs the same code at the moment
         twins = [peer for peer in topology.ranks_of(replica) if peer != rank]
+    host_here = facts.host(rank)
     others = [twin for twin in twins if twin not in alike]
     mostly_alike = len(twins) > 2 * len(others)
     if by_peers:  # ranks that share a host may share its trouble, so they prove nothing
-        mostly_alike &= any(t in alike and facts.host(t) != facts.host(rank) for t in twins)
+        mostly_alike &= not others or any(t in alike and facts.host(t) != host_here for t in twins)
     all_held = True
     for twin in others:
         theirs = facts.positions[twin]

@@ -34,6 +34,7 @@ GATHER_S = 0.02  # after telling evidence, for faults of the same instant and th
 REST_S_PER_RANK = 1e-5  # between runs of the rules on ordinary reports, to leave time for acks
 TURN_S = 0.08  # each coordinator proposes this long after the one before it
 DRAFT_KEEPS_S = 0.4  # the rules rest this long while a draft goes through the ledger
+MANY_HOSTS = 64
 MAX_REQUESTS = 1000
 
 Effects = list[Send | Broadcast]
@@ -212,12 +213,18 @@ class Decider:
         silences = [silence.for_s for silence in case.facts.silences.values()] if case else []
         for deadline_s in (timing.settle_s, timing.stall_limit_s):
             waits += [max(deadline_s - s, GATHER_S) for s in silences if s < deadline_s]
-        return min(waits)
+        return max(min(waits), rest_s / 2)
 
     def _unseen(self, unheard_s: dict[str, float], now_s: float) -> list[str]:
-        late_s = now_s - self._roster.patience_s
-        lagging = [host for host, at_s in self._watch.lagging_since_s.items() if at_s <= late_s]
-        return [host for host in (*unheard_s, *lagging) if host in self.state.places]
+        """Hosts whose reports are overdue, longest first."""
+        lagging_s = {host: now_s - at_s for host, at_s in self._watch.lagging_since_s.items()}
+        patience_s, places = self._roster.patience_s, self.state.places
+        late = [
+            (s, h) for h, s in (lagging_s | unheard_s).items() if s > patience_s and h in places
+        ]
+        if len(late) > MANY_HOSTS:  # more likely overload, which a wave of probes would feed
+            late = [(s, host) for s, host in late if s >= self._roster.timing.stall_limit_s / 2]
+        return [host for _, host in sorted(late, reverse=True)]
 
     def _examine(self, unheard_s: dict[str, float], now_s: float) -> Case | None:
         state, roster, watch = self.state, self._roster, self._watch

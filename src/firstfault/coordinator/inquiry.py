@@ -1,6 +1,7 @@
 """Asks agents for the evidence that is missing: probes, relayed reports and fresh positions."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Sequence
+from functools import cache
 from zlib import crc32
 
 from firstfault.attribution.case import Case
@@ -11,6 +12,7 @@ from firstfault.wire.messages import Ask
 
 WITNESSES = 3  # one more than the rules need
 MAX_TARGETS = 512  # several racks; beyond that, the trouble is more likely this coordinator's
+MAX_TRIES = 64  # hosts looked at for each witness
 FEW_HOSTS = 32  # so few may be asked for their positions every REPORT_EVERY_S
 REPORT_EVERY_S = 0.05
 
@@ -48,26 +50,28 @@ class Inquiry:
         return sends
 
     def _assign(
-        self, targets: Iterable[str], involved: Collection[str], now_s: float
+        self, targets: Sequence[str], involved: Collection[str], now_s: float
     ) -> dict[str, set[str]]:
-        assigned: dict[str, set[str]] = {}
-        for target in targets:
-            for witness in self._witnesses(target, involved, now_s):
-                assigned.setdefault(witness, set()).add(target)
-        return assigned
+        """Witnesses are spread over the job, and the same at every coordinator, so asks coincide."""
+        if not targets:
+            return {}
+        state, watch, hosts = self._state, self._watch, list(self._state.known)
 
-    def _witnesses(self, target: str, involved: Collection[str], now_s: float) -> list[str]:
-        """Spread over the job, and the same at every coordinator, so that asks coincide."""
-        state, watch = self._state, self._watch
-        hosts = list(state.known)
-        start, stride = crc32(target.encode()), len(hosts) // WITNESSES
-        chosen: list[str] = []
-        for attempt in range(min(len(hosts), MAX_TARGETS)):
-            for leg in range(WITNESSES):
-                host = hosts[(start + leg * stride + attempt) % len(hosts)]
-                unfit = host == target or host in chosen or host in involved or host in state.aside
-                if not unfit and watch.is_current(host, now_s) and not watch.has_port_down(host):
-                    chosen.append(host)
+        @cache
+        def is_fit(host: str) -> bool:
+            unfit = host in involved or host in state.aside or watch.has_port_down(host)
+            return not unfit and watch.is_current(host, now_s)
+
+        assigned: dict[str, set[str]] = {}
+        stride = len(hosts) // WITNESSES
+        tries = [leg * stride + n for n in range(MAX_TRIES) for leg in range(WITNESSES)]
+        for target in targets:
+            start, chosen = crc32(target.encode()), set[str]()
+            for offset in tries:
+                host = hosts[(start + offset) % len(hosts)]
+                if host != target and is_fit(host):
+                    chosen.add(host)
+                    assigned.setdefault(host, set()).add(target)
                     if len(chosen) == WITNESSES:
-                        return chosen
-        return chosen
+                        break
+        return assigned
