@@ -98,6 +98,16 @@ def test_finished_batches_of_sends_are_not_pending(tmp_path):
     assert named(tmp_path) == ("attributed", {4})
 
 
+@pytest.mark.parametrize("change", [{"is_p2p": False}, {"profiling_name": "nccl:recv"}])
+def test_sends_that_are_not_marked_or_name_no_peer(tmp_path, change):
+    run = Run(SHAPE, hung={4: call(SHAPE, 4, "tp")})
+    dumps = {rank: run.dump(rank, 1, 20, True) for rank in range(SHAPE.ranks)}
+    for dump in dumps.values():
+        dump["entries"] = [e | change if e["is_p2p"] else e for e in dump["entries"]]
+    save(tmp_path, dumps)
+    assert named(tmp_path) == ("attributed", {4})
+
+
 def test_the_odd_operation_out(tmp_path):
     shape = Shape(1, 1, 4)
     run = Run(shape, hung={0: 3})

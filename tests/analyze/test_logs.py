@@ -12,7 +12,7 @@ from firstfault.analyze.report import analyze
 from firstfault.attribution import bundle
 from firstfault.attribution.rules import attribute
 from firstfault.cli.main import main
-from tests.analyze.incidents import KINDS, Incident
+from tests.analyze.incidents import FAULT_AT_S, KINDS, TIMEOUT_S, Incident
 
 FIELD = Path(__file__).parents[3] / "shared" / "field" / "incidents"
 
@@ -76,6 +76,15 @@ def test_a_bystander_that_lost_its_log_is_not_blamed(tmp_path, kind, loss):
         assert [tmp_path / each.path for each in report.skipped] == [path]
     if loss != "cut" and loss != "cut gzip":
         assert bystander(incident) in report.ranks_without_files
+
+
+def test_a_fatal_record_after_the_time_outs_is_a_root_that_explains_nothing(tmp_path):
+    incident = Incident(0, ("silent",))
+    host, incident.dmesg = incident.host(bystander(incident)), "syslog"
+    incident.kernel[host] = [(FAULT_AT_S + TIMEOUT_S + 20, "NVRM: GPU has fallen off the bus.")]
+    findings = analyze(incident.write(tmp_path)).verdict.findings
+    waiting = {finding.hosts[0]: finding.waiting_ranks > 0 for finding in findings}
+    assert waiting == {host: False, min(incident.culprits): True}
 
 
 def test_a_dead_host_whose_logs_could_not_be_collected_is_named(tmp_path):

@@ -33,6 +33,7 @@ MAX_WORKER_GROWTH_BYTES = 2 << 30
 MAX_DUMP_BYTES = 256 << 20
 MAX_LINE_CHARS = 1 << 20  # a longer line is read in pieces
 MAX_FILES_PER_TASK = 256
+PIECE_BYTES = 1 << 16
 
 # The answers that test sets ship beside their evidence. They are never opened.
 _ANSWER_KEYS = frozenset(("expect.json", "fault_injection.log"))
@@ -154,33 +155,31 @@ def _read_files(root: str, patterns: tuple[str, ...], paths: list[str]) -> bytes
 
 
 def _read(root: str, path: str, shown: str, patterns: tuple[str, ...]) -> Dump | Log:
-    with open(f"{root}/{path}", "rb") as raw:
-        stream: io.BufferedReader | gzip.GzipFile = raw
-        if (head := raw.peek(64)).startswith(_GZIP):
+    with open(f"{root}/{path}", "rb", buffering=0) as raw:
+        stream: io.FileIO | gzip.GzipFile = raw
+        if (head := raw.read(PIECE_BYTES)).startswith(_GZIP):
+            raw.seek(0)
             stream = gzip.GzipFile(fileobj=raw)
-            head = stream.peek(64)
+            head = stream.read1(PIECE_BYTES)
         if not head:
             raise ValueError("it is empty")
-        if not (dumps.is_pickle(head) or _JSON_DUMP.match(head)):
-            return _read_log(stream, shown, patterns)
         numbered = _DUMP_NAME.search(shown.rpartition("/")[2])
+        named_json = numbered is not None and ".json" in numbered[0]
+        if not (dumps.is_pickle(head) or named_json or _JSON_DUMP.match(head)):
+            stream.seek(0)
+            buffered = io.BufferedReader(raw) if isinstance(stream, io.FileIO) else stream
+            return _read_log(buffered, shown, patterns)
         if numbered is None or int(numbered[1]) >= dumps.MAX_RANKS:
             raise ValueError("it looks like a dump, but its name does not end in a rank")
-        data = _read_all(stream)
+        pieces = [head]
+        while piece := stream.read(PIECE_BYTES):
+            pieces.append(piece)
+            if len(pieces) * PIECE_BYTES > MAX_DUMP_BYTES:
+                raise ValueError(f"it is a dump of over {MAX_DUMP_BYTES >> 20} MiB")
     try:
-        return dumps.parse(data, shown, int(numbered[1]))
+        return dumps.parse(b"".join(pieces), shown, int(numbered[1]))
     except dumps.BadDump as error:
         raise ValueError(f"it is not a whole dump: {error}") from error
-
-
-def _read_all(stream: io.BufferedReader | gzip.GzipFile) -> bytes:
-    pieces, size = [], 0
-    for piece in iter(partial(stream.read, 1 << 16), b""):
-        pieces.append(piece)
-        size += len(piece)
-        if size > MAX_DUMP_BYTES:
-            raise ValueError(f"it is a dump of over {MAX_DUMP_BYTES >> 20} MiB")
-    return b"".join(pieces)
 
 
 def _read_log(

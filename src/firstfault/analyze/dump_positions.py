@@ -103,18 +103,18 @@ def _position(dump: Dump, groups: _Groups, queued: list[Pending]) -> Position:
         Op(channel_of[count.group], done[channel_of[count.group]] + 1, operation_name(count.name))
         for count in sorted(given_up, key=lambda count: count.order)
     ]
-    pending += [op for each in queued if (op := _op(each, channel_of[each.group]))]
+    pending += [_op(each, channel_of[each.group]) for each in queued]
     state: RankState = "running" if pending or dump.records_p2p else "terminated"
     return Position(dump.rank, 0, 0, 0, 0, state, tuple(pending), done, 0.0)
 
 
-def _op(pending: Pending, channel: str) -> Op | None:
+def _op(pending: Pending, channel: str) -> Op:
     if pending.pair is None:
         return Op(channel, pending.seq, pending.name)
     members = channels.members(channel)
     sender, receiver = pending.pair
-    if max(sender, receiver) >= len(members):
-        return None
+    if max(sender, receiver) >= len(members):  # its peer may be any member
+        return Op(f"p2p of {channel}", 1, "send or recv")
     # A dump counts a group's sends together, not by peer, so each pair starts again from 1.
     pair = channels.pair_channel(channels.label(channel), members[sender], members[receiver])
     return Op(pair, 1, pending.name)

@@ -18,6 +18,7 @@ MAX_RANKS = 1 << 20
 MAX_CACHED_GROUPS = 1 << 14
 MAX_LABEL_CHARS = 80
 DEFAULT_GROUP = "0"
+UNKNOWN_PAIR = (MAX_RANKS, MAX_RANKS)
 
 _PEERS = re.compile(r"(\d{1,7})(->|<-)(\d{1,7})")
 _NOT_IN_LABELS = re.compile(r"[^\w.-]")
@@ -83,7 +84,7 @@ class _Status(Struct, gc=False):
 
 
 class _Trace(Struct, gc=False):
-    pg_config: dict[str, _Group]
+    pg_config: dict[str, _Group] = {}
     pg_status: dict[str, _Status] = {}
     entries: list[_Entry] = []
 
@@ -104,6 +105,8 @@ def is_pickle(head: bytes) -> bool:
 def parse(data: bytes, path: str, rank: int) -> Dump:
     """Raises BadDump, with the cause."""
     trace = _decode(data)
+    if not (trace.pg_config or trace.pg_status or trace.entries):
+        raise BadDump("it has no groups and no entries")
     channels, world_size = {}, rank + 1
     for name, group in trace.pg_config.items():
         channels[name], size = _channel(name, group)
@@ -200,7 +203,12 @@ def _read_entries(
     counts: dict[str, Count] = {}
     unfinished: list[_Entry] = []
     batches: dict[str, set[int]] = {}  # the finished batches of each group that batches its p2p
+    in_batch = False
     for order, entry in enumerate(entries):
+        # Older releases do not mark sends and receives, nor the entry that closes their batch.
+        closes = entry.profiling_name.endswith(":coalesced")
+        in_batch = entry.is_p2p or "-" in entry.profiling_name or (closes and in_batch)
+        entry.is_p2p, in_batch = in_batch, in_batch and not closes
         group, seq = entry.process_group[0], entry.collective_seq_id or entry.seq_id
         count = counts.get(group)
         if count is None:
@@ -213,9 +221,10 @@ def _read_entries(
             count.entered, count.name, count.order = seq, entry.profiling_name, order
             if finished:
                 count.done = seq
-        elif entry.profiling_name.endswith("coalesced"):
-            batches.setdefault(group, set()).update([entry.p2p_seq_id] if finished else [])
-            continue
+        elif closes:
+            closed = batches.setdefault(group, set())
+            if finished:
+                closed.add(entry.p2p_seq_id or entry.seq_id)
         if not finished:
             unfinished.append(entry)
     pending: dict[tuple[str, tuple[int, int] | None], Pending] = {}
@@ -232,24 +241,25 @@ def _pending(
     """None if something else shows that it finished, though its own state was never updated."""
     last_completed = status.last_completed_collective if status else -1
     name = operation_name(entry.profiling_name)
-    peers = _PEERS.search(entry.profiling_name)
-    if peers is None:
+    if not entry.is_p2p:
         seq = entry.collective_seq_id or entry.seq_id
         if entry.retired and seq <= last_completed:
             count.done = max(count.done, seq)
-        finished = entry.is_p2p or seq <= count.done
-        return None if finished else Pending(count.group, seq, name, None, entry.record_id)
+        return None if seq <= count.done else Pending(count.group, seq, name, None, entry.record_id)
     seq = entry.p2p_seq_id or entry.seq_id
     # Only the entry that closes a batch changes state. Its sends and receives stay "scheduled".
     if (batches and seq in batches) or (
         (entry.retired or batches is not None) and seq <= last_completed
     ):
         return None
+    peers = _PEERS.search(entry.profiling_name)
+    if peers is None:
+        return Pending(count.group, seq, name, UNKNOWN_PAIR, entry.record_id)
     own, other = int(peers[1]), int(peers[3])
     pair = (own, other) if peers[2] == "->" else (other, own)
     return Pending(count.group, seq, name, pair, entry.record_id)
 
 
 def operation_name(profiling_name: str) -> str:
-    """ "nccl:send 0->1" is "send"."""
+    """Without the backend and the peers, as in `nccl:send 0->1`."""
     return profiling_name.rpartition(":")[2].partition(" ")[0][:MAX_LABEL_CHARS]

@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Mapping
 from itertools import count
 
+from msgspec.structs import replace
+
 from firstfault.analyze import dump_positions, faults, stamps
 from firstfault.analyze.collect import Collected
 from firstfault.analyze.layout import Layout
@@ -16,6 +18,7 @@ from firstfault.evidence.positions import Position, Snapshot
 from firstfault.job.view import View
 from firstfault.logs.classify import signature
 
+_UNDATED_NS = 2 * stamps.YEAR_S * 10**9  # later than any stamp, so never the earliest
 _KILLS = frozenset(("oom_kill", "segfault", "killed"))
 
 
@@ -75,52 +78,42 @@ class _Events:
         ranks = () if record.rank is None else (record.rank,)
         alike = signature(line.note.reading, line.note.text)
         fault = Fault("device" if line.role == "hardware" else cause, ranks, alike)
-        self._add(record.host, line, record.rank, fault)
+        # The snapshot shows the rules that the host's ranks were victims already.
+        snapshot = self._snapshots.get(record.host) if record.late else None
+        self._add(record.host, line, record.rank, fault, snapshot)
 
     def symptom(self, rank: int, line: Line) -> None:
-        self._add(self._stories.layout.host(rank), line, rank, None)
+        host = self._stories.layout.host(rank)
+        self._add(host, line, rank, None, self._snapshots.get(host))
 
     def reports(self) -> None:
-        for seq, (host, snapshot) in zip(self._seq, self._snapshots.items(), strict=False):
-            self.all.append(
-                Event(
-                    host,
-                    0,
-                    "urgent",
-                    seq,
-                    seq,
-                    0,
-                    0,
-                    0,
-                    0,
-                    "report",
-                    "stall",
-                    "",
-                    -1,
-                    None,
-                    snapshot,
-                )
-            )
+        for host, snapshot in self._snapshots.items():
+            self.all.append(self._report(host, snapshot))
 
-    def _add(self, host: str, line: Line, rank: int | None, fault: Fault | None) -> None:
-        seq, stamp = next(self._seq), stamps.wall(line.note.text)
+    def _report(self, host: str, snapshot: Snapshot | None) -> Event:
+        seq = next(self._seq)
+        return Event(
+            host, 0, "urgent", seq, seq, 0, 0, 0, 0, "report", "stall", "", snapshot=snapshot
+        )
+
+    def _add(
+        self,
+        host: str,
+        line: Line,
+        rank: int | None,
+        fault: Fault | None,
+        snapshot: Snapshot | None,
+    ) -> None:
+        stamp = stamps.wall(line.note.text)
         self.all.append(
-            Event(
-                host=host,
-                incarnation=0,
-                lane="urgent",
-                seq=seq,
-                order=seq,
-                hlc=0,
-                wall_ns=int((stamp.second if stamp else stamps.YEAR_S * 2) * 1e9),
-                epoch=0,
-                slot=0,
+            replace(
+                self._report(host, snapshot),
+                wall_ns=int(stamp.second * 1e9) if stamp else _UNDATED_NS,
                 role=line.note.reading.role,
                 kind=line.kind,
                 text=f"{line.log.path}:{line.note.last}: {line.note.text}",
                 rank=-1 if rank is None else rank,
                 fault=fault,
-                snapshot=None if fault else self._snapshots.get(host),
                 peer=self._stories.peer(line),
             )
         )

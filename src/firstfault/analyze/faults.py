@@ -43,10 +43,9 @@ def select(
     for rank, story in sorted(stories.of_rank.items()):
         if error := story.own_error:
             # A rank that went on to wait like the rest may have caught its exception.
-            standing: records.Standing = "plausible" if story.blocked else "firm"
-            weighed.append(Record(layout.host(rank), error, standing, rank))
+            weighed.append(Record(layout.host(rank), error, not story.blocked, rank))
     idle = [position for position in positions.values() if not position.pending]
-    suspects = {record.host for record in weighed if record.standing == "firm"}.union(silent)
+    suspects = {record.host for record in weighed if record.firm}.union(silent)
     suspects.update(layout.host(p.rank) for p in idle if p.state == "running")
     quiet = {layout.host(p.rank) for p in idle if p.state == "terminated"}
     complained = {layout.host(rank) for rank in links}
@@ -64,8 +63,4 @@ def select(
             return hardware and host in accused and host not in complained
         return host in quiet if quiet else hardware or record.rank is not None
 
-    return [
-        record
-        for record in weighed
-        if record.standing == "firm" or (record.standing == "plausible" and is_borne_out(record))
-    ]
+    return [record for record in weighed if record.firm or is_borne_out(record)]

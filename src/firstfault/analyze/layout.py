@@ -95,9 +95,12 @@ def read(path: Path) -> Layout:
     try:
         if path.stat().st_size > MAX_JOB_FILE_BYTES:
             raise ValueError(f"it is over {MAX_JOB_FILE_BYTES >> 20} MiB")
-        return _described(msgspec.json.decode(path.read_text("utf-8-sig"), type=_JobFile))
+        text = path.read_text("utf-8-sig")
+        return _described(msgspec.json.decode(text, type=_JobFile, strict=False))
     except (OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
-        raise BadJobFile(f"{path}: {error}") from error
+        raise BadJobFile(
+            f"{path}: {error}. Fix it, or remove it to go by the files alone"
+        ) from error
 
 
 def _described(spec: _JobFile) -> Layout:

@@ -2,37 +2,33 @@
 
 A kernel log reaches back to boot and covers other programs. A record is
 
-- ignored if it is from before or after the job, or the machine has restarted since;
+- left out if it is from before or after the job, is another program's, or the job stepped on;
 - *firm* if it is from this job's time and devices, and the job got no further;
-- *plausible* if it cannot be placed but is recent, or was a port that came back too late;
-- *doubtful* otherwise.
-
-Only firm records convict by themselves. The others add to what the ranks' own logs show.
+- merely *plausible* if it has no date, is on a GPU that the job does not use, came just after
+  the job, or is a port that came back.
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass
-from typing import Literal
+from dataclasses import dataclass, replace
 
 from firstfault.analyze import stamps
 from firstfault.analyze.stamps import Stamp
-from firstfault.analyze.stories import RIDDEN_OUT_STEPS, Line, Stories
+from firstfault.analyze.stories import RIDDEN_OUT_STEPS, TIMED_OUT, Line, Stories
 
 CLOCK_SLACK_S = 60.0
 AFTERMATH_S = 600.0  # schedulers and drivers report some faults minutes late
 IN_FLIGHT_S = 5.0  # a step logged this soon after a fault may have been done before it
 UNDATED_RECENT_S = 3600.0  # before the end of a log that gives only the uptime
 
-Standing = Literal["firm", "plausible", "doubtful"]
-
 
 @dataclass(frozen=True)
 class Record:
     host: str
     line: Line
-    standing: Standing
+    firm: bool
     rank: int | None = None
     ended: bool = False  # a port that came back
+    late: bool = False  # after its host's ranks had failed, so it explains nothing
 
 
 @dataclass(frozen=True)
@@ -44,7 +40,12 @@ class _Span:
     ended_s: float
 
     def holds(self, stamp: Stamp) -> bool:
-        return self.began_s - CLOCK_SLACK_S <= stamp.since(self.origin) <= self.ended_s
+        return (
+            self.began_s - CLOCK_SLACK_S <= stamp.since(self.origin) <= self.ended_s + AFTERMATH_S
+        )
+
+    def is_over(self, stamp: Stamp) -> bool:
+        return stamp.since(self.origin) > self.ended_s + CLOCK_SLACK_S
 
 
 def weigh(stories: Stories) -> list[Record]:
@@ -55,41 +56,37 @@ def weigh(stories: Stories) -> list[Record]:
         ports = [line for line in lines if line.kind in ("port_down", "port_up")]
         for line in lines:
             stamp = stamps.wall(line.note.text)
-            # A dated record is judged by its date: a host may reboot because of the very fault.
-            if stamp is None and any(_later(line, boots)):
-                continue
-            if line.role in ("hardware", "software") and (
-                not (span and stamp) or span.holds(stamp)
-            ):
-                rank = _rank(stories, host, line)
-                standing = _standing(stories, host, line, rank, stamp)
+            if stamp is not None:  # its date decides: a host may reboot because of this fault
+                in_time = span is None or span.holds(stamp)
+            else:
+                in_time = not any(_later(line, boots))
+            if in_time and (record := _weigh(stories, host, line, stamp)):
                 ended = line.kind == "port_down" and _came_back(line, ports)
-                if ended and standing == "firm":
-                    standing = "plausible"
-                records.append(Record(host, line, standing, rank, ended))
+                over = bool(span and stamp and span.is_over(stamp))
+                records.append(
+                    replace(record, firm=record.firm and not (ended or over), ended=ended)
+                )
     return records
 
 
-def _standing(
-    stories: Stories, host: str, line: Line, rank: int | None, stamp: Stamp | None
-) -> Standing:
-    if line.note.steps_after >= RIDDEN_OUT_STEPS or (stamp and _stepped_on(stories, host, stamp)):
-        return "doubtful"
-    own_process = stories.rank_of(host, line) is not None
+def _weigh(stories: Stories, host: str, line: Line, stamp: Stamp | None) -> Record | None:
+    if line.role not in ("hardware", "software") or line.note.steps_after >= RIDDEN_OUT_STEPS:
+        return None
+    late = stamp is not None and _is_after_symptoms(stories, host, stamp)
+    if (stamp and _stepped_on(stories, host, stamp)) or (late and line.kind == "port_down"):
+        return None
+    rank, own_process = _rank(stories, host, line), stories.rank_of(host, line) is not None
+    if not own_process and not _is_recent(line, stamp):
+        return None
     if line.role == "software":
         if rank is not None:  # a victim may also crash, as it is torn down
-            victim = stories.of_rank[rank].blocked
-            return "doubtful" if victim else "firm"
+            return None if stories.of_rank[rank].blocked else Record(host, line, True, rank)
         another_program = line.text("pid") and stories.ranks_by_pid.get(host)
-        return "plausible" if _is_recent(line, stamp) and not another_program else "doubtful"
-    if not _is_recent(line, stamp) and not own_process:
-        return "doubtful"
-    gpus = stories.ranks_by_bus.get(host, {})
-    all_known = 0 < len(gpus) == len(stories.layout.ranks_on(host))
-    if all_known and line.text("xid") and line.text("pci") and rank is None:
-        return "plausible"  # a GPU that the job does not use
+        return None if another_program else Record(host, line, False)
+    all_gpus_known = 0 < len(stories.ranks_by_bus[host]) == len(stories.layout.ranks_on(host))
+    unused_gpu = all_gpus_known and line.text("xid") and line.text("pci") and rank is None
     undated = stamp is None and stamps.uptime_s(line.note.text) is not None
-    return "plausible" if undated and not own_process else "firm"
+    return Record(host, line, not unused_gpu and (own_process or not undated), rank, late=late)
 
 
 def _is_recent(line: Line, stamp: Stamp | None) -> bool:
@@ -116,6 +113,12 @@ def _stepped_on(stories: Stories, host: str, stamp: Stamp) -> bool:
         if stepped and stepped.since(stamp) > IN_FLIGHT_S:
             return True
     return False
+
+
+def _is_after_symptoms(stories: Stories, host: str, stamp: Stamp) -> bool:
+    firsts = (stories.of_rank[rank].first(TIMED_OUT) for rank in stories.layout.ranks_on(host))
+    noticed = [stamps.wall(line.note.text) for line in firsts if line]
+    return any(each and stamp.since(each) > IN_FLIGHT_S for each in noticed)
 
 
 def _later(line: Line, lines: list[Line]) -> Iterator[Line]:
@@ -150,4 +153,4 @@ def _job_span(stories: Stories) -> _Span | None:
         return None
     origin = times[0][0]
     began_s = min(stamp.since(origin) - waited_s for stamp, waited_s in times)
-    return _Span(origin, began_s, max(stamp.since(origin) for stamp, _ in times) + AFTERMATH_S)
+    return _Span(origin, began_s, max(stamp.since(origin) for stamp, _ in times))

@@ -2,12 +2,13 @@
 
 The first pattern that matches decides, a site's own before the built-in ones, and a line that
 none matches is benign. A line's *shape* is its words without their digits. It selects the few
-patterns worth trying, and a storm has few shapes, so that selection is cached.
+patterns worth trying, and a storm has few shapes, so that selection is cached. So is the one
+for each set of keywords, since hexadecimal addresses make new shapes without end.
 """
 
 import re
 import string
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from functools import cache, lru_cache
 
 from msgspec import Struct
@@ -17,7 +18,7 @@ from firstfault.logs.patterns import LineRole, Meaning, Pattern
 from firstfault.logs.prefixes import message_start, strip_colour
 
 MAX_LINE_CHARS = 4096  # of a longer line, only the two ends are read
-MAX_CACHED_SHAPES = 1024
+MAX_CACHED_SELECTIONS = 1024
 MAX_SIGNATURE_CHARS = 200
 
 Fields = dict[str, int | str | list[int]]
@@ -56,37 +57,16 @@ class Reading(Struct, frozen=True, gc=False):
     fields: Fields
 
 
-class _Index:
-    """Finds the patterns that a set of words calls for, in their order of precedence."""
-
-    def __init__(self, listed: Sequence[Pattern]) -> None:
-        self._patterns = listed
-        self._by_word: dict[bytes, list[int]] = {}
-        self._by_ending: dict[bytes, list[int]] = {}
-        for number, pattern in enumerate(listed):
-            for word in pattern.words.encode().split():
-                if word.startswith(b"*"):
-                    self._by_ending.setdefault(word[1:] + b" ", []).append(number)
-                else:
-                    self._by_word.setdefault(word, []).append(number)
-        self._words = frozenset(self._by_word)
-
-    def select(self, shape: bytes, words: list[bytes]) -> list[Pattern]:
-        numbers: set[int] = set()
-        for word in self._words.intersection(words):
-            numbers.update(self._by_word[word])
-        for ending, more in self._by_ending.items():
-            if ending in shape:
-                numbers.update(more)
-        return [self._patterns[number] for number in sorted(numbers)]
+_Selection = tuple[list[Pattern], list[Pattern]]  # of [[field]] and of [[line]] entries
 
 
 class Classifier:
     def __init__(self, extra: Iterable[str] = ()) -> None:
         """`extra` holds the text of a site's pattern files. Raises PatternError for a bad one."""
         sources = [*map(patterns.parse, extra), *_built_in()]
-        self._lines = _Index([pattern for source in sources for pattern in source.line])
-        self._fields = _Index([pattern for source in sources for pattern in source.field])
+        self._lines = [pattern for source in sources for pattern in source.line]
+        # A later field overwrites an earlier one, so the one with precedence runs last.
+        self._fields = [pattern for source in sources for pattern in source.field][::-1]
         self._tables: dict[tuple[str, int], Meaning] = {
             (field, value): patterns.parse_meaning(meaning)
             for source in reversed(sources)
@@ -94,7 +74,11 @@ class Classifier:
             for meaning, values in table.items()
             for value in values
         }
-        self._select = lru_cache(MAX_CACHED_SHAPES)(self._select_afresh)
+        keys = {key for pattern in (*self._lines, *self._fields) for key in pattern.keys}
+        self._words = frozenset(key for key in keys if " " not in key)
+        self._phrases = sorted(keys - self._words)
+        self._for_shape = lru_cache(MAX_CACHED_SELECTIONS)(self._select_by_shape)
+        self._for_keys = lru_cache(MAX_CACHED_SELECTIONS)(self._select_by_keys)
 
     def classify(self, line: str) -> Reading:
         if len(line) > MAX_LINE_CHARS:
@@ -102,13 +86,13 @@ class Classifier:
         if "\x1b" in line:
             line = strip_colour(line)
         shape = line.encode("ascii", "replace").translate(_TO_WORDS, _DIGITS)
-        candidates, extractors = self._select(shape)
+        extractors, candidates = self._for_shape(shape)
         fields: Fields = {}
         for pattern in extractors:
-            if found := _find(pattern, line):
+            if found := pattern.find(line):
                 _collect(pattern, found, fields)
         for pattern in candidates:
-            if found := _find(pattern, line):
+            if found := pattern.find(line):
                 _collect(pattern, found, fields)
                 role, kind = pattern.meaning
                 if pattern.by and isinstance(value := fields.get(pattern.by), int):
@@ -116,16 +100,16 @@ class Classifier:
                 return Reading(role, kind, fields)
         return Reading("benign", "unknown", fields)
 
-    def _select_afresh(self, shape: bytes) -> tuple[list[Pattern], list[Pattern]]:
-        words, shape = shape.split(), shape + b" "
-        # A later extractor overwrites an earlier one, so the one with precedence runs last.
-        return self._lines.select(shape, words), self._fields.select(shape, words)[::-1]
+    def _select_by_shape(self, shape: bytes) -> _Selection:
+        text = shape.decode() + " "
+        keys = self._words.intersection(text.split())
+        return self._for_keys(keys.union([each for each in self._phrases if each in text]))
 
-
-def _find(pattern: Pattern, line: str) -> re.Match[str] | None:
-    if pattern.at_start:
-        return pattern.compiled.match(line, message_start(line))
-    return pattern.compiled.search(line)
+    def _select_by_keys(self, keys: frozenset[str]) -> _Selection:
+        return (
+            [pattern for pattern in self._fields if not keys.isdisjoint(pattern.keys)],
+            [pattern for pattern in self._lines if not keys.isdisjoint(pattern.keys)],
+        )
 
 
 def _collect(pattern: Pattern, found: re.Match[str], fields: Fields) -> None:

@@ -6,12 +6,15 @@ add fields, and `[table.FIELD]` tables, which refine a meaning by the value of a
 
 import re
 import tomllib
+from collections.abc import Callable
 from functools import cached_property
 from importlib.resources import files
 from typing import Literal, cast, get_args
 
 import msgspec
 from msgspec import Struct
+
+from firstfault.logs.prefixes import message_start
 
 FORMAT = 1
 # In the order that they are tried: a specific cause before the wrappers that may quote it.
@@ -20,7 +23,7 @@ BUILT_IN = ("context", "gpu", "kernel", "nccl", "torch", "launchers", "python")
 LineRole = Literal["hardware", "software", "link", "symptom", "benign"]
 Meaning = tuple[LineRole, str]
 
-_WORD = re.compile(r"\*?[a-z]+")
+_WORD = re.compile(r"\*?[a-z]+(?:_[a-z]+)*")
 _KIND = re.compile(r"[a-z][a-z0-9_]{0,39}")
 
 
@@ -29,7 +32,9 @@ class PatternError(ValueError):
 
 
 class Pattern(Struct, forbid_unknown_fields=True, dict=True):
-    words: str  # it is tried only on lines with one of these; "*error" is any word that ends so
+    # It is tried only on lines with one of these. "*error" is any word that ends so, and
+    # "nccl_info" is two words in a row.
+    words: str
     regex: str  # named groups become fields
     means: str = ""  # "role/kind"
     by: str = ""  # a field whose table, where it has the value, overrides `means`
@@ -40,6 +45,18 @@ class Pattern(Struct, forbid_unknown_fields=True, dict=True):
     def compiled(self) -> re.Pattern[str]:
         """Compiled on first use, since most hosts never print most of these lines."""
         return re.compile(self.regex, re.ASCII)
+
+    @cached_property
+    def find(self) -> Callable[[str], re.Match[str] | None]:
+        if self.at_start:
+            return lambda line: self.compiled.match(line, message_start(line))
+        return self.compiled.search
+
+    @cached_property
+    def keys(self) -> list[str]:
+        """Whole words, and pieces of a line's shape, which have a space in them."""
+        words = (word.replace("_", " ") for word in self.words.split())
+        return [f"{word[1:]} " if word.startswith("*") else word for word in words]
 
     @cached_property
     def meaning(self) -> Meaning:
