@@ -19,6 +19,10 @@ class AgentProcess(Process):
         self._host = host
         self._world = world = host.world
         self._regroup = 0
+        # Those that have left a trace since the boot. It is not their parent, so gets no status.
+        remembered = host.memory.started if host.memory else ()
+        keys = ((started.rank, started.generation) for started in remembered)
+        self.adopted = {key: host.started[key] for key in keys if key in host.started}
         spare = host.name not in world.job.hosts
         self.core = world.cores.agent(
             contract.Settings(
@@ -28,7 +32,7 @@ class AgentProcess(Process):
             host.progress,
             host.now(),
             memory=host.memory,
-            alive=[key for key, process in host.started.items() if process.alive],
+            alive=list(self.adopted),
             spooled=list(host.spool.values()),
         )
 

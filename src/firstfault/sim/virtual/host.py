@@ -7,6 +7,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from firstfault.agent.contract import Memory, Ping, Pong, Progress
 from firstfault.evidence.batch import Batch
 from firstfault.job.view import View
@@ -70,6 +72,9 @@ class Host(Machine):
             unread, self._unread = self._unread, []
             for read in unread:
                 read()
+            for key, process in self.agent.adopted.items():
+                if not process.alive:
+                    self._reap(*key, None)
             self.agent.soon(self.agent.tick)
             self.kernel.soon(self.kernel.tick)
 
@@ -84,7 +89,8 @@ class Host(Machine):
             self._bury(process)
         self.kill_agent()
         self.kernel.alive = False
-        self.memory, self.backlog = self.synced_memory, None
+        self.memory = self.synced_memory and replace(self.synced_memory, ports_down_at_s={})
+        self.backlog = None
         for volatile in (self.spool, self._unread, self._early):
             volatile.clear()
         self.world.network.forget(self.name)
@@ -202,8 +208,9 @@ class Host(Machine):
         agent.look()
 
     def _reap(self, rank: int, generation: int, code: int | None) -> None:
-        if self.agent:
-            self.agent.carry_out(self.agent.core.on_exit(rank, generation, code, self.now()))
+        if agent := self.agent:
+            code = None if (rank, generation) in agent.adopted else code
+            agent.carry_out(agent.core.on_exit(rank, generation, code, self.now()))
 
     def _bury(self, process: RankProcess) -> bool:
         """Whether it was one that the agent started."""

@@ -137,24 +137,29 @@ class Nature(Process):
                     host.kernel.soon(host.suffer, act, next_step)
 
     def _rejoin(self, host: Host, fault: faults.StaleRejoin) -> None:
-        """The zombies know the job's current view and step, which is the worst case."""
+        """Only replaced ranks are zombies. They know the job's view and step: the worst case."""
         world, view, step = self._world, self._world.state.view, self._world.observer.step
+        zombies = [
+            old
+            for old in host.first_ranks
+            if old.generation < view.generation(world.topology.replica(old.rank))
+        ]
+        if not zombies:
+            return
         for action in fault.actions:
             world.observer.add(seen.StaleAct, host.name, action)
-        for old in host.first_ranks:
-            for effect in zombie.acts(
+        for old in zombies:
+            for act in zombie.acts(
                 world.job, old.core.sender, host.name, view, step, fault.actions
             ):
-                if isinstance(effect, effects.Post):
-                    world.network.post(host, old.name, effect.to, effect.message)
-                elif isinstance(effect, checkpoints.Save):
-                    refused = world.checkpoints.refused
-                    world.checkpoints.handle(effect)
-                    accepted = world.checkpoints.refused == refused
+                if isinstance(act, effects.Post):
+                    world.network.post(host, old.name, act.to, act.message)
+                elif isinstance(act, checkpoints.Save):
+                    # A store that nobody has told yet cannot fence. No vote completes that save.
+                    told = world.stored_view.generation(act.replica) > old.generation
+                    accepted = not world.store(act).error and told
                     world.observer.add(seen.StaleAct, host.name, "commit_step", accepted)
-        ranks = [old.rank for old in host.first_ranks]
-        if ranks:
-            life = stale.Life(host.name, ranks, host.first_ranks[0].generation)
-            incarnation = host.rng.getrandbits(62)
-            for message in stale.reports(world.job, life, fault.actions, incarnation, host.now()):
-                world.network.report(host.name, world.scenario.coordinators, message)
+        life = stale.Life(host.name, [old.rank for old in zombies], zombies[0].generation)
+        incarnation = host.rng.getrandbits(62)
+        for message in stale.reports(world.job, life, fault.actions, incarnation, host.now()):
+            world.network.report(host.name, world.scenario.coordinators, message)

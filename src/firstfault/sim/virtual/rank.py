@@ -103,7 +103,7 @@ class RankProcess(Process):
                 self.alive = False
                 host.exited(self, effect.code)
             case checkpoints.Save() | checkpoints.Load() | checkpoints.Learn():
-                self.after(STORAGE_S, self._stored, world.checkpoints.handle(effect))
+                self.after(STORAGE_S, self._stored, world.store(effect))
 
     def _stored(self, reply: checkpoints.Reply) -> None:
         self.carry_out(self.core.on_stored(reply, self._host.now()))

@@ -8,7 +8,8 @@ from firstfault.agent.core import Agent
 from firstfault.attribution.verdict import Verdict
 from firstfault.coordinator.core import CoordinatorCore
 from firstfault.job.topology import Topology
-from firstfault.rank.checkpoints import MemoryStore
+from firstfault.job.view import View
+from firstfault.rank.checkpoints import MemoryStore, Reply, Request
 from firstfault.recovery.state import JobState
 from firstfault.sim import storm
 from firstfault.sim.injector import Injector
@@ -48,6 +49,7 @@ class World:
         self.trace = Trace(len(scenario.faults))
         self.state = JobState()  # as clients have seen it so far
         self.checkpoints = MemoryStore()
+        self.stored_view = View()  # the latest that the checkpoint store has been shown
         self.nature = Nature(self)
         self.observer = Observer(self)
         self.network = Network(self)
@@ -82,6 +84,10 @@ class World:
             host = self.hosts[name]
             if host.agent:
                 host.agent.after(host.rng.uniform(0, BOOT_S), host.agent.connected, coordinators)
+
+    def store(self, request: Request) -> Reply:
+        self.stored_view = max(self.stored_view, request.view, key=lambda view: view.number)
+        return self.checkpoints.handle(request)
 
     def donor(self, place: int) -> str:
         holder = self.hosts.get(self.state.view.holder(self.job, place))
