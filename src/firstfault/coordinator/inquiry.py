@@ -52,7 +52,7 @@ class Inquiry:
     def _assign(
         self, targets: Sequence[str], involved: Collection[str], now_s: float
     ) -> dict[str, set[str]]:
-        """Witnesses are spread over the job, and the same at every coordinator, so asks coincide."""
+        """Witnesses are spread over the job. Every coordinator picks the same ones."""
         if not targets:
             return {}
         state, watch, hosts = self._state, self._watch, list(self._state.known)
