@@ -24,6 +24,7 @@ pp = $pp
 dp = $((placed * 8 / tp / pp))
 hosts = "${nodes[*]:0:placed}"
 spares = "${nodes[*]:placed}"
+elastic = false # true if train.py uses firstfault.torch
 
 [timing]
 step_s = 10

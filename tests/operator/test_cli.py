@@ -100,7 +100,7 @@ def test_help_loads_nothing_heavy():
 
 def test_init_writes_a_cluster_that_doctor_accepts(tmp_path):
     made = run("init", "-o", tmp_path, "--hosts", "gpu[01-08]", "--spares", "gpu09, gpu10", "--tp", 8,
-               "--pp", 2, "--", "python", "train.py", "--lr", "3e-4")  # fmt: skip
+               "--pp", 2, "--elastic", "--", "python", "train.py", "--lr", "3e-4")  # fmt: skip
     assert made.exit_code == 0, made.output
     path = tmp_path / "firstfault.toml"
     config = load_config(path)

@@ -76,7 +76,8 @@ def _headline(state: JobState, live: Live | None, condition: Condition, training
         case "stopping":
             return "The job is saving a checkpoint, and will then stop."
         case "starting":
-            return f"The job is starting from step {view.restore.step if view.restore else 0}."
+            start = f" from step {view.restore.step:,}" if view.restore else ""
+            return f"The job is starting{start}."
         case "stalled":
             named = [incident.verdict.hosts for incident in state.held()]
             named += [suspect.hosts for suspect in live.suspects] if live else []
@@ -123,7 +124,7 @@ def _notes(state: JobState, live: Live | None, quorum: Quorum | None) -> list[st
             cause = member.trouble or member.state.replace("_", " ")
             found.append(f"Coordinator {member.name} is not voting: {cause}.")
     if live and state.running and state.job.spares and not live.ready_spares:
-        found.append("No spare is ready: the next hardware fault will park a replica.")
+        found.append("No spare is ready: the next broken host cannot be replaced.")
     if state.aside:
         found.append(f"Set aside: {hostlist.brief(state.aside)}. Release each once it is sound.")
     return found

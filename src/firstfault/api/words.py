@@ -30,8 +30,9 @@ def replicas(values: Sequence[int]) -> str:
 def plan_line(plan: Plan) -> str:
     """What a plan does, in one sentence."""
     if plan.scope == "full":
-        start = f"the checkpoint of step {plan.restore.step}" if plan.restore else "step 0"
-        acts = [f"full restart from {start} ({plan.escalation})"]
+        # With no checkpoint of ours, an unchanged script may still load one of its own.
+        start = f" from the checkpoint of step {plan.restore.step}" if plan.restore else ""
+        acts = [f"full restart{start} ({plan.escalation})"]
     else:
         started = [replica for replica in plan.replicas if replica not in plan.parked]
         acts = [f"restart {replicas(started)}"] if started else []

@@ -99,7 +99,9 @@ def _sizing(config: Config, job: Job | None) -> Iterator[Check]:
     topology = Topology(job)
     tied = topology.closure([0])
     places = {place for replica in tied for place in topology.places_of(replica)}
-    if not job.elastic or job.dp - len(tied) < job.min_replicas:
+    if not job.elastic:
+        yield Check("ok", "job", "it is not elastic, so every fault restarts all of it")
+    elif job.dp - len(tied) < job.min_replicas:
         yield Check("warn", "job", "with this shape, every fault restarts the whole job")
     else:
         yield Check(
@@ -107,7 +109,7 @@ def _sizing(config: Config, job: Job | None) -> Iterator[Check]:
         )
     if not job.spares:
         yield Check("warn", "spares", "there are none, so a broken host cannot be replaced")
-    elif len(job.spares) < len(places):
+    elif job.elastic and len(job.spares) < len(places):
         yield Check("warn", "spares", f"with under {len(places)}, only the root itself is swapped")
     if job.timing.collective_timeout_s <= job.timing.step_s:
         yield Check("warn", "timing", "collective_timeout_s is no longer than a step")

@@ -37,6 +37,7 @@ _POSITIVE = click.IntRange(min=1)
 @click.option("--dp", type=_POSITIVE, help="Replicas.  [default: as many as the hosts hold]")
 @click.option("--ranks-per-host", type=_POSITIVE, default=8)
 @click.option("--layout", type=click.Choice(get_args(Layout)), default="replica_major")
+@click.option("--elastic", is_flag=True, help="The script uses firstfault.torch, so it regroups.")
 @click.option("--step-s", type=float, default=10.0, help="A normal step's time.")
 @click.option("--collective-timeout-s", type=float, default=600.0, help="The job's own time-out.")
 @click.option("--resync-s", type=float, default=120.0, help="A replacement's time to get ready.")
@@ -51,7 +52,7 @@ def init(out: Path, add_hosts: tuple[str, ...], **options: Any) -> None:
 
     \b
     firstfault init --hosts 'gpu[0001-3072]' --spares 'gpu[3073-3104]' \\
-        --coordinators 'mgmt[1-5]' --tp 8 --pp 16 -- python train.py
+        --coordinators 'mgmt[1-5]' --tp 8 --pp 16 --elastic -- python train.py
     """
     from firstfault.config.cluster import Config, dump_config, load_config
     from firstfault.config.loading import validate
@@ -147,4 +148,4 @@ def _say_what_is_next(path: Path, config: Config) -> None:
     command = "" if config.agent.command else " -- python train.py"
     click.echo(f"  firstfault agent --config {path}{command}  # on every host and spare")
     click.echo(f"  firstfault doctor --config {path}")
-    click.echo("Give each machine only its own credentials. ca.key and tokens/ stay off the hosts.")
+    click.echo("Give each machine only its own credentials. Keep ca.key off all of them.")

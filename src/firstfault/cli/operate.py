@@ -95,7 +95,7 @@ def _trains(found: Status) -> bool:
 def _from_checkpoint(found: Status) -> str:
     if found.checkpoint_step:
         return f"from the checkpoint of step {found.checkpoint_step:,}"
-    return "from step 0, as there is no checkpoint"
+    return "from the beginning, as no checkpoint is known"
 
 
 @click.command()

@@ -37,11 +37,11 @@ def _job_facts(found: Status) -> Iterable[tuple[str, str]]:
         return
     size = f"{words.count(found.ranks, 'rank')} on {words.count(found.hosts, 'host')}"
     yield "Job", f"{size}, {found.training} of {found.replicas} replicas training"
-    step = f"step {found.step:,}, " if found.coordinator and found.condition != "ended" else ""
+    step = f"step {found.step:,}, " if found.step and found.condition != "ended" else ""
     saved = (
         f"checkpoint of step {found.checkpoint_step:,}"
         if found.checkpoint_step
-        else "no checkpoint"
+        else "no known checkpoint"
     )
     yield "Progress", f"{step}{saved}, epoch {found.epoch}, view {found.view}"
     ready = f", {len(found.ready_spares)} ready" if found.coordinator else ""

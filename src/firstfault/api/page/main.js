@@ -116,7 +116,8 @@ function render({ status, cells, incidents, history, layout, chosen, incident, w
 }
 
 const jobLine = ({ job, ranks, hosts, step, epoch }) =>
-  `${job} · ${count(ranks, "rank")} on ${count(hosts, "host")} · step ${number(step)} · epoch ${epoch}`;
+  `${job} · ${count(ranks, "rank")} on ${count(hosts, "host")} · ` +
+  `${step ? `step ${number(step)} · ` : ""}epoch ${epoch}`;
 
 const quorumView = ({ has_quorum: ok, members, name }) => [
   el("span", { class: "dim" }, ok ? "quorum" : "NO QUORUM"),
