@@ -33,7 +33,7 @@ Loss = Literal["none", "kill", "freeze"]
 
 CONNECT_S = 300.0
 REFILL_S = 120.0
-QUIET_S = 7.0  # longer than it takes every peer to offer what it holds
+QUIET_S = 13.0  # longer than it takes every peer to offer what it holds
 LOSS_AT_S, LOSS_FOR_S = 1.0, 5.0  # in each round
 QUERY_GAP_S = 0.05
 

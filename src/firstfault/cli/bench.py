@@ -4,20 +4,19 @@ import os
 import random
 import secrets
 import tempfile
-from collections.abc import Sequence
-from math import ceil
 from pathlib import Path
 from typing import get_args
 
 import click
 
 from firstfault.bench import ingest as ingest_bench
+from firstfault.bench.spread import spread_ms
 from firstfault.bench.traffic import Line, Traffic
+from firstfault.cli.bench_job import job
 from firstfault.config.cluster import DEFAULT_GATEWAYS, MAX_GATEWAYS
 from firstfault.logs.classify import classify
 from firstfault.sim import lines
 
-MIN_SAMPLES_FOR_P99 = 300
 DISTINCT_LINES = 20_000
 HOSTS_PER_DRIVER = 1500  # at ten connections each, well inside the usual limit on open files
 
@@ -34,6 +33,9 @@ _DELAYS = {
 @click.group()
 def bench() -> None:
     """Measure the main job, ingest and the rules. Every run checks its answers."""
+
+
+bench.add_command(job)
 
 
 @bench.command()
@@ -106,17 +108,6 @@ def ingest(
     if result.problems:
         raise click.ClickException("; ".join(dict.fromkeys(result.problems)))
     click.echo(f"every coordinator holds all {result.offered:,} events, once each")
-
-
-def spread_ms(samples_s: Sequence[float]) -> str:
-    """A p99 is given only when there are enough samples to mean something."""
-    ranked = sorted(samples_s)
-    shares = {"p50": 0.5, "p99": 0.99} if len(ranked) >= MIN_SAMPLES_FOR_P99 else {"p50": 0.5}
-    parts = [
-        f"{label} {1000 * ranked[ceil(share * len(ranked)) - 1]:.1f}"
-        for label, share in (shares | {"worst": 1.0}).items()
-    ]
-    return f"{', '.join(parts)} ms (n={len(ranked):,})"
 
 
 def _show(result: ingest_bench.Result) -> None:

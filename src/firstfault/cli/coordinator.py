@@ -1,11 +1,10 @@
 """`firstfault coordinator`."""
 
-import sys
 from pathlib import Path
 
 import click
-import structlog
 
+from firstfault.cli.logfmt import log_to_stderr
 from firstfault.config.cluster import load_config
 from firstfault.config.loading import ConfigError
 from firstfault.coordinator.process import CoordinatorError, run_coordinator
@@ -29,15 +28,7 @@ def coordinator(path: Path, name: str | None) -> None:
 
     A new cluster decides nothing until all of its coordinators have started.
     """
-    structlog.configure(
-        processors=[
-            structlog.processors.TimeStamper(fmt="iso", key="time"),
-            structlog.processors.add_log_level,
-            structlog.processors.format_exc_info,
-            structlog.processors.LogfmtRenderer(key_order=["time", "level", "event"]),
-        ],
-        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
-    )
+    log_to_stderr()
     try:
         config = load_config(path)
         if name is None and len(config.names) == 1:
