@@ -75,3 +75,24 @@ def test_it_sees_the_collectives_that_ddp_issues_from_cpp(run, tmp_path, trouble
     (verdict,) = [line for line in told if "Verdict" in line]
     assert "attributed node1:" in verdict
     assert any(said in line for line in told)
+
+
+def test_one_machine_with_no_spare_restarts_in_place_and_blames_no_rank_that_waits_to_join(
+    run, tmp_path
+):
+    script = tmp_path / "join.py"
+    script.write_text(
+        "import os, time, torch.distributed as dist\n"
+        "dist.init_process_group('gloo')\n"
+        "dist.barrier()\n"
+        "if os.environ['TORCHELASTIC_RESTART_COUNT'] == '0' and dist.get_rank() == 1:\n"
+        "    time.sleep(600)\n"
+        "dist.new_group([0, 1])\n"
+        "dist.barrier()\n"
+    )
+
+    job = run("--nproc-per-node=3", "--collective-timeout=4", script)
+
+    assert job.wait() == 0
+    (verdict,) = [line for line in job.output.splitlines() if "Verdict" in line]
+    assert ": rank 1 on " in verdict and "new_group" in verdict

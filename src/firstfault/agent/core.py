@@ -1,8 +1,8 @@
 """The agent's core: inputs and a time in, effects out.
 
 It composes the parts of this package. `triage` reads lines, `reporter` takes snapshots,
-`recorder` turns both into batches, and `roster` carries out the orders. The core itself notices
-its own pauses, records the faults behind exits, and sends heartbeats.
+`recorder` turns both into batches, `roster` carries out the orders, and `pulse` sends
+heartbeats. The core itself notices its own pauses, and records the faults behind exits.
 """
 
 from collections.abc import Callable, Collection, Iterable, Sequence
@@ -24,18 +24,19 @@ from firstfault.agent.contract import (
 from firstfault.agent.ports import Ports
 from firstfault.agent.probes import Prober
 from firstfault.agent.process import Process
+from firstfault.agent.pulse import Pulse
 from firstfault.agent.recorder import Recorder
 from firstfault.agent.reporter import Reporter
 from firstfault.agent.roster import Roster
 from firstfault.agent.stillness import Pauses
 from firstfault.agent.triage import Triage
-from firstfault.effects import Broadcast, Now
+from firstfault.effects import Now
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Event, Fault, Lane
 from firstfault.evidence.positions import Outage
 from firstfault.job.spec import Job, Timing
 from firstfault.logs.classify import Reading, classify
-from firstfault.wire.messages import Ack, Ask, Heartbeat, Orders
+from firstfault.wire.messages import Ack, Ask, Orders
 
 UNKNOWN_SLOT = -1  # a fatal record came before any orders, so no release so far can be of it
 
@@ -56,7 +57,6 @@ class Agent:
         """After a restart, `alive` lists the (rank, generation) of processes that still run."""
         memory = memory or Memory()
         self._settings = settings
-        self._incarnation = incarnation
         self._out: list[Effect] = []
         self._pauses = Pauses()
         self._roster = Roster(settings.host, board)
@@ -72,9 +72,8 @@ class Agent:
         self._fatal_slot = memory.fatal_slot
         self._triage.fatal = memory.fatal_slot is not None
         self._passed_check = not settings.checks_health
-        self._refused = 0  # by ranks that are gone
-        self._standing: object = None  # what the latest heartbeat said, less its counters
-        self._beat_at_s = self.wake_at = now.mono_s
+        self._pulse = Pulse(settings, self._roster, self._recorder, now.mono_s)
+        self.wake_at = now.mono_s
         self._set_job(memory.job)
         self._recorder.slot = memory.slot
         self._recorder.inherit(spooled, now)
@@ -114,7 +113,7 @@ class Agent:
         self._enter(now)
         self._recorder.on_connected(coordinator, lane)
         if lane == "urgent":
-            self._beat_at_s = now.mono_s
+            self._pulse.due_at_s = now.mono_s
         return self._leave(now)
 
     def on_datagram(self, host: str, message: Ping | Pong, now: Now) -> list[Effect]:
@@ -168,7 +167,6 @@ class Agent:
         process = self._roster.processes.get((rank, generation))
         if process and not process.ended:
             if process.stopping:
-                self._refused += process.progress.refused
                 self._roster.forget(process)
             else:
                 self._judge(process, code, now)
@@ -190,7 +188,7 @@ class Agent:
 
     def _enter(self, now: Now) -> None:
         late_s = now.mono_s - self.wake_at
-        if late_s > self._heartbeat_s:
+        if late_s > self._pulse.period_s:
             self._pauses.add(self.wake_at, now.mono_s)
             self._reporter.ended(Outage("paused", late_s), now.mono_s)
 
@@ -198,7 +196,7 @@ class Agent:
         now_s, reporter = now.mono_s, self._reporter
         if self._prober.wake_at <= now_s and self._prober.tick(now_s):
             reporter.want("probe")
-        look = look or self._beat_at_s <= now_s or reporter.look_at <= now_s
+        look = look or self._pulse.due_at_s <= now_s or reporter.look_at <= now_s
         if look:
             reporter.look(now_s)
         reporter.send_if_due(now)
@@ -206,9 +204,11 @@ class Agent:
         if self._roster.changed or self._ports.changed:
             self._remember(sync=False)
         if look:
-            self._beat(now_s)
+            sound = self._fatal_slot is None and not self._ports.down_at_s
+            healthy = sound and (self._passed_check or not self.idle)
+            self._out += self._pulse.beat(self._orders, healthy, self._triage.errors, now_s)
         self.wake_at = min(
-            self._beat_at_s,
+            self._pulse.due_at_s,
             reporter.look_at,
             reporter.report_at,
             self._prober.wake_at,
@@ -220,7 +220,7 @@ class Agent:
 
     def _set_job(self, job: Job | None) -> None:
         timing = job.timing if job else Timing()
-        self._job, self._timing, self._heartbeat_s = job, timing, timing.heartbeat_s
+        self._job, self._timing, self._pulse.period_s = job, timing, timing.heartbeat_s
         self._reporter.set_timing(timing)
         self._triage.hosts = job.hosts if job else ()
 
@@ -298,23 +298,3 @@ class Agent:
             ports_down_at_s=dict(self._ports.down_at_s),
         )
         self._out.append(Remember(memory, sync))
-
-    def _beat(self, now_s: float) -> None:
-        """Sends a heartbeat if one is due, or if it has news that a decision may wait on."""
-        duties = self._roster.duties()
-        sound = self._fatal_slot is None and not self._ports.down_at_s
-        healthy = sound and (self._passed_check or not self.idle)
-        slot, begun = (self._orders.slot, self._orders.begun) if self._orders else (0, 0)
-        standing = (healthy, begun, [(d.replica, d.generation, d.phase) for d in duties])
-        if now_s < self._beat_at_s and standing == self._standing:
-            return
-        self._standing, self._beat_at_s = standing, now_s + self._heartbeat_s
-        published = [process.progress for process in self._roster.processes.values()]
-        latest, settings = self._recorder.latest, self._settings
-        heartbeat = Heartbeat(
-            self._incarnation, slot, begun, latest.seq if latest else 0, duties, healthy,
-            settings.spare, settings.code,
-            max([at.checkpoint for at in published if at.checkpoint], default=None),
-            self._refused + sum([at.refused for at in published]), self._triage.errors,
-        )  # fmt: skip
-        self._out.append(Broadcast(settings.coordinators, heartbeat))

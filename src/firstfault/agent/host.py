@@ -27,6 +27,7 @@ from firstfault.agent.datagrams import ProbeSocket
 from firstfault.agent.follow import Cursor, Follower, follow
 from firstfault.agent.health import HealthCheck
 from firstfault.agent.launch import Launcher, boot_id
+from firstfault.agent.links import Links
 from firstfault.agent.seats import Key, Seats
 from firstfault.agent.setup import Paths, Seams, settings_for
 from firstfault.agent.spool import Bookmarks, Spool
@@ -35,9 +36,8 @@ from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Lane
 from firstfault.logs.classify import Classifier, classify
-from firstfault.wire.frames import frame
 from firstfault.wire.messages import Ack, Ask, Orders
-from firstfault.wire.network import Link, Network
+from firstfault.wire.network import Network
 from firstfault.wire.peers import Peer
 
 BOOKMARK_S = 1.0  # at most this much reading is repeated after a crash
@@ -64,7 +64,6 @@ class HostAgent:
         self._settings = settings_for(config, host, spare)
         self._seats = Seats(host, paths.run, paths.logs, launcher, self._on_lines, self._on_exit)
         self._health = HealthCheck(config.agent, self._on_health)
-        self._links: dict[tuple[str, Lane], Link] = {}
         self._logs: dict[str, Follower] = {}
         self._cursors: dict[str, Cursor] = {}
         self._cleanup = ExitStack()
@@ -142,7 +141,8 @@ class HostAgent:
         for path in filter(None, (self._paths.kernel_log, *self._config.agent.logs)):
             self.follow(path)
         self._listen_for_ranks()
-        self._connect(network)
+        self._links = Links(self._config, network, self._on_message, self._on_connected)
+        later(self._links.close)
         self._open = True
         self._bookmark()
         # One that ended while no agent ran is judged by its board and logs, like any other.
@@ -174,19 +174,6 @@ class HostAgent:
         self._cleanup.callback(os.close, bell)
         self._loop.add_reader(bell, rung)
         self._cleanup.callback(self._loop.remove_reader, bell)
-
-    def _connect(self, network: Network) -> None:
-        for table in self._config.coordinators:
-            lanes: list[tuple[Lane, object]] = [("urgent", Orders | Ask | Ack), ("bulk", Ack)]
-            for lane, receives in lanes:
-                link = self._links[table.name, lane] = network.link(
-                    table.urgent_address if lane == "urgent" else table.bulk_address(self.host),
-                    Peer("coordinator", table.name),
-                    receives,
-                    partial(self._on_message, table.name),
-                    partial(self._on_connected, table.name, lane),
-                )
-                self._cleanup.callback(link.close)
 
     def _on_message(self, coordinator: str, message: Orders | Ask | Ack) -> None:
         if isinstance(message, Orders) and message.job:
@@ -288,14 +275,7 @@ class HostAgent:
                     self._seats.stop((effect.rank, effect.generation))
 
     def _send(self, names: Sequence[str], message: Struct) -> None:
-        lane = message.lane if isinstance(message, Batch) else "urgent"
-
-        def transmit() -> None:
-            data = frame(message)
-            for name in names:
-                self._links[name, lane].send(data)
-
         if self._seams.courier and isinstance(message, Batch):
-            self._seams.courier(message, transmit)
+            self._seams.courier(message, partial(self._links.send, names, message))
         else:
-            transmit()
+            self._links.send(names, message)

@@ -49,7 +49,7 @@ class Recorder:
         """`relayed` goes with each snapshot, so that a host's latest event is all that matters."""
         self._relayed = relayed
         self._host = settings.host
-        self._incarnation = incarnation
+        self.incarnation = incarnation
         self._out = out
         names = settings.coordinators
         self._urgent = _Stream(Outbox(names, URGENT_RESEND_S, MAX_URGENT_SPOOL_BYTES, out))
@@ -88,7 +88,7 @@ class Recorder:
         stream.seq += 1
         self._order += 1
         event = Event(
-            self._host, self._incarnation, "bulk", stream.seq, self._order,
+            self._host, self.incarnation, "bulk", stream.seq, self._order,
             self.clock.stamp(now.wall_ns), now.wall_ns, epoch, self.slot,
             role, kind, text[:MAX_TEXT_CHARS], rank,
         )  # fmt: skip
@@ -110,7 +110,7 @@ class Recorder:
         stream.seq += 1
         self._order += 1
         event = Event(
-            self._host, self._incarnation, "urgent", stream.seq, self._order,
+            self._host, self.incarnation, "urgent", stream.seq, self._order,
             self.clock.stamp(now.wall_ns), now.wall_ns, self.epoch, self.slot,
             role, kind, text[:MAX_TEXT_CHARS], rank, fault, snapshot,
             self._relayed() if snapshot else (), peer,

@@ -38,6 +38,7 @@ class Roster:
         self._job: Job | None = None
         self.processes: dict[tuple[int, int], Process] = {}  # by (rank, generation)
         self.current: list[Process] = []  # those that the orders put here, by rank
+        self.refused_by_gone = 0
         self.changed = False  # since the core last remembered `started()`
 
     def adopt(
@@ -93,6 +94,7 @@ class Roster:
 
     def forget(self, process: Process) -> None:
         del self.processes[process.rank, process.generation]
+        self.refused_by_gone += process.progress.refused
         self.changed = True
 
     def started(self) -> tuple[Started, ...]:
