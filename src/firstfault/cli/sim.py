@@ -38,7 +38,7 @@ sim.add_command(fuzz)
 @click.option(
     "--packs",
     type=click.IntRange(0, 4096),
-    help="Pack ranks and agents into this many processes; 0 for one each. [default: what fits]",
+    help="Pack ranks into this many processes, and agents too; 0 never packs. [default: what fits]",
 )
 def run(path: Path, out: Path, in_virtual_time: bool, packs: int | None) -> None:
     """Run SCENARIO. Exits 0 only if every promise and expectation held."""

@@ -22,7 +22,7 @@ from firstfault.wire.peers import Address, Peer
 
 MAX_UNSENT_BYTES = 64 << 20  # for one peer that is down, frozen or slow
 MAX_HELD = 1 << 20  # messages that faults block
-MAX_DELIVERIES_A_TURN = 256  # so that agents in the same process stay responsive
+MAX_DELIVERIES_A_TURN = 256  # so that what they send leaves while the rest are delivered
 REBIND_S = 0.02
 LIMITS = Limits(MAX_UNSENT_BYTES, 1e9, 1e12, MAX_UNSENT_BYTES, 1024)
 

@@ -70,7 +70,8 @@ class Kernel:
         self._recorder, self._on_message = recorder, on_message
         self._hosts: dict[str, _Host] = {}
         self._tenants: dict[int, _Tenant] = {}
-        self._packs: dict[str, control.Pipe] = {}  # by their first host, if the run is packed
+        # If the run is packed: by their first host, and whether they hold agents or ranks.
+        self._packs: dict[tuple[str, bool], control.Pipe] = {}
         self._told: list[control.Turn | control.Phase] = []  # what a new process must catch up on
 
     def boot(self, name: str) -> None:
@@ -157,7 +158,7 @@ class Kernel:
             self._start_agent(host)
 
     def _start_agent(self, host: _Host) -> None:
-        host.agent = agent = self._tenant(host, None)
+        host.agent = agent = self._tenant(host, None, is_agent=True)
         seats = (rank.seat for rank in host.ranks.values() if not rank.stale)
         alive = tuple((seat.rank, seat.generation) for seat in seats if seat)
         agent.pipe.send(control.Boot(agent.number, host.name, alive, host.began_s, host.unread_s))
@@ -174,15 +175,16 @@ class Kernel:
         if host.frozen:
             self._signal(rank, "stop")
 
-    def _tenant(self, host: _Host, seat: Seat | None) -> _Tenant:
+    def _tenant(self, host: _Host, seat: Seat | None, is_agent: bool = False) -> _Tenant:
+        """Agents and ranks never share a pack: on a real host, a storm does not slow the ranks."""
         number = next(self.numbers)
         if not self._layout.packs:
             pipe = self._spawn(number, partial(self._ended, number))
-        elif (first := self._layout.first_in_pack[host.name]) in self._packs:
-            pipe = self._packs[first]
+        elif (pack := (self._layout.first_in_pack[host.name], is_agent)) in self._packs:
+            pipe = self._packs[pack]
         else:
-            died = partial(self._trouble, f"the pack of {first}")
-            pipe = self._packs[first] = self._spawn(next(self.numbers), died)
+            died = partial(self._trouble, f"the pack of {pack[0]}")
+            pipe = self._packs[pack] = self._spawn(next(self.numbers), died)
         self._tenants[number] = _Tenant(number, host, pipe, seat)
         return self._tenants[number]
 

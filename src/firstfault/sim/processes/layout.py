@@ -33,7 +33,8 @@ MAX_HOSTS_PER_PACK = 256  # a host holds about 60 file descriptors
 
 
 class Layout:
-    """With `packs` = 0 every rank and agent is a process. Otherwise each machine has that many.
+    """With `packs` = 0 every rank and agent is a process. Otherwise each machine has that many
+    processes for its ranks, and as many for its agents.
 
     Given enough machines, the first only directs and each coordinator has one to itself.
     """
@@ -92,9 +93,10 @@ class Layout:
     def packing(self) -> str:
         if not self.packs:
             return ""
+        packs = len(set(self.first_in_pack.values()))
         return (
-            f"{self.job.ranks:,} ranks and {len(self.first_in_pack):,} agents are packed into "
-            f"{len(set(self.first_in_pack.values())):,} processes; each agent keeps its own "
+            f"{self.job.ranks:,} ranks are packed into {packs:,} processes, and "
+            f"{len(self.first_in_pack):,} agents into {packs:,} more; each agent keeps its own "
             "spool and connections"
         )
 
