@@ -17,6 +17,8 @@ from firstfault.sim.injector import Arrival, Change
 from firstfault.sim.stale import Life
 from firstfault.wire.frames import LENGTH, decoder, frame
 
+STEPS_UNSEEN = 2  # ranks may have begun a step beyond the last that the director has heard of
+
 Signal = Literal["stop", "continue", "kill"]
 Moment = Literal["launched", "step", "symptom", "told", "acked", "resync", "recovered", "reached"]
 

@@ -177,8 +177,7 @@ class Director:
                 self._record(seen.Lifted(now_s, body.fault))
 
     def _direct(self, body: control.Phase | Change | Arrival) -> None:
-        # The ranks may be a step ahead of what has been reported.
-        next_step, view = self._step[1] + 2, self._state.view
+        next_step, view = self._step[1] + control.STEPS_UNSEEN, self._state.view
         directive = control.Directive(len(self.script), time.monotonic(), body, next_step, view)
         self.script.append(directive)
         for send in list(self.shares.values()):

@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from firstfault.agent.seat import Seat, read_view
+from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.sim import history as seen
 from firstfault.sim import lines
@@ -109,13 +110,8 @@ class Kernel:
                         rank.pipe.send(
                             control.Afflict(rank.number, act.fault.id, act.do, act.what, next_step)
                         )
-            case "rejoin" if host.first_seats:
-                ranks = [seat.rank for seat in host.first_seats]
-                life = Life(host.name, ranks, host.first_seats[0].generation)
-                zombies = self._tenant(host, None)
-                zombies.pipe.send(
-                    control.Haunt(zombies.number, act.fault.id, life, directive.view, next_step - 1)
-                )
+            case "rejoin":
+                self._haunt(host, act, directive)
             case "freeze" | "thaw":
                 host.frozen = act.do == "freeze"
                 for tenant in host.tenants() if host.powered else ():
@@ -132,6 +128,15 @@ class Kernel:
                 for tenant in host.tenants():
                     self._signal(tenant, "kill")
         self._bring_up(host)
+
+    def _haunt(self, host: _Host, act: Act, directive: control.Directive) -> None:
+        """Only ranks that a plan has replaced can be stale."""
+        view, replica = directive.view, Topology(self._setting.job).replica
+        seats = [s for s in host.first_seats if s.generation < view.generation(replica(s.rank))]
+        if seats:
+            life = Life(host.name, [seat.rank for seat in seats], seats[0].generation)
+            zombies, step = self._tenant(host, None), directive.next_step - control.STEPS_UNSEEN
+            zombies.pipe.send(control.Haunt(zombies.number, act.fault.id, life, view, step))
 
     def _power_off(self, host: _Host) -> None:
         host.powered = host.reboot = False

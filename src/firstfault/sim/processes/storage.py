@@ -29,15 +29,17 @@ class _Answer(Struct, frozen=True):
     number: int
     data: bytes
     error: str
+    shown: int  # the highest view that the store had been shown
 
 
 def serve(address: Address, credentials: Path | None, folder: Path) -> None:
-    store = DirectoryStore(folder)
+    store, shown = DirectoryStore(folder), 0
 
     def answer(connection: Connection, call: _Call) -> None:
+        nonlocal shown
         if request := call.learn or call.save or call.load:
-            reply = store.handle(request)
-            connection.send(frame(_Answer(call.number, reply.data, reply.error)))
+            reply, shown = store.handle(request), max(shown, request.view.number)
+            connection.send(frame(_Answer(call.number, reply.data, reply.error, shown)))
 
     async def listen() -> None:
         await Network(STORAGE, credentials).listen(address, {"host": Accept(_Call, LIMITS)}, answer)
@@ -51,6 +53,7 @@ class StorageClient:
 
     def __init__(self, network: Network, address: Address) -> None:
         self._network, self._address = network, address
+        self.shown = 0  # the highest view that the store knew of, at its latest answer
         self._numbers = itertools.count()
         self._waiting: dict[int, tuple[Request, Callable[[Reply], None]]] = {}
 
@@ -78,6 +81,7 @@ class StorageClient:
     def _answered(self, answer: _Answer) -> None:
         if answer.number in self._waiting:
             request, then = self._waiting.pop(answer.number)
+            self.shown = answer.shown
             if not self._waiting:
                 self._link.close()
             then(Reply(request, answer.data, answer.error))

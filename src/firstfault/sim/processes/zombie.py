@@ -32,7 +32,8 @@ async def haunt(
         around.recorder.add(seen.StaleAct(time.monotonic(), life.host, action, accepted))
 
     def stored(reply: Reply) -> None:
-        record("commit_step", accepted=not reply.error)
+        # A shard that got in before the store heard of the fence never completes a checkpoint.
+        record("commit_step", accepted=not reply.error and storage.shown >= order.view.number)
 
     for action in actions:
         record(action)
