@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import torch
+import torch.distributed as dist
 
 import firstfault.torch
 
@@ -24,6 +25,7 @@ stage = Stage(job.tensor_group, job.pipeline_group)
 optimizer = torch.optim.AdamW(stage.parameters(), lr=3e-3)
 schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.999)
 tally = torch.nn.ParameterList([torch.zeros(20_000, dtype=torch.float64)])
+tally.register_buffer("ballast", torch.ones(1_200_000))  # so that a copy takes several pieces
 job.track(stage, optimizer, schedule, tally, torch.optim.SGD(tally, lr=1.0))
 
 
@@ -40,6 +42,16 @@ def cue(step):
     return fault
 
 
+def try_other_collectives():
+    group, mine = job.pipeline_group, torch.tensor([float(job.stage)])
+    stages = [torch.empty(1) for _ in range(group.size())]
+    gathering = dist.all_gather(stages, mine, group=group, async_op=True)
+    dist.broadcast(mine, group=group, group_src=group.size() - 1)
+    dist.barrier(group=group)
+    gathering.wait()
+    assert torch.cat([*stages, mine]).tolist() == [*range(group.size()), group.size() - 1]
+
+
 for step in job.steps(5000):
     with step:
         fault = cue(step.number)
@@ -49,6 +61,7 @@ for step in job.steps(5000):
             with job.long_section(60):
                 time.sleep(6)
         forward_backward(stage, read_batch(step.batch))
+        try_other_collectives()
         time.sleep(0.05)
         tally[0].grad = torch.zeros_like(tally[0])
         tally[0].grad[step.batch] = -len(step.members)

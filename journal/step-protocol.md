@@ -1,0 +1,67 @@
+# Making the step protocol survive skipped views and stale ranks
+
+The base was settled: tag each buffer with its view, apply after a vote, regroup at once. Rejoining,
+sitting out and full restarts were not, and they raised three problems. The first two were found on
+paper, and the exhaustive model then confirmed each as a planted bug. The fuzzer found the third.
+
+## Ranks that skip a view
+
+Agents hand ranks only the latest view. Suppose view 1 drops a replica and view 2 admits another.
+A rank that sees view 1 regroups in it. A rank that sees only view 2 regroups there, with other
+members. Each waits for the other for ever.
+
+| Option | Cost |
+|---|---|
+| Jump to any newer view while regrouping | A rank that has already finished the regroup must be called back, so one view can open in two ways, by vote or by regroup |
+| Deliver every view in order | Every source of views, gossip included, needs a history |
+| A view lists the replicas admitted since its regroup | One small field |
+
+I took the third. Every rank can rebuild view 1 from view 2, so a regroup has one membership, and an
+admission is only ever entered through the vote. Without it the model gets stuck within two changes.
+
+## Ranks that miss their own sitting out
+
+A rank can sleep through being sat out and admitted again, and wake in a later regroup believing that
+it holds the state. Its stale claim can make the others discard a step that a dead rank has applied.
+
+The coordinators admit only replicas that report `ready`, which should rule this out. But that rests
+on a heartbeat being fresh, and I did not want safety to rest on that. My first idea was one number
+in the claim: the last regroup entered. That is wrong, because the sleeper can enter a later regroup
+that never completes, and so look current. A claim now lists every regroup entered since the last one
+completed. The model admits replicas at any moment, ready or not. With the filter removed it forks
+with three replicas and three changes.
+
+Reducing claims as a set union keeps this simple. Nearly all ranks make one of two or three claims,
+so the result is tiny, and the decision is one pure function of it.
+
+## A zombie that reaches the checkpoint store first
+
+At first only the writing replica showed each view to the store. The fuzzer found runs in which that
+replica was the dead one, the zombie's save was accepted, and the write-once rule then kept its bytes
+while the honest writer reported success.
+
+Showing the view from more replicas narrows the window but cannot close it. Letting an honest writer
+overwrite would make checkpoints mutable. So a save now succeeds only if the store ends up holding
+exactly its data. The worst a zombie can do is cost one checkpoint.
+
+## The model
+
+A state holds interned snapshots of the production core, and transitions are memoised, so the search
+is over small tuples. The first version spent most of its states interleaving a dead lineage with its
+successor. Dropping the old lineage at a full restart, and keeping only its forgeries, took two
+replicas, two steps and two changes from 234,762 states to 31,786. With more caching, that went from
+23 s to 1.2 s.
+
+I expected the no-tags bug to fork with two one-stage replicas. It does not: a rank cannot prepare the
+redone step until its twin has discarded too. It takes two stages, which share no gradient reduction.
+
+## The simulated rank is a generator
+
+Written as a state machine, a step with pipelining, holds and hangs needs a program counter and a case
+for each place that it can stop. As a generator it reads like a training script, and abandoning a view
+is dropping the generator. It cannot be copied, which is why the model drives the protocol core only.
+
+With tensor groups of 8, 16 stages and 24 replicas, a rank's step costs 19 events and 180 µs, the
+test network's own queue included; a regroup costs 87 µs a rank (one run, one core of a shared
+machine). Tensor groups inside one host use a star: 14 messages an all-reduce in place of 56, and
+there is no path between them to break.

@@ -1,0 +1,35 @@
+"""The ranks' own connections."""
+
+import queue
+
+import pytest
+
+pytest.importorskip("torch")
+
+from firstfault.config.cluster import Config
+from firstfault.config.loading import validate
+from firstfault.job.view import View
+from firstfault.rank.fence import Sender
+from firstfault.run.local import free_ports
+from firstfault.torch.mesh import Mesh
+from firstfault.torch.messages import News
+from firstfault.wire.credentials import write_credentials
+
+
+def test_a_message_waits_for_its_rank_and_arrives_over_tls_with_the_senders_host(tmp_path):
+    write_credentials(tmp_path, {"c0": "127.0.0.1"}, ["h0", "h1"])
+    port = free_ports(4)
+    tables = {
+        "credentials": str(tmp_path),
+        "coordinator": [{"name": "c0"}],
+        "network": {"addresses": {"h0": f"127.0.0.1:{port}", "h1": f"127.0.0.1:{port + 2}"}},
+    }
+    config, received = validate(tables, Config), queue.SimpleQueue()
+    sender = Mesh(config, ("h0", 0), 2, lambda *got: None)
+    receiver = Mesh(config, ("h1", 3), 2, lambda *got: received.put(got))
+    news = News(Sender(0, 0, 1), View(number=4))
+    sender.start()
+    sender.send([("h1", 3)], news)
+    receiver.start()
+    assert received.get(timeout=60) == ("h0", news)
+    sender.keep_only(lambda _: False)
