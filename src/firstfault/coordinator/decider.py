@@ -193,8 +193,7 @@ class Decider:
         if unheard_s and now_s - self._told_peers_at_s >= roster.timing.heartbeat_s / 2:
             effects.append(Broadcast(self._peers, Unheard(unheard_s)))
             self._told_peers_at_s = now_s
-        # A coordinator that has just started or woken has not heard which spares are ready.
-        informed = now_s - roster.listening_since_s >= 1.2 * roster.timing.heartbeat_s
+        informed = roster.has_heard_enough(state.known, now_s)
         self._draft = self._next_entry(case, now) if self.active and informed else None
         self._draft_since_s = min(self._draft_since_s, now_s) if self._draft else inf
         reports = len(case.facts.snapshots) if case else 0

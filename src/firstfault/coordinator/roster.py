@@ -16,6 +16,7 @@ from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Duty, Heartbeat
 
 MISSED_BEATS = 2.5  # a host is unheard after this many periods
+RECONNECT_S = 2.0  # the longest that an agent waits between tries to connect
 MAX_HOSTS = 1 << 17
 
 
@@ -68,6 +69,13 @@ class Roster:
         """Starts the clock of hosts that have never been heard."""
         for host in hosts:
             self._heard_at_s.setdefault(host, now_s)
+
+    def has_heard_enough(self, hosts: Iterable[str], now_s: float) -> bool:
+        """A coordinator that has just started or woken does not know which spares are ready."""
+        listened_s = now_s - self.listening_since_s - 1.2 * self.timing.heartbeat_s
+        return listened_s >= RECONNECT_S or (
+            listened_s >= 0 and all(h in self.beats for h in hosts)
+        )
 
     def hear_peer(self, peer: str, silent_s: dict[str, float], now_s: float) -> None:
         self._peers[peer] = now_s, silent_s
