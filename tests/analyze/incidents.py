@@ -230,6 +230,7 @@ class Incident:
         nccl = f"{self._nccl(rank)} NCCL INFO"
         self._say(rank, 0, f"{self._time(rank, 0):%F %T},149 INFO trainer: starting")
         self._say(rank, 1, f"{nccl} Bootstrap : Using ib0:{self._address(rank)}<0>")
+        self._say(rank, 1, f"{nccl} Using network IB")
         comm = (
             f"comm 0x55 rank {rank} nranks {self.job.ranks} cudaDev 0 busId {self._bus(rank):x}000"
         )

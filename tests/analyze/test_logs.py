@@ -41,6 +41,13 @@ def test_the_field_incidents(tmp_path, with_job_file):
         assert answer in expected["acceptable"], folder.name
 
 
+@pytest.mark.skipif(not FIELD.exists(), reason="../shared/field is absent")
+def test_bootstrap_lines_tie_a_peers_address_to_its_host():
+    events = analyze(FIELD / "link-both-ends").bundle.events
+    paths = {(event.host, event.peer) for event in events if event.role == "link"}
+    assert paths == {("quarry-067", "quarry-309"), ("quarry-309", "quarry-067")}
+
+
 @pytest.mark.parametrize("kind", KINDS)
 def test_each_fault_is_found_through_the_noise(tmp_path, kind):
     for seed in range(8):

@@ -167,8 +167,7 @@ def _read(root: str, path: str, shown: str, patterns: tuple[str, ...]) -> Dump |
         named_json = numbered is not None and ".json" in numbered[0]
         if not (dumps.is_pickle(head) or named_json or _JSON_DUMP.match(head)):
             stream.seek(0)
-            buffered = io.BufferedReader(raw) if isinstance(stream, io.FileIO) else stream
-            return _read_log(buffered, shown, patterns)
+            return _read_log(stream, shown, patterns)
         if numbered is None or int(numbered[1]) >= dumps.MAX_RANKS:
             raise ValueError("it looks like a dump, but its name does not end in a rank")
         pieces = [head]
@@ -182,9 +181,7 @@ def _read(root: str, path: str, shown: str, patterns: tuple[str, ...]) -> Dump |
         raise ValueError(f"it is not a whole dump: {error}") from error
 
 
-def _read_log(
-    stream: io.BufferedReader | gzip.GzipFile, path: str, patterns: tuple[str, ...]
-) -> Log:
+def _read_log(stream: io.FileIO | gzip.GzipFile, path: str, patterns: tuple[str, ...]) -> Log:
     log = Log(path, logfile.writer_of(path))
     text = io.TextIOWrapper(stream, "utf-8-sig", "replace")
     try:

@@ -15,7 +15,10 @@ MAX_TEXT_CHARS = 600
 STAMPED_WITHIN_LINES = 200  # where a file's first timestamp is looked for
 
 # Lines that are alike in kind and in these fields are repeats.
-_IDENTITY = ("host", "printed_by", "peer", "pci", "device", "pid", "group", "seq", "bus_id")
+_IDENTITY = (
+    *("rank", "pid", "group", "seq", "group_size", "xid"),
+    *("host", "printed_by", "peer", "address", "pci", "device", "bus_id"),
+)
 _FIELDS_KEPT = frozenset(("address", "bus_id", "printed_by", "group_size"))
 _KINDS_KEPT = frozenset(("port_up", "driver_load", "summary_row", "progress"))
 _RANK_IN_NAME = re.compile(r"rank[-_]?(\d{1,7})(?!\d)")
@@ -69,7 +72,7 @@ def condense(lines: Iterable[str], log: Log, classifier: Classifier) -> None:
                 steps[writer] = fields.get("step"), taken
                 key: tuple[object, ...] = (writer, kind)
             else:
-                key = (writer, kind, fields.get("rank"), *map(fields.get, _IDENTITY))
+                key = (writer, kind, *map(fields.get, _IDENTITY))
             note = notes.get(key)
             if note is not None:
                 if note.steps_after != taken and kind != "progress":

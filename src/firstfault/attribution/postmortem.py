@@ -142,13 +142,18 @@ def failed_link(case: Case) -> None:
     first = [path for path in paths if path[1] not in {host for host, _ in paths}]
     ends = unreachable or {host for path in mutual or first or paths for host in path}
     hosts = tuple(sorted(ends))
+    if unreachable:
+        summary = f"{accused[hosts[0]]} hosts failed to reach {hosts[0]}"
+    elif len(hosts) > 2:
+        summary = f"network paths failed among {name_hosts(hosts)}"
+    else:
+        other = hosts[1] if len(hosts) == 2 else "a peer whose address no log ties to a host"
+        summary = f"the path between {hosts[0]} and {other} failed"
     case.claim(
         Claim(
             rule="unreachable_host" if unreachable else "dead_path",
             outcome="attributed" if unreachable else "ambiguous",
-            summary=f"{accused[hosts[0]]} hosts failed to reach {hosts[0]}"
-            if unreachable
-            else f"a network path failed at or between {name_hosts(hosts)}",
+            summary=summary,
             hosts=hosts,
             links=[Link("record", e.host, e.text, (e.id,)) for e in list(paths.values())[:3]],
             ends=[rank for host in hosts for rank in case.facts.ranks_on(host)],

@@ -1,0 +1,86 @@
+"""How often `analyze` is right on generated incidents.
+
+    python -m benchmarks.analyze_accuracy [--runs 1020] [--first-seed 10000]
+
+An answer is right, weaker (a culprit is left out, or is only a candidate), or names an innocent.
+"""
+
+import random
+import shutil
+import tempfile
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import click
+
+from firstfault.analyze.report import analyze
+from tests.analyze.incidents import KINDS, ONE_HOST, Incident
+from tests.analyze.traces import STEPS, Run, Shape, program
+
+LOGS = ("one fault", "no job file", "a bystander's log lost or cut", "two faults")
+DUMPS = ("a hung rank", "a GPU dead in a collective", "a GPU dead in a send or receive")
+
+
+def judge(case: str, seed: int) -> str:
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = Path(scratch)
+        write = write_logs if case in LOGS else write_dumps
+        outcome, culprits = write(case, seed, folder)
+        verdict = analyze(folder).verdict
+    named = set(verdict.hosts if case in LOGS else map(str, verdict.ranks))
+    if (verdict.outcome, named) == (outcome, culprits):
+        return "right"
+    return "innocent" if verdict.outcome == "attributed" and named - culprits else "weaker"
+
+
+def write_logs(case: str, seed: int, folder: Path) -> tuple[str, set[str]]:
+    rng = random.Random(seed)
+    kinds = (KINDS[seed % len(KINDS)],)
+    if case == "two faults":
+        kinds = tuple(rng.sample([kind for kind in ONE_HOST if kind != "unreachable"], 2))
+    incident = Incident(seed, kinds)
+    incident.write(folder, job_file=case != "no job file")
+    if "lost" in case:
+        bystanders = [r for r in incident.text if incident.host(r) not in incident.culprits]
+        path, loss = incident.path(folder, rng.choice(bystanders)), rng.randrange(4)
+        text = path.read_bytes()
+        path.write_bytes(text[: rng.randrange(len(text)) if loss == 0 else 0])
+        if loss == 2:
+            path.unlink()
+        elif loss == 3:
+            shutil.rmtree(path.parent)
+    return incident.outcome, incident.culprits
+
+
+def write_dumps(case: str, seed: int, folder: Path) -> tuple[str, set[str]]:
+    rng = random.Random(seed)
+    sizes = rng.choice((1, 2, 4)), rng.choice((2, 4)), rng.choice((2, 3, 4))
+    shape = Shape(*sizes, rng.choice(("tp-pp-dp", "tp-dp-pp")))
+    rank = rng.randrange(shape.ranks)
+    calls = program(shape, shape.group(rank, "pp").index(rank))
+    fourth_step = range(3 * len(calls) // STEPS, 4 * len(calls) // STEPS)
+    if "dead" in case:
+        fitting = [at for at in fourth_step if (calls[at][0] == "pp") == ("send" in case)]
+        run = Run(shape, dead={rank: rng.choice(fitting)})
+    else:
+        run = Run(shape, hung={rank: rng.choice(fourth_step)})
+    run.write(folder, seed=seed, max_ahead=12, keep=rng.choice((0, 20)), as_json=seed % 2 == 0)
+    return "attributed", {str(rank)}
+
+
+@click.command()
+@click.option("--runs", default=1020)
+@click.option("--first-seed", default=10_000, help="Lower seeds were used in development.")
+def main(runs: int, first_seed: int) -> None:
+    with ProcessPoolExecutor(3) as pool:
+        for case in (*LOGS, *DUMPS):
+            seeds = range(first_seed, first_seed + runs)
+            results = list(pool.map(partial(judge, case), seeds, chunksize=20))
+            innocent = [s for s, result in zip(seeds, results, strict=True) if result == "innocent"]
+            print(f"{case:<34}{dict(Counter(results))} {innocent or ''}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
