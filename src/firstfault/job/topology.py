@@ -53,7 +53,11 @@ class Topology:
         return {self.replica(rank) for rank in self.ranks_at(place)}
 
     def places_of(self, replica: int) -> list[int]:
-        return sorted({self.place(rank) for rank in self.ranks_of(replica)})
+        per_host, places = self.job.ranks_per_host, set[int]()
+        for stage in range(self.job.pp):  # a stage's ranks are consecutive in either layout
+            first = self.rank(replica, stage * self.width)
+            places.update(range(first // per_host, (first + self.width - 1) // per_host + 1))
+        return sorted(places)
 
     def tensor_group(self, rank: int) -> range:
         first = rank - rank % self.job.tp
