@@ -28,15 +28,16 @@ def coordinators(
     live: Sequence[str],
     troubled: Container[str],
 ) -> tuple[tuple[str, ...], ...]:
-    """Resolves each side. A follower that no other fault troubles is taken before one that is."""
+    """Resolves each side. Followers that no other fault troubles go first, and dead ones last."""
+    leader, *others = dict.fromkeys((*live, *everyone))
     named = {word for side in sides for word in side}
-    followers = [name for name in live[1:] if name not in named]
-    followers.sort(key=lambda name: name in troubled)
+    followers = [name for name in others if name not in named]
+    followers.sort(key=lambda name: (name not in live, name in troubled))
 
     def resolve(word: str) -> Sequence[str]:
         if word == "follower":
             return [followers.pop(0)] if followers else []
-        return {"leader": live[:1], "all": everyone, "rest": []}.get(word, [word])
+        return {"leader": [leader], "all": everyone, "rest": []}.get(word, [word])
 
     chosen = [[name for word in side for name in resolve(word)] for side in sides]
     rest = [name for name in everyone if not any(name in side for side in chosen)]

@@ -46,10 +46,10 @@ def score(mode: str, label: str, tables: Tables) -> Result:
     world = play(scenario, over=_ENDINGS.get(mode))
     run = Run(scenario, world.observer.history)
     # Triggers are drawn blind, so one that never fires says nothing about the system.
-    found = [text for text in violations(run) if not text.startswith("triggers:")]
-    if mode == "brief":
-        found = [text for text in found if not text.startswith("traffic:")]
-    elif not _training(world):
+    # Nor does a quiet run, where a host that floods may also be cut off for good.
+    moot = ("triggers:", "traffic:") if mode == "everything" else ("triggers:",)
+    found = [text for text in violations(run) if not text.startswith(moot)]
+    if mode != "brief" and not _training(world):
         found.append("liveness: the job is not training at the end")
     real = causes(run, math.inf)
     began_s = real[0].at_s if real else 0.0
@@ -114,7 +114,10 @@ def _training(world: World) -> bool:
 def _settled(world: World) -> bool:
     """No fault is to come, and the whole job has trained for longer than any could hide."""
     timing, state, observer = world.job.timing, world.state, world.observer
+    fired = world.injector.fired.items()
     if world.injector.wake_at < math.inf or world.nature.busy or state.unproven or state.held():
+        return False
+    if any(world.scenario.fault(name).until and not hit.ended_s for name, hit in fired):
         return False
     return observer.stepped_s - observer.disturbed_s > timing.stall_limit_s + 2 * timing.step_s
 

@@ -83,7 +83,7 @@ class Nature(Process):
         for host in world.hosts.values() if change.stage == "storm" else hosts:
             host.noise.apply(change, world.scheduler.now_s)
             host.kernel.soon(host.kernel.tick)
-        next_step = world.observer.step + 1
+        next_step = world.observer.next_step()
         for act in world.physics.apply(change):
             if act.after_s:
                 self._last_act_s = max(self._last_act_s, world.scheduler.now_s + act.after_s)

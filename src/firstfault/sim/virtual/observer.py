@@ -41,6 +41,13 @@ class Observer:
         tell(*what, self._scheduler.now_s, **more)
         self._world.nature.recheck()
 
+    def next_step(self) -> int:
+        """One that no rank has begun. A full restart takes the count back to its checkpoint."""
+        view = self._world.state.view
+        if view.lineage == self._lineage:
+            return self.step + 1
+        return view.restore.step + 1 if view.restore else 1
+
     def chosen(self, coordinator: str, slot: int, value: bytes) -> None:
         self.add(seen.Chosen, coordinator, slot, value)
         if slot < self._slots:

@@ -39,7 +39,7 @@ class RankProcess(Process):
             cascade_s=world.scenario.clock.cascade_ms / 1000,
         )
         self._state = self.core.state
-        self._noticed_epoch = -1
+        self._noticed_s = -1.0
         self._applied_view = -1
 
     def boot(self) -> None:
@@ -47,7 +47,7 @@ class RankProcess(Process):
         physics, now = self._world.physics, self._host.now()
         self.carry_out(self.core.slow(physics.slowdown(self._host.name), now))
         for act in physics.standing(self._host.name, self.gpu):
-            self.suffer(act, self._world.observer.step + 1)
+            self.suffer(act, next_step=0)
 
     def suffer(self, act: Act, next_step: int) -> None:
         if self.alive:
@@ -114,7 +114,7 @@ class RankProcess(Process):
         if classify(text).role in ("symptom", "link"):
             position = world.trace.symptom(self.name)
             world.observer.cue(world.injector.symptom, host.name, epoch=epoch)
-            if epoch > self._noticed_epoch:
-                self._noticed_epoch = epoch
+            if world.scheduler.now_s > self._noticed_s:
+                self._noticed_s = world.scheduler.now_s
                 world.observer.add(seen.Noticed, host.name, self.rank, epoch)
         host.print([text], self, epoch, position)
