@@ -96,7 +96,7 @@ def main(question: str, days: int) -> None:
             lost_s = [each for day in done for each in day.lost_s]
             print(
                 f"{row}: trained {statistics.mean(day.share for day in done):.1%}, "
-                f"lost a fault: median {statistics.median(lost_s):.2f} s, worst {max(lost_s):.2f} s, "
+                f"lost: median {statistics.median(lost_s):.2f} s, worst {max(lost_s):.2f} s, "
                 f"{sum(day.plans for day in done)} plans, {sum(day.moved for day in done)} moves, "
                 f"violations {[text for day in done for text in day.violations][:3]}",
                 flush=True,

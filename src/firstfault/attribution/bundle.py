@@ -44,10 +44,20 @@ class Bundle(Struct, frozen=True, kw_only=True):
     stalled_s: float = 0.0  # how long the coordinator has seen a stall with all its reports in
     loudest: tuple[str, int] | None = None  # the host with the most error lines, and how many
     ruled: tuple[Ruled, ...] = ()
+    # Encoded bundles from when replicas began to sit out. Nobody waits on those any more, so
+    # this is what shows who did. It fills in a chain, and never decides a verdict.
+    pinned: tuple[bytes, ...] = ()
     # True for evidence collected after the job died. No more will come and no probe can be
     # sent, so every stall counts as past its limit and a host with no snapshot as silent.
     final: bool = False
     refines: int | None = None  # the incident whose ambiguous verdict this evidence sharpens
+
+    def contents(self) -> dict[str, Event]:
+        """Every event that a verdict on this bundle could cite, by id."""
+        found = {each.id: each for event in self.events for each in (event, *event.relayed)}
+        for earlier in self.pinned:
+            found |= decode(earlier).contents()
+        return found
 
 
 class _Header(Struct):

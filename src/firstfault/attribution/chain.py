@@ -1,8 +1,10 @@
 """Turns a claim into a finding with its evidence chain, and clears the obvious suspects."""
 
 from collections import Counter
+from dataclasses import replace
 from typing import Literal
 
+from firstfault.attribution import bundle as bundles
 from firstfault.attribution.case import Case, Claim, name_op
 from firstfault.attribution.facts import position_in
 from firstfault.attribution.graph import Node, Wait
@@ -15,6 +17,7 @@ MAX_LINK_CHARS = 400
 
 
 def finding(case: Case, claim: Claim) -> Finding:
+    case, claim = _before_sitting_out(case, claim)
     behind = case.graph.behind(claim.ends, claim.sinks) if claim.ends or claim.sinks else []
     waits = {wait.node: wait for wait in behind}
     symptoms = [event for event in _symptoms(case) if _explains(case, claim, waits, event)]
@@ -40,6 +43,24 @@ def finding(case: Case, claim: Claim) -> Finding:
         explains=tuple(event.id for event in symptoms),
         check=claim.check,
     )
+
+
+def _before_sitting_out(case: Case, claim: Claim) -> tuple[Case, Claim]:
+    """The evidence in which the job last waited on a root that now sits out, if it does."""
+    if any(map(case.facts.is_healing, claim.hosts)) and not _has_own_record(case, claim):
+        for earlier in map(Case, map(bundles.decode, case.facts.bundle.pinned)):
+            silent = set(claim.hosts) <= earlier.facts.silences.keys()
+            idle = {position.rank for position in earlier.graph.idle}
+            ends = [rank for rank in claim.ends if silent or rank in idle]
+            sinks = earlier.sinks_with(claim.hosts) if not claim.ends else []
+            if sinks or not earlier.graph.blocking.isdisjoint(ends):
+                return earlier, replace(claim, ends=ends, sinks=sinks)
+    return case, claim
+
+
+def _has_own_record(case: Case, claim: Claim) -> bool:
+    """A fault that is recorded later may have come after those earlier symptoms."""
+    return any(event.host in claim.hosts for event in case.facts.faults)
 
 
 def _clipped(link: Link) -> Link:

@@ -61,7 +61,8 @@ def missing_reports(case: Case) -> None:
     awaiting = [node for node in case.graph.nodes if not set(ranks[:64]).isdisjoint(node.blockers)]
     if all(facts.overdue(waiter) for node in awaiting for waiter in node.waiters):
         case.want_report.update(hosts)
-    if unheard := [host for host in hosts if host in facts.silences]:
+    suspected = {host for lead in case.leads for host in lead.hosts}
+    if unheard := [host for host in hosts if host in facts.silences and host not in suspected]:
         case.leads.append(Lead((), f"no agent reports the ranks on {name_hosts(unheard)}"))
     elif not case.leads:
         case.leads.append(Lead((), f"{name_hosts(hosts)} may still be moving"))

@@ -244,6 +244,7 @@ class Decider:
             silences=roster.silences(unheard_s, now_s),
             stalled_s=now_s - max(self._stall[1], roster.listening_since_s),
             loudest=(loudest, errors) if errors else None,
+            pinned=tuple(dict.fromkeys(state.sitting.values())),
             ruled=self._incidents.ruled(),
             refines=next((a.incident for a in suspects if a and a.standing == "suspect"), None),
         )

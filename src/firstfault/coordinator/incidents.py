@@ -1,5 +1,7 @@
 """What to record about trouble: a verdict and its plan, or something gentler."""
 
+from msgspec.structs import replace
+
 from firstfault.attribution import bundle as bundles
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import conclude
@@ -112,13 +114,14 @@ class Incidents:
         rest = state.holders_of_state() - replicas
         if (
             not replicas
-            or len(rest) < max(job.min_replicas, 1)
+            or len(rest) <= job.min_replicas  # one real failure must not then force a full restart
             or len(replicas) > max(2, MAX_SITTING_SHARE * job.dp)
             or any(state.sit_outs[replica] >= MAX_SIT_OUTS for replica in replicas)
         ):
             return None
         reason = "; ".join(f"{hosts[0]}: {because}" for hosts, because in leads[:3] if hosts)
-        return records.SitOut(tuple(sorted(replicas)), reason, bundles.encode(case.facts.bundle))
+        evidence = bundles.encode(replace(case.facts.bundle, pinned=()))
+        return records.SitOut(tuple(sorted(replicas)), reason, evidence)
 
 
 def _open_ends(case: Case) -> list[tuple[tuple[str, ...], str]]:

@@ -36,7 +36,7 @@ class Timing(Struct, frozen=True):
 
 class Policy(Struct, frozen=True):
     swap: Literal["replica", "root"] = "replica"  # what moves to spares when there are enough
-    sit_out: bool = False  # drop a stalled replica from the view before anyone is blamed
+    sit_out: bool = True  # drop a stalled replica from the view before anyone is blamed
     observe_only: bool = False  # record the plans, but carry none out
     max_strikes: int = 3  # a host is quarantined at this many process failures
     max_full_restarts: int = 3  # with no new checkpoint between them; then plans are held

@@ -53,7 +53,7 @@ class JobState:
         self.strikes: dict[str, int] = {}
         self.released: dict[str, int] = {}
         self.unproven: set[int] = set()  # replicas that have not trained since they last joined
-        self.sitting: set[int] = set()  # healing replicas that kept their processes
+        self.sitting: dict[int, bytes] = {}  # replicas that sit out -> the evidence pinned then
         self.since: dict[int, int] = {}  # replica -> the view in which it last left or joined
         self.sit_outs: Counter[int] = Counter()  # by replica, in its current generation
         self.checkpoint: Checkpoint | None = None
@@ -98,7 +98,7 @@ class JobState:
                 for number in record.incidents:
                     self.incidents[number - 1].status = "dismissed"
             case records.SitOut():
-                self.sitting.update(record.replicas)
+                self.sitting.update(dict.fromkeys(record.replicas, record.bundle))
                 self.unproven.update(record.replicas)
                 self._next_view(True, healing=_with(self.view.healing, record.replicas))
                 self.since.update(dict.fromkeys(record.replicas, self.view.number))
@@ -112,7 +112,7 @@ class JobState:
                 self.since.update(dict.fromkeys(record.replicas, self.view.number))
             case records.Healed():
                 self.unproven.difference_update(record.replicas)
-                self.sitting.difference_update(record.replicas)
+                self._stop_sitting(record.replicas)
             case records.Checkpointed():
                 self.checkpoint, self.full_restarts = record.checkpoint, 0
             case records.AddSpares():
@@ -146,7 +146,7 @@ class JobState:
         self.since, self.sit_outs = {}, Counter()
         self.places = self.view.places(self.job)
         self.known = dict.fromkeys(record.job.hosts + record.job.spares)
-        self.unproven, self.sitting = set(range(record.job.dp)), set()
+        self.unproven, self.sitting = set(range(record.job.dp)), {}
 
     def _rule(self, record: records.Ruling, wall_ns: int) -> None:
         incident = Incident(
@@ -207,7 +207,7 @@ class JobState:
         set_aside = {host for host, why in self.aside.items() if why.incident in plan.incidents}
         started = _without(plan.replicas, plan.parked)
         self.unproven.update(plan.replicas)
-        self.sitting.difference_update(plan.replicas)
+        self._stop_sitting(plan.replicas)
         changes: dict[str, object] = {
             "epoch": plan.epoch,
             "moved": view.moved | plan.moves,
@@ -230,6 +230,10 @@ class JobState:
                 self.strikes[host] = self.strikes.get(host, 0) + 1
         for replica in plan.replicas:
             self.since[replica], self.sit_outs[replica] = self.view.number, 0
+
+    def _stop_sitting(self, replicas: tuple[int, ...]) -> None:
+        for replica in replicas:
+            self.sitting.pop(replica, None)
 
     def _next_view(self, at_once: bool, **changes: object) -> None:
         number = self.view.number + 1
