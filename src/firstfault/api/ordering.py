@@ -18,7 +18,7 @@ CLOCK_MARGIN_S = 5.0
 
 def events_of(bundle: Bundle) -> list[Event]:
     """Each event once, relayed ones included, in wall-clock order."""
-    unique = {event.id: event for outer in bundle.events for event in (outer, *outer.relayed)}
+    unique = bundle.contents()
     return sorted(unique.values(), key=lambda event: (event.wall_ns, event.host, event.order))
 
 

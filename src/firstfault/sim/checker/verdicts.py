@@ -116,7 +116,7 @@ def explains(run: Run, judged: Judgement) -> dict[str, list[str]]:
 
 
 def _events(judged: Judgement) -> list[Event]:
-    return [each for event in judged.bundle.events for each in (event, *event.relayed)]
+    return list(judged.bundle.contents().values())
 
 
 def _too_early(run: Run, judged: Judgement, finding: Finding) -> list[Event]:

@@ -39,7 +39,7 @@ def objections(scenario: Scenario, history: History, trace: Trace) -> Iterator[s
 def _against(
     run: Run, judged: Judgement, trace: Trace, truths: Truths, made: dict[str, Event]
 ) -> Iterator[str]:
-    events = {each.id: each for event in judged.bundle.events for each in (event, *event.relayed)}
+    events = judged.bundle.contents()
     for event in events.values():
         original = made.get(event.id)
         if not original or replace(original, relayed=()) != replace(event, relayed=()):
