@@ -160,6 +160,10 @@ class Search:
             node.proposed += 1
             node.member.propose(f"{name}.{node.proposed}".encode())
             yield node, "proposes"
+        if world.slots > 1:
+            node = copy.deepcopy(before)
+            node.member.send(node.member.peers, messages.Want())
+            yield node, "asks for values"
         if before.member.outbox.writing:
             node = copy.deepcopy(before)
             self._sync(node)
@@ -250,7 +254,7 @@ LARGE = {
     "three rivals": World(3, {"c0": 1, "c1": 1, "c2": 1}),
     "two rivals, every sync a step": World(3, RIVALS, slow_disks=("c0", "c1", "c2")),
     "any voter's disk is old": World(3, RIVALS, {"c1": ("old",)}),
-    "two slots": World(3, {"c0": 2, "c2": 1}, reach=THROUGH_C1, slots=2),
+    "two slots": World(3, {"c0": 2, "c2": 2}, reach=THROUGH_C1, slots=2),
     "five members, one lost disk": World(
         5,
         {"c0": 1, "c4": 1},

@@ -215,6 +215,18 @@ def test_a_member_with_another_member_list_is_never_counted():
     assert "member list" in cluster.nodes["c1"].quorum(cluster.now).members[2].trouble
 
 
+def test_three_members_become_five_by_a_restart_of_all():
+    three = settled(3)
+    isolate(three, "c2")
+    assert three.commit("c0", b"a")
+    five = Cluster(5)
+    five.crash(*five.names)
+    five.disks |= three.disks
+    for name in five.names:
+        five.start(name)
+    assert five.commit("c4", b"b") and agree(five, b"a", b"b")
+
+
 def test_a_full_disk_does_not_vote_and_resumes_without_catching_up_again():
     cluster = settled(3)
     cluster.crash("c2")

@@ -119,7 +119,8 @@ class CoordinatorCore:
     def post(self, sender: str, batch: Batch, now: Now) -> list[Effect]:
         """Takes a batch from someone who may speak for its host. Raises Forbidden or BadBatch."""
         store = self._store_of(batch.lane)
-        seen = self.decider.on_batch(batch, now) if store is self.store else []
+        is_news = store is self.store and not store.knows(batch)
+        seen = self.decider.on_batch(batch, now) if is_news else []
         return [*store.on_batch(sender, batch), *seen]
 
     def on_peer(self, peer: str, message: FromPeer, now: Now) -> list[Effect]:
@@ -132,10 +133,9 @@ class CoordinatorCore:
         if not isinstance(message, Have | Fetch | Fill):
             raise Forbidden(f"{peer} is a coordinator, and may not send {type(message).__name__}")
         store = self._store_of(message.lane)
-        effects: list[Effect] = [*store.on_message(peer, message, now)]
-        if isinstance(message, Fill) and store is self.store:
-            effects += self._show_decider(message.batches, now)
-        return effects
+        filled = message.batches if isinstance(message, Fill) and store is self.store else ()
+        news = [batch for batch in filled if not store.knows(batch)]
+        return [*store.on_message(peer, message, now), *self._show_decider(news, now)]
 
     def on_written(self, now: Now, error: str = "") -> list[Effect]:
         return self._follow(self.ledger.on_written(now, error), now)
