@@ -10,6 +10,7 @@ import gc
 import random
 import time
 import zlib
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
@@ -21,7 +22,7 @@ import uvloop
 from firstfault.agent.contract import Acknowledged, Effect
 from firstfault.agent.outbox import Outbox
 from firstfault.agent.recorder import BULK_RESEND_S, URGENT_RESEND_S
-from firstfault.bench.traffic import Traffic
+from firstfault.bench.traffic import Line, Traffic
 from firstfault.config.cluster import Config
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch, seal
@@ -110,7 +111,7 @@ class _Host:
     def send_bulk(self, offered: float, due_s: float) -> None:
         sent = self.lanes["bulk"].sent
         if (many := int(offered * self.share) - sent) > 0:
-            lines = self._driver.draw.choices(self._driver.traffic.lines, k=many)
+            lines = self._driver.lines(many)
             who, ns, (epoch, slot) = (self.name, self._incarnation), time.time_ns(), self._known
             events = [
                 Event(*who, "bulk", seq, seq, ns + seq, ns, epoch, slot, role, kind, text, seq & 7)
@@ -204,6 +205,13 @@ class _Driver:
     def clock_s(self) -> float:
         return time.monotonic() - self._start_s
 
+    def lines(self, many: int) -> Sequence[Line]:
+        pool = self.traffic.lines  # in random order already
+        if many >= len(pool):
+            return self.draw.choices(pool, k=many)
+        start = self.draw.randrange(len(pool) - many)
+        return pool[start : start + many]
+
     def place(self, host: str, orders: Orders) -> int | None:
         if self._places[0] != orders.slot:
             self._places = orders.slot, orders.view.places(self.traffic.job)
@@ -265,5 +273,5 @@ class _Driver:
 
 def drive(traffic: Traffic, config: Config, index: int, drivers: int, control: Connection) -> None:
     """Says when it is connected, takes a starting time, and sends back its Tally."""
-    names = (*traffic.job.hosts, *traffic.job.spares)[index::drivers]
+    names = tuple(traffic.hosts_of(index, drivers))
     uvloop.run(_Driver(traffic, index).run(config, names, control))

@@ -6,6 +6,7 @@ exactly those batches, and each storm's verdict names the host that failed.
 
 import multiprocessing
 import signal
+import ssl
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -16,11 +17,14 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, Literal
 
+import httpx
 import msgspec
+from prometheus_client.parser import text_string_to_metric_families
 
 from firstfault.api.client import Client
 from firstfault.api.errors import Rejected, Unreachable
 from firstfault.api.models import EventQuery
+from firstfault.api.tokens import read_tokens
 from firstfault.bench.cluster import LocalCluster
 from firstfault.bench.driver import Tally, checksum, drive
 from firstfault.bench.traffic import Traffic
@@ -28,12 +32,12 @@ from firstfault.coordinator.process import allow_many_files
 from firstfault.evidence.batch import unseal
 from firstfault.job import hostlist
 from firstfault.store.segments import read_segment, segment_numbers
+from firstfault.wire.tls import authority_path
 
 Loss = Literal["none", "kill", "freeze"]
 
 CONNECT_S = 300.0
 REFILL_S = 120.0
-QUIET_S = 13.0  # longer than it takes every peer to offer what it holds
 LOSS_AT_S, LOSS_FOR_S = 1.0, 5.0  # in each round
 QUERY_GAP_S = 0.05
 
@@ -113,7 +117,7 @@ def _collect(controls: Sequence[Connection], timeout_s: float) -> list[Any]:
 
 def _client(cluster: LocalCluster) -> Client:
     credentials = cluster.folder / "credentials"
-    token = (credentials / "tokens" / "reader.token").read_text().strip()
+    token = read_tokens(credentials)["reader"]
     return Client([str(cluster.config.coordinators[-1].api_address)], credentials, token)
 
 
@@ -188,19 +192,26 @@ def _sum_up(traffic: Traffic, tallies: Sequence[Tally], result: Result) -> None:
 
 
 def _await_refill(cluster: LocalCluster, result: Result) -> None:
-    """Coordinators store the same batches, so those that were lost grow until they match."""
+    """What the coordinators say of themselves only decides when to read their disks."""
+    start_s, credentials = time.monotonic(), cluster.folder / "credentials"
+    trusted = ssl.create_default_context(cafile=authority_path(credentials))
+    headers = {"Authorization": f"Bearer {read_tokens(credentials)['reader']}"}
+    with httpx.Client(verify=trusted, headers=headers, trust_env=False) as http:
+        for table in cluster.config.coordinators:
+            url = f"https://{table.api_address}/metrics"
+            while _stored(http, url) < result.offered and time.monotonic() - start_s < REFILL_S:
+                time.sleep(0.25)
+    result.refill_s = time.monotonic() - start_s
+    result.disk_mib = sum(path.stat().st_size for path in table.data.glob("*/*.log")) / 2**20
 
-    def sizes() -> list[int]:
-        folders = [table.data for table in cluster.config.coordinators]
-        return [sum(path.stat().st_size for path in data.glob("*/*.log")) for data in folders]
 
-    start_s = grew_s = time.monotonic()
-    before = sizes()
-    while time.monotonic() - grew_s < QUIET_S and time.monotonic() - start_s < REFILL_S:
-        time.sleep(0.25)
-        if (now := sizes()) != before:
-            before, grew_s = now, time.monotonic()
-    result.refill_s, result.disk_mib = grew_s - start_s, max(before) / 2**20
+def _stored(http: httpx.Client, url: str) -> float:
+    try:
+        families = text_string_to_metric_families(http.get(url).raise_for_status().text)
+    except httpx.HTTPError:
+        return 0  # it has only just been started again
+    found = [family for family in families if family.name == "firstfault_events_stored"]
+    return sum(sample.value for family in found for sample in family.samples)
 
 
 def _read_back(cluster: LocalCluster, expected: int, processes: int, result: Result) -> None:

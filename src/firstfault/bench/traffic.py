@@ -18,7 +18,8 @@ BURST_S, BURST_SHARE = 5.0, 0.6
 STORM_S = 15.0  # a real storm's tail takes a minute; this one has the same events
 STORM_EVENTS_PER_HOST = 2_400_000 / 3072
 SPARES = 32
-PROBES_PER_S = 40  # records in the urgent lane from random hosts, to time its acknowledgement
+PROBES_PER_S = 40  # fatal records, sent only to time their acknowledgement
+TIMED_HOSTS = 48
 
 Line = tuple[Role, str, str]  # role, kind and text
 
@@ -71,12 +72,25 @@ class Traffic:
         return [job.hosts[replica * job.pp + draw.randrange(job.pp)] for replica in replicas]
 
     @cached_property
+    def timed(self) -> list[str]:
+        """The hosts that send fatal records."""
+        drawn = random.Random(self.seed + 3).sample(
+            self.job.hosts, min(TIMED_HOSTS, self.hosts // 2)
+        )
+        return list(dict.fromkeys(self.roots + drawn))
+
+    def hosts_of(self, driver: int, drivers: int) -> list[str]:
+        """Driver 0 has only the timed hosts, lest their delays be mostly a busy driver's own."""
+        rest = [host for host in self.job.hosts + self.job.spares if host not in self.timed]
+        return rest[driver - 1 :: drivers - 1] if driver else self.timed
+
+    @cached_property
     def probes(self) -> list[tuple[float, str]]:
         """When, and from which host. In storms they fall inside the bursts."""
         draw = random.Random(self.seed + 2)
         span_s = BURST_S if self.storms else self.steady_s
         return sorted(
-            (index * self.round_s + draw.uniform(0, span_s), draw.choice(self.job.hosts))
+            (index * self.round_s + draw.uniform(0, span_s), draw.choice(self.timed))
             for index in range(self.rounds)
             for _ in range(round(PROBES_PER_S * span_s))
         )

@@ -39,7 +39,7 @@ bench.add_command(job)
 
 
 @bench.command()
-@click.option("--hosts", type=click.IntRange(16, 65_536), default=3072, show_default=True)
+@click.option("--hosts", type=click.IntRange(16, 32_768), default=3072, show_default=True)
 @click.option("--coordinators", type=click.Choice(["1", "3", "5"]), default="5", show_default=True)
 @click.option(
     "--gateways", type=click.IntRange(1, MAX_GATEWAYS), default=DEFAULT_GATEWAYS, show_default=True
@@ -64,7 +64,7 @@ bench.add_command(job)
     default="none",
     help="Kill or freeze the largest minority of coordinators for 5 s, in each storm or once.",
 )
-@click.option("--drivers", type=click.IntRange(1, 256), help="Processes that stand in for agents.")
+@click.option("--drivers", type=click.IntRange(2, 32), help="Processes that stand in for agents.")
 @click.option("--seed", type=int, help="Fresh by default.")
 @click.option(
     "--dir",
@@ -88,9 +88,7 @@ def ingest(
     """Send events to real coordinators over TLS, then read them all back."""
     seed = secrets.randbits(32) if seed is None else seed
     cores = len(os.sched_getaffinity(0))
-    drivers = min(
-        hosts, drivers or max(min(cores // 2, hosts // 192), hosts // HOSTS_PER_DRIVER + 1)
-    )
+    drivers = drivers or 1 + max(min(cores // 2, hosts // 256), hosts // HOSTS_PER_DRIVER + 1)
     traffic = Traffic(seed, hosts, storms, rate, seconds, _storm_lines(seed))
     connections = 2 * int(coordinators) * (hosts + len(traffic.job.spares))
     click.echo(
