@@ -24,6 +24,8 @@ class Nature(Process):
         self._world = world
         self._armed: dict[str, Change] = {}  # faults that wait for a step phase
         self._last_act_s = 0.0
+        # A `raise` also meets ranks that start later, until the next full restart.
+        self.raises: list[tuple[Act, int, int]] = []  # with its epoch, and its step
 
     @property
     def busy(self) -> bool:
@@ -85,6 +87,8 @@ class Nature(Process):
             host.kernel.soon(host.kernel.tick)
         next_step = world.observer.next_step()
         for act in world.physics.apply(change):
+            if act.what == "raise" and act.on == change.targets[0]:
+                self.raises.append((act, change.epoch, next_step))
             if act.after_s:
                 self._last_act_s = max(self._last_act_s, world.scheduler.now_s + act.after_s)
                 self.after(act.after_s, self._act, act, next_step)

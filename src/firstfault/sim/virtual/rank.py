@@ -48,6 +48,9 @@ class RankProcess(Process):
         self.carry_out(self.core.slow(physics.slowdown(self._host.name), now))
         for act in physics.standing(self._host.name, self.gpu):
             self.suffer(act, next_step=0)
+        for act, epoch, step in self._world.nature.raises:
+            if self.core.latest.lineage <= epoch:
+                self.suffer(act, step)
 
     def suffer(self, act: Act, next_step: int) -> None:
         if self.alive:
