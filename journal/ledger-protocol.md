@@ -1,0 +1,57 @@
+# A ledger that trusts no disk
+
+## The problem
+
+One plan for each epoch needs consensus, and coordinators may come back on old or empty disks.
+Paxos and Raft both assume that a disk remembers. Fail-over also had to cost under 0.25 s, which
+leaves little room for an election time-out. [docs/ledger.md](../docs/ledger.md) has the result.
+
+## Decisions
+
+**Safety in a file with no clock.** `member.py` holds every rule that safety needs, and `core.py`
+only decides when to call it. So the exhaustive search runs production code and has no timers to
+enumerate. It numbers each member state and message, runs the code once for each pair, and skips a
+state already seen with more messages in flight. That covers about 25,000 states a second.
+
+**How a life gets its number.** It must exceed every earlier life's, with no disk to say what those
+were. The published scheme spends a round on asking. Here a life is a guess (wall-clock seconds,
+then 30 random bits), and any peer that knows a higher one makes the member start over above it. The
+random bits also prove that a report answers this life's hello, so one round does both jobs. The
+tests run with no wall clock, and the search tries guesses on both sides of the last life.
+
+**Holding back, instead of electing.**
+
+| Option | For | Against |
+|---|---|---|
+| A leader with a lease | One round trip a decision | Its time-out is on the path of the worst case |
+| Rivals back off by fixed times | Simplest | With 0.5 s syncs, each rival outbids the last before it finishes |
+| A proposer pings every 25 ms, and others wait while it does | Takeover in about 0.1 s at any disk speed; no traffic when idle | Two round trips a decision |
+
+The third was built. The extra round trip is about 1 ms, some twenty times a day. Rivals that cannot
+hear each other still need a doubling back-off, so that is there too.
+
+**A failed sync is a slow sync.** Restarting the coordinator would begin a new life, and with one of
+three already dead, a few seconds of a full disk would then need an operator. The member has lost
+nothing from memory, so it keeps its replies back and writes the same records again.
+
+**Agents as witnesses.** If most disks roll back together, no coordinator can know. Refusing to start
+when most disks look empty was considered. It misses old disks, and it blocks a cluster whose
+members merely started late. Heartbeats already say how many records each agent has seen, so a
+freshly started ledger is compared with them. The check ends after 10 s, so that one confused agent
+cannot stop a running cluster.
+
+## Wrong guesses
+
+- A member at first refused to propose while any peer claimed a longer ledger. A peer that can be
+  heard but cannot hear would then have stopped everyone. Proposing for a decided slot is harmless,
+  so the rule went.
+- The first random search never caught the missing crash vector, in 404 runs. The case needs a value
+  that reaches a bare majority, one voter that forgets at once, and those who know to vanish.
+  Aiming faults at the moment of a vote or a decision caught it in 13 of 189 runs, and replying
+  before the sync in 10 of 152.
+- With three members the planted crash-vector bug is out of reach for ledger votes: a proposer's own
+  vote comes first, and a restarted member must catch up from that proposer. The search finds it with
+  five members (after 437,540 states), or with three when own votes may lag, which the suite uses.
+- A fourth planted bug, catching up from peers that have not caught up themselves, was not found by
+  the random search in about 1,000 runs. It is not in the suite, and that rule rests on the argument
+  from quorum intersection alone.
