@@ -1,5 +1,7 @@
 """What to record about trouble: a verdict and its plan, or something gentler."""
 
+import dataclasses
+
 from msgspec.structs import replace
 
 from firstfault.attribution import bundle as bundles
@@ -59,7 +61,7 @@ class Incidents:
         if gentle and acting and state.job.elastic and self.regrouped_at_step != self._roster.step:
             return records.Regroup(verdict.summary, evidence)
         verdicts = self.due(case) | {len(state.incidents) + 1: verdict}
-        plan = self._plan(verdicts, now_s)
+        plan = self._plan(verdicts, case, now_s)
         if state.job.policy.observe_only:
             would = plan if isinstance(plan, Plan) else None
             return records.Ruling(verdict, evidence, held="observe-only mode", would_plan=would)
@@ -72,8 +74,12 @@ class Incidents:
             return records.Ruling(verdict, evidence, held=plan.reason)
         return records.Ruling(verdict, evidence, plan)
 
-    def _plan(self, verdicts: dict[int, Verdict], now_s: float) -> Plan | Hold | None:
-        return Planner(self._state, self._roster.supply(self._state, now_s), verdicts).for_failure()
+    def _plan(
+        self, verdicts: dict[int, Verdict], case: Case | None, now_s: float
+    ) -> Plan | Hold | None:
+        suspected = {host for hosts, _ in _open_ends(case) for host in hosts}
+        supply = dataclasses.replace(self._roster.supply(self._state, now_s), suspected=suspected)
+        return Planner(self._state, supply, verdicts).for_failure()
 
     def _settle_held(self, case: Case | None, now_s: float) -> Record | None:
         state, held = self._state, self._state.held()
@@ -85,7 +91,7 @@ class Incidents:
         if not due or state.paused or state.job.policy.observe_only:
             self.waiting_for = "plans are paused" if due and state.paused else held[-1].held
             return None
-        plan = self._plan(due, now_s)
+        plan = self._plan(due, case, now_s)
         if isinstance(plan, Hold):
             self.waiting_for = plan.reason
             return None
@@ -97,8 +103,7 @@ class Incidents:
         since = self._held_at_step.setdefault(incident.number, step)
         if step <= since + 1 or any(finding.rule in BY_RECORD for finding in verdict.findings):
             return False
-        open_on = [hosts for hosts, _ in _open_ends(case)] if case else []
-        return all(set(hosts).isdisjoint(verdict.hosts) for hosts in open_on)
+        return all(set(hosts).isdisjoint(verdict.hosts) for hosts, _ in _open_ends(case))
 
     def _sit_out(self, case: Case) -> Record | None:
         state, job = self._state, self._state.job
@@ -124,6 +129,8 @@ class Incidents:
         return records.SitOut(tuple(sorted(replicas)), reason, evidence)
 
 
-def _open_ends(case: Case) -> list[tuple[tuple[str, ...], str]]:
+def _open_ends(case: Case | None) -> list[tuple[tuple[str, ...], str]]:
+    if case is None:
+        return []
     claims = [(claim.hosts, claim.summary) for claim in case.claims]
     return claims + [(lead.hosts, lead.because) for lead in case.leads]

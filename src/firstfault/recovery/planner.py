@@ -32,6 +32,7 @@ class Supply:
     spares: Sequence[str] = ()  # in the pool, healthy and idle; best first
     unreachable: Collection[str] = ()
     checkpoint: Checkpoint | None = None  # the latest that is complete
+    suspected: Collection[str] = ()  # hosts that may soon need a spare of their own
 
 
 @dataclass(frozen=True)
@@ -100,7 +101,8 @@ class Planner:
         # A host that also serves a healthy replica stays where it is.
         own = [p for p in placement.holders if self._topology.replicas_at(p) <= replicas]
         whole = self._job.policy.swap == "replica" and trigger != "eviction"
-        if whole and len(own) <= len(placement.spares):
+        others = {self._state.places.get(host) for host in self._supply.suspected} - {None, *own}
+        if whole and len(own) + len(others) <= len(placement.spares):
             placement.move(own)
         placement.fill(replicas)
         self._replace_doubtful(placement, own)
