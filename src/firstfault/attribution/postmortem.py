@@ -60,7 +60,11 @@ def silent_host(case: Case) -> None:
         for host in facts.silences
         if host not in case.blamed and not case.graph.blocking.isdisjoint(facts.ranks_on(host))
     ]
-    if not awaited or _is_shared(case):
+    accused = {
+        e.peer for e in _link_errors(case) if e.peer and case.blamed.isdisjoint((e.host, e.peer))
+    }
+    # If paths failed and none leads to it, a cut log is likelier than a second fault.
+    if not awaited or _is_shared(case) or (accused and accused.isdisjoint(facts.silences)):
         return
     # Only the nearest stage waits on a host, so hosts that stopped together share the verdict.
     hosts = tuple(host for host in facts.silences if host not in case.blamed)

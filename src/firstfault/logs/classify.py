@@ -115,8 +115,8 @@ class Classifier:
 def _collect(pattern: Pattern, found: re.Match[str], fields: Fields) -> None:
     if pattern.fields:
         fields.update(pattern.fields)
-    for name, text in found.groupdict().items():
-        if text is None:
+    for name, group in pattern.groups:
+        if (text := found[group]) is None:
             continue
         if name in _INTEGERS:
             try:

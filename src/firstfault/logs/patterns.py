@@ -53,6 +53,10 @@ class Pattern(Struct, forbid_unknown_fields=True, dict=True):
         return self.compiled.search
 
     @cached_property
+    def groups(self) -> list[tuple[str, int]]:
+        return list(self.compiled.groupindex.items())
+
+    @cached_property
     def keys(self) -> list[str]:
         """Whole words, and pieces of a line's shape, which have a space in them."""
         words = (word.replace("_", " ") for word in self.words.split())
