@@ -180,9 +180,10 @@ def test_a_rank_alone_in_a_cycle_is_blamed(scene):
 
 def test_independent_ends_explain_only_their_own_waiters(scene):
     scene.report(2, enqueued=2), scene.report(4, enqueued=3)
-    behind_2 = scene.report(3, recv(2, 3), enqueued=1, role="symptom")
-    behind_4 = scene.report(5, recv(4, 5), enqueued=1, role="symptom")
-    scene.report(0, dp(0), role="symptom"), scene.report(1, dp(1), role="symptom")
+    behind_2 = scene.report(3, recv(2, 3), enqueued=1, role="symptom", noticed=True)
+    behind_4 = scene.report(5, recv(4, 5), enqueued=1, role="symptom", noticed=True)
+    for rank in (0, 1):
+        scene.report(rank, dp(rank), role="symptom", noticed=True)
     found = [(f.hosts, f.explains, f.waiting_ranks) for f in scene.verdict().findings]
     assert found == [(("h2",), (behind_2.id,), 3), (("h4",), (behind_4.id,), 3)]
 

@@ -84,6 +84,8 @@ def _explains(case: Case, claim: Claim, waits: dict[Node, Wait], symptom: Event)
     node = case.graph.node_of[symptom.rank] if own else None
     if then is None or not then.pending or node is None or node not in waits:
         return False
+    if not (then.noticed or then.state == "failed" or case.facts.bundle.final):
+        return False  # the line may be about something that the rank has since left behind
     op, wait = then.pending[0], waits[node]
     if (then.view, op.channel, op.seq) != (node.view, node.op.channel, node.op.seq):
         return False

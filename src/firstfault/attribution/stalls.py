@@ -119,7 +119,8 @@ def _point(position: Position) -> tuple[object, ...]:
 def _hung(case: Case, host: str, hung: list[Position], twin_links: list[Link]) -> Claim:
     facts, first = case.facts, hung[0]
     ranks = [position.rank for position in hung]
-    missed = next((node.op for node in case.graph.nodes if first.rank in node.blockers), None)
+    waiting = (node for node in case.graph.nodes if node.waiters[0].state != "loading")
+    missed = next((node.op for node in waiting if first.rank in node.blockers), None)
     exited = first.state in ("terminated", "finished")
     if exited:
         what = "was terminated" if first.state == "terminated" else "exited early"
