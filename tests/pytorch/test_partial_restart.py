@@ -46,10 +46,11 @@ class Job:
     def count(self, kind):
         return sum(isinstance(record, kind) for record in self.run.records())
 
-    def whole_again(self, admissions):
+    def whole_again(self, admissions, replicas=2):
         until(lambda: self.count(records.Admit) == admissions)
         step = self.said(0)[-1]["step"]
-        until(lambda: self.said(0)[-1]["step"] > step + 3 and len(self.said(0)[-1]["members"]) == 2)
+        until(lambda: self.said(0)[-1]["step"] > step + 3)
+        until(lambda: len(self.said(0)[-1]["members"]) == replicas)
 
     def finish(self, shards, replicas=2):
         """Stops the job. Twins must be bit-identical, and have used each batch exactly once."""
@@ -85,19 +86,19 @@ def test_a_kill_a_stop_and_a_hang_each_restart_one_replica(run, tmp_path):  # no
 
 
 def test_a_replica_that_pauses_at_the_commit_wakes_while_the_step_is_redone(run, tmp_path):  # noqa: F811
-    job = Job(run, tmp_path, "--pp=2", "--local-hosts=4", "--sit-out", "--collective-timeout=60")
+    job = Job(run, tmp_path, "--pp=2", "--local-hosts=6", "--sit-out", "--collective-timeout=60")
     paused = [job.pid(2), job.pid(3)]
     step = job.cue({2: "pause at the commit", 3: "pause before reducing"})
     until(lambda: job.count(records.SitOut))
     for pid in paused:
         os.kill(pid, signal.SIGCONT)
-    job.whole_again(1)
+    job.whole_again(1, replicas=3)
     attempts = [
         (said["members"], said["committed"]) for said in job.said(0) if said["step"] == step
     ]
-    assert attempts == [([0, 1], False), ([0], True)]
+    assert attempts == [([0, 1, 2], False), ([0, 2], True)]
     assert job.run.plans() == []
-    job.finish(shards=2)
+    job.finish(shards=2, replicas=3)
     assert [job.pid(2), job.pid(3)] == paused
 
 
