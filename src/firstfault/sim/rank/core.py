@@ -198,11 +198,11 @@ class Rank:
         return self._resume(now)
 
     def raise_at(self, step: int, now: Now) -> list[Effect]:
-        self._trainer.raises_at = step
+        self._trainer.raises_at = min(step, self._trainer.raises_at)
         return self._resume(now)
 
     def stall_storage_at(self, step: int, now: Now) -> list[Effect]:
-        self._trainer.stalls_at = step
+        self._trainer.stalls_at = min(step, self._trainer.stalls_at)
         return self._resume(now)
 
     def mend(self, kind: Literal["hang", "mismatch", "slow", "storage"], now: Now) -> list[Effect]:
