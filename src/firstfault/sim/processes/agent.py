@@ -22,7 +22,7 @@ from firstfault.sim.scenario import STORM_S
 from firstfault.sim.storm import Noise
 from firstfault.wire.peers import Peer
 
-NOISE_GAP_S = 0.05  # noise is printed in lumps at most this often
+NOISE_GAP_S = 0.1  # noise is printed in lumps at most this often
 # What is left of a storm at the scenario's end is printed at about this rate, if that is faster.
 DRAIN_LINES_PER_S = 100_000
 MAX_DRAIN_SPEED = 60.0
@@ -163,6 +163,8 @@ class SimulatedAgent(HostAgent):
                 record(seen.Acked(time.monotonic(), (seen.receipt(batch),)))
                 if batch.lane == "urgent" and any(k.startswith("hardware/") for k in batch.kinds):
                     self._around.cues.give(cue("acked", time.monotonic()))
+                if not self._around.setting.layout.packs:
+                    self._around.recorder.flush()  # this process may be killed at any moment
             case contract.Announce(view=view) if view.regroup > self._regroup:
                 self._regroup = view.regroup
                 self._around.cues.give(cue("told", time.monotonic(), view=view.regroup))

@@ -15,7 +15,7 @@ from firstfault.sim.processes import control
 from firstfault.sim.processes.layout import Layout
 from firstfault.sim.processes.recorder import Cues, Recorder
 
-PACKED_GATHER_S = 0.02
+GATHER_S = 0.02
 
 
 class Setting:
@@ -46,8 +46,7 @@ class Surroundings:
 
     @cached_property
     def recorder(self) -> Recorder:
-        gather_s = PACKED_GATHER_S if self.setting.layout.packs else 0.0
-        return Recorder(lambda observed: self.send(control.Report(observed)), gather_s)
+        return Recorder(lambda observed: self.send(control.Report(observed)), GATHER_S)
 
     @cached_property
     def cues(self) -> Cues:

@@ -10,6 +10,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from functools import partial
+from importlib import import_module
 from pathlib import Path
 from typing import Self
 
@@ -69,6 +70,7 @@ class Share:
             for name in layout.coordinators_of(machine)
         }
         allow_many_files()
+        import_module("firstfault.api.server")  # once here, rather than at each coordinator's start
         memory = _memory_folder(folder, len(layout.hosts_of[machine]))
         self._setting = Setting(layout, self.config, folder, memory)
         self._nursery = Nursery(self._child, folder / LOG_NAME, memory)
