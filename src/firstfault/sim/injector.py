@@ -85,12 +85,13 @@ class Injector:
         """A rank logged a symptom. One from an earlier epoch cannot be of a later fault."""
         for name, fired in self.fired.items():
             if epoch is None or epoch >= fired.epoch:
-                if host not in fired.targets or len(fired.targets) >= len(self._holders):
-                    self._moments.setdefault(("first_symptom", name), now_s)
                 self._notice(host, name, now_s)
 
     def told(self, host: str, now_s: float) -> None:
-        """The host was told to stop its ranks, or to regroup."""
+        """The host was told to stop its ranks, or to regroup.
+
+        That counts as a symptom: real ranks log their teardown, though killed ones here do not.
+        """
         for name, fired in self.fired.items():
             if fired.plan or self._epoch == fired.epoch:
                 self._notice(host, name, now_s)
@@ -157,6 +158,9 @@ class Injector:
         ]
 
     def _notice(self, host: str, of: str, now_s: float) -> None:
+        struck = self.fired[of].targets
+        if host not in struck or len(struck) >= len(self._holders):
+            self._moments.setdefault(("first_symptom", of), now_s)
         for fault in self.scenario.faults:
             if (fault.id, of) in self._noticed:
                 continue
@@ -195,10 +199,7 @@ class Injector:
     def _storm_s(self, fault: Fault) -> float:
         if not fault.storm or fault.id in self._stormed:
             return math.inf
-        # A recovery can be so quick that no rank logs a symptom. The storm comes all the same.
-        return min(
-            self._when(fault, "first_symptom", fault.id), self._when(fault, "plan", fault.id)
-        )
+        return self._when(fault, "first_symptom", fault.id)
 
     def _end_s(self, fault: Fault) -> float:
         lasts_s = math.inf if fault.for_s is None else fault.for_s

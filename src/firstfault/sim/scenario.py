@@ -100,7 +100,7 @@ class NetworkTable(Table):
 
 class ExpectedIncident(Table):
     faults: list[str] = Field(min_length=1)
-    accept: list[str] = Field(min_length=1)
+    accept: list[str] = Field(default=[])
     must_leave: list[str] = Field(default=[])
 
     def problems(self) -> Problems:
@@ -239,7 +239,8 @@ class Scenario(Table):
                 yield key, f"{word!r} names no host (there are h0..{self.hosts[-1]}, and spares)"
         if isinstance(fault, RankFault) and fault.gpu >= self.job.ranks_per_host:
             yield "gpu", f"a host has only GPUs 0 to {self.job.ranks_per_host - 1}"
-        if isinstance(fault, PathBlackhole) and len(set(words)) != 2:
+        ends = {host for word in words for host in targets.hosts(word, self.racks)}
+        if isinstance(fault, PathBlackhole) and len(ends) != 2:
             yield key, "a path has exactly two ends"
 
     def _names_hosts(self, word: str, known: set[str]) -> bool:

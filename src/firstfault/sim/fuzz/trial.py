@@ -47,8 +47,7 @@ def score(mode: str, label: str, tables: Tables) -> Result:
     run = Run(scenario, world.observer.history)
     # Triggers are drawn blind, so one that never fires says nothing about the system.
     # Nor does a quiet run, where a host that floods may also be cut off for good.
-    moot = ("triggers:", "traffic:") if mode == "everything" else ("triggers:",)
-    found = [text for text in violations(run) if not text.startswith(moot)]
+    found = [text for text in violations(run) if not text.startswith(("triggers:", "traffic:"))]
     if mode != "brief" and not _training(world):
         found.append("liveness: the job is not training at the end")
     real = causes(run, math.inf)

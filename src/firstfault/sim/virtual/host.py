@@ -153,11 +153,12 @@ class Host(Machine):
         return process.core.progress() if process else None
 
     def deliver(self, to: list[tuple[str, int]], message: Message, sender: str, sent: int) -> None:
+        now = self.now()
         for _, rank in to:
             if process := self.ranks.get(rank):
                 if sent:
                     self.world.trace.message(sender, sent, process.name)
-                process.receive(message)
+                process.receive(message, now)
             elif self.kernel.alive:
                 self._early.append((self.scheduler.now_s, rank, message, sender, sent))
 

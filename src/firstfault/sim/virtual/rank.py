@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
+from firstfault.effects import Now
 from firstfault.job.view import View
 from firstfault.logs.classify import classify
 from firstfault.rank import checkpoints
@@ -59,8 +60,8 @@ class RankProcess(Process):
     def tick(self) -> None:
         self.carry_out(self.core.tick(self._host.now()))
 
-    def receive(self, message: Message) -> None:
-        self.carry_out(self.core.on_message(message, self._host.now()))
+    def receive(self, message: Message, now: Now) -> None:
+        self.carry_out(self.core.on_message(message, now))
 
     def learn(self, view: View, sent: int) -> None:
         self._world.trace.message(self._host.name, sent, self.name)
@@ -85,7 +86,8 @@ class RankProcess(Process):
         if core.state != self._state:
             self._state = core.state
             self._host.nudge_agent()
-        self.arm(core.wake_at)
+        if core.wake_at < self.armed_at:
+            self.arm(core.wake_at)
 
     def _do(self, effect: effects.Effect) -> None:
         host, world = self._host, self._world

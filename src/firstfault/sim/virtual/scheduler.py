@@ -1,12 +1,13 @@
 """Virtual time, and the machines and processes that live in it.
 
-Events run in order of time, then in the order in which they were scheduled, so a run is a
-function of its seed. An event for a dead process is dropped; one for a frozen machine waits.
+Events run in order of time, and ties are broken in a fixed way, so a run is a function of its
+seed. An event for a dead process is dropped; one for a frozen machine waits.
 """
 
-import heapq
 import math
+from collections import deque
 from collections.abc import Callable
+from heapq import heappop, heappush
 from itertools import count
 from typing import Any
 
@@ -24,15 +25,19 @@ class Scheduler:
         self.now_s = 0.0
         self.events = 0
         self._heap: list[_Entry] = []
+        self._ready: deque[_Entry] = deque()  # due now: most events, which so skip the heap
         self._order = count()
 
     def at(self, at_s: float, owner: "Process", call: Callable[..., object], *args: Any) -> None:
-        heapq.heappush(self._heap, (at_s, next(self._order), owner, call, args))
+        if at_s <= self.now_s:
+            self._ready.append((self.now_s, 0, owner, call, args))
+        else:
+            heappush(self._heap, (at_s, next(self._order), owner, call, args))
 
     def run_until(self, end_s: float) -> None:
-        heap, pop = self._heap, heapq.heappop
-        while heap and heap[0][0] <= end_s:
-            entry = pop(heap)
+        heap, ready = self._heap, self._ready
+        while ready or (heap and heap[0][0] <= end_s):
+            entry = ready.popleft() if ready else heappop(heap)
             self.now_s, _, owner, call, args = entry
             if not owner.alive:
                 continue
@@ -74,7 +79,7 @@ class Process:
         self.machine = machine
         self.name = name
         self.alive = True
-        self._armed_at = math.inf  # on the machine's clock
+        self.armed_at = math.inf  # on the machine's clock
         self._spins = 0
 
     def soon(self, call: Callable[..., object], *args: Any) -> None:
@@ -86,8 +91,8 @@ class Process:
 
     def arm(self, wake_at: float) -> None:
         """Sets the timer, unless it is set for sooner. Cores bear a tick that comes early."""
-        if wake_at < self._armed_at:
-            self._armed_at = wake_at
+        if wake_at < self.armed_at:
+            self.armed_at = wake_at
             scheduler = self.machine.scheduler
             at_s = max(wake_at + self.machine.booted_s, scheduler.now_s) + TIMER_SLACK_S
             scheduler.at(at_s, self, self._ring, wake_at)
@@ -96,11 +101,11 @@ class Process:
         """Called by the timer. It must arm the timer again."""
 
     def _ring(self, wake_at: float) -> None:
-        if wake_at != self._armed_at:
+        if wake_at != self.armed_at:
             return
-        self._armed_at = math.inf
+        self.armed_at = math.inf
         self.tick()
-        behind = self._armed_at + self.machine.booted_s <= self.machine.scheduler.now_s
+        behind = self.armed_at + self.machine.booted_s <= self.machine.scheduler.now_s
         self._spins = self._spins + 1 if behind else 0
         if self._spins > MAX_SPINS:
             raise RuntimeError(f"{self.name} spins: its wake_at never moves past the present")
