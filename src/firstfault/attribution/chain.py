@@ -10,6 +10,7 @@ from firstfault.attribution.facts import position_in
 from firstfault.attribution.graph import Node, Wait
 from firstfault.attribution.verdict import Cleared, Finding, Link
 from firstfault.evidence.events import Event
+from firstfault.evidence.positions import Position
 from firstfault.job import channels
 
 MAX_WAIT_LINKS = 3  # with the root's links and the totals, a chain stays within ten lines
@@ -100,20 +101,25 @@ def _wait_links(case: Case, claim: Claim, behind: list[Wait]) -> list[Link]:
         node, on_rank, kind = wait.node, wait.on_rank, channels.label(wait.node.op.channel)
         if on_rank is None or kind in links:
             continue
-        if node.finished and facts.positions[on_rank] is None:
-            continue  # others finished, so the member that has not reported may have as well
         elsewhere = (w for w in node.waiters if facts.host(w.rank) not in claim.hosts)
-        waiter = next(elsewhere, node.waiters[0])
-        host, on_host, op = facts.host(waiter.rank), facts.host(on_rank), waiter.pending[0]
-        others = f" with {len(node.waiters) - 1:,} more" if len(node.waiters) > 1 else ""
-        text = (
-            f"rank {waiter.rank} on {host} waits in {name_op(op)}{others}, "
-            f"for rank {on_rank} on {on_host}"
-        )
-        links[kind] = Link("waits", host, text, facts.cite(host), waiter.rank, op, on_rank, on_host)
+        links[kind] = _wait_link(case, node, next(elsewhere, node.waiters[0]), on_rank)
         if len(links) == MAX_WAIT_LINKS:
             break
     return list(links.values())
+
+
+def _wait_link(case: Case, node: Node, waiter: Position, on_rank: int) -> Link:
+    facts, op = case.facts, waiter.pending[0]
+    host, on_host = facts.host(waiter.rank), facts.host(on_rank)
+    others = f" with {len(node.waiters) - 1:,} more" if len(node.waiters) > 1 else ""
+    text = f"rank {waiter.rank} on {host} waits in {name_op(op)}{others}, "
+    # A member that has not reported may have done its part before it went silent.
+    doubt = node.finished or (waiter.awaits and on_rank not in waiter.awaits)
+    if doubt and facts.positions[on_rank] is None:
+        text += f"which rank {on_rank} on {on_host} is not known to have reached"
+        return Link("waits", host, text, facts.cite(host), waiter.rank, op, None, on_host)
+    text += f"for rank {on_rank} on {on_host}"
+    return Link("waits", host, text, facts.cite(host), waiter.rank, op, on_rank, on_host)
 
 
 def cleared(case: Case) -> tuple[Cleared, ...]:

@@ -51,6 +51,7 @@ class Facts:
         self.places = self.view.places(self.job)
         self.events = _distinct(bundle.events)
         self.silences = {silence.host: silence for silence in sorted(bundle.silences)}
+        self.heard = len(self.places.keys() - self.silences.keys())  # a tiny job has few probers
         self.faults = [
             event
             for event in self.events

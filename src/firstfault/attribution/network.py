@@ -79,7 +79,7 @@ def _judge_path(case: Case, ends: tuple[str, ...], prober: str, probe: Probe) ->
         all(map(facts.overdue, sink.waiters)) for sink in sinks
     )
     cut_off = [host for host in ends if not _responds(case, host) and _failed_probes(case, host)]
-    heard_of = all(_responds(case, host) for host in ends) or _witnesses(case) <= 1
+    heard_of = all(_responds(case, host) for host in ends) or facts.heard <= 2
     if not long_enough or not (cut_off or heard_of):
         known = bool(cut_off or heard_of)
         case.leads.append(Lead(tuple(cut_off) or ends, "probes between them fail", known))
@@ -148,12 +148,6 @@ def _responds(case: Case, host: str) -> bool:
     return any(probe.result != "silent" for probe in case.facts.probes.get(host, {}).values())
 
 
-def _witnesses(case: Case) -> int:
-    """How many other hosts could probe one that is heard. A tiny job may have too few."""
-    facts = case.facts
-    return sum(host not in facts.silences for host in facts.places) - 1
-
-
 def _failed_probes(case: Case, host: str) -> dict[str, Probe]:
     """The probes of this host that failed, if they are enough to go on."""
     facts = case.facts
@@ -161,7 +155,7 @@ def _failed_probes(case: Case, host: str) -> dict[str, Probe]:
     failed = {prober: probe for prober, probe in results.items() if probe.result == "silent"}
     if len(failed) >= WITNESSES_NEEDED:
         return failed
-    return failed if host in facts.silences and _witnesses(case) < 1 else {}
+    return failed if host in facts.silences and facts.heard < WITNESSES_NEEDED else {}
 
 
 def _probe_link(case: Case, host: str, failed: dict[str, Probe]) -> Link:

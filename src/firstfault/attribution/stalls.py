@@ -104,7 +104,7 @@ def _judge_idle(case: Case, ranks: list[Position]) -> None:
                 alike.append(first)
             else:
                 case.leads.append(Lead((host,), f"rank {first.rank} is still; its twins may be"))
-        elif facts.overdue(first):
+        elif facts.overdue(first) and (twins.settled or left_behind or not twins.ahead):
             case.claim(_hung(case, host, [p for p in idle if facts.overdue(p)], twins.links))
         else:
             case.leads.append(Lead((host,), f"rank {first.rank} waits on nobody", local=True))

@@ -16,6 +16,9 @@ class Twins:
     mostly_alike: bool  # more than half stopped in the same way
     all_held: bool  # all have stopped, so none will get any further
     links: list[Link] = field(default_factory=list)
+    # That twin has since held still. If a shared stall has only just ended, one twin's report
+    # that it moved can arrive before this rank's own.
+    settled: bool = False
 
 
 def progress(position: Position) -> tuple[int, int, int]:
@@ -36,17 +39,21 @@ def compare_with_twins(
     mostly_alike = len(twins) > 2 * len(others)
     if by_peers:  # ranks that share a host may share its trouble, so they prove nothing
         mostly_alike &= not others or any(t in alike and facts.host(t) != host_here for t in twins)
-    all_held = True
+    all_held, moving = True, None
     for twin in others:
         theirs = facts.positions[twin]
         if theirs and position and _is_ahead(case, theirs, position, by_peers):
             host = facts.host(twin)
             text = f"rank {twin} on {host} got past the same point"
-            link = Link("twin", host, text, facts.cite(host), rank=twin)
-            return Twins(True, mostly_alike, False, [link])
+            links = [Link("twin", host, text, facts.cite(host), rank=twin)]
+            if facts.held(theirs) or theirs.state == "ready":
+                return Twins(True, mostly_alike, False, links, settled=True)
+            moving = moving or Twins(True, mostly_alike, False, links)
         # A crashed twin whose record is still on its way may turn out to be alike.
         joining = theirs is not None and theirs.state in ("loading", "ready")
         all_held &= joining or bool(theirs and facts.held(theirs) and theirs.state != "crashed")
+    if moving:
+        return moving
     if not all_held and not mostly_alike:
         stride = max(1, len(others) // TWINS_ASKED)
         case.want_report.update(facts.hosts(others[::stride]))

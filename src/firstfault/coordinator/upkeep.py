@@ -12,7 +12,7 @@ from firstfault.recovery.records import Plan, Record
 from firstfault.recovery.state import JobState
 
 CHECKPOINT_EVERY_S = 30.0  # plans use the latest that hosts report; this is for when none do
-SLOW_HEALING = 10  # a replica whose hosts are all in touch gets this many deadlines
+SLOW_HEALING = 3  # a replica whose hosts are all in touch gets this many deadlines
 MAX_HEALING_RETRIES = 3
 
 
@@ -23,6 +23,7 @@ class Upkeep:
         self.exited: set[str] = set()  # hosts that report a finished or terminated replica
         self.checkpointed_at_s = -CHECKPOINT_EVERY_S
         self.waiting_for = ""
+        self._missing = list(job.hosts) if job else []
         self._first_heard_s: float | None = None
         self._healing_since_s: dict[tuple[int, int], float] = {}  # by replica and view
         self._trained_since_s: float | None = None
@@ -62,7 +63,7 @@ class Upkeep:
         if beats and self._first_heard_s is None:
             self._first_heard_s = now_s
         waited_s = now_s - self._first_heard_s if self._first_heard_s is not None else 0.0
-        missing = [host for host in job.hosts if host not in beats]
+        missing = self._missing = [host for host in self._missing if host not in beats]
         if missing and waited_s < job.policy.join_timeout_s:
             self.waiting_for = f"{len(missing)} hosts have not joined, {missing[0]} among them"
             return None

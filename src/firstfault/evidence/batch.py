@@ -1,5 +1,6 @@
 """Batches: the unit that is spooled, sent, stored and acknowledged."""
 
+import threading
 from collections import Counter
 from collections.abc import Sequence
 
@@ -12,6 +13,17 @@ from firstfault.evidence.events import Event, Lane
 MAX_UNPACKED_BYTES = 16 << 20
 
 _decoder = msgspec.msgpack.Decoder(list[Event])
+
+
+class _Zstd(threading.local):
+    """A context costs more to make than a small batch does to pack, and is not thread-safe."""
+
+    def __init__(self) -> None:
+        self.compressor = zstandard.ZstdCompressor(level=1)
+        self.decompressor = zstandard.ZstdDecompressor()
+
+
+_zstd = _Zstd()
 
 
 class BadBatch(ValueError):
@@ -56,7 +68,7 @@ def unseal(batch: Batch) -> list[Event]:
 
 
 def pack(data: bytes) -> bytes:
-    return zstandard.compress(data, 1)
+    return _zstd.compressor.compress(data)
 
 
 def unpack(payload: bytes, limit_bytes: int) -> bytes:
@@ -64,6 +76,6 @@ def unpack(payload: bytes, limit_bytes: int) -> bytes:
     try:
         if not 0 <= zstandard.frame_content_size(payload) <= limit_bytes:
             raise ValueError(f"its unpacked size is unstated or over {limit_bytes} bytes")
-        return zstandard.decompress(payload)
+        return _zstd.decompressor.decompress(payload)
     except zstandard.ZstdError as error:
         raise ValueError(f"it is not valid zstd data ({error})") from error

@@ -53,7 +53,10 @@ class Planner:
 
     def for_failure(self) -> Plan | Hold | None:
         """None if nothing that runs depends on the roots."""
-        return self._restart("failure", "; ".join(v.summary for v in self._verdicts.values()))
+        verdicts = self._verdicts.values()
+        healing = all(f.rule == "healing_stalled" for verdict in verdicts for f in verdict.findings)
+        reason = "; ".join(verdict.summary for verdict in verdicts)
+        return self._restart("stalled_healing" if healing else "failure", reason)
 
     def for_eviction(self, hosts: Collection[str], reason: str) -> Plan | Hold | None:
         self._roots.update(hosts)
