@@ -102,9 +102,8 @@ def samples(
         if verdict.lost_s is not None:
             redone_s = fault_s - max((s for s in outcome.steps_at_s if s <= fault_s), default=0.0)
             row["lost time"].append(verdict.lost_s)
-            row["  less verdict and step redone"].append(
-                verdict.lost_s - verdict.after_s - redone_s
-            )
+            row["  less the step redone"].append(verdict.lost_s - redone_s)
+            row["  less that and the verdict"].append(verdict.lost_s - verdict.after_s - redone_s)
         for stage in STAGES:
             if stage in stages.get(number, {}):
                 row[f"  {stage}"].append(stages[number][stage])

@@ -177,7 +177,10 @@ class Director:
                 self._record(seen.Lifted(now_s, body.fault))
 
     def _direct(self, body: control.Phase | Change | Arrival) -> None:
-        next_step, view = self._step[1] + control.STEPS_UNSEEN, self._state.view
+        view, (lineage, step) = self._state.view, self._step
+        if view.lineage > lineage:  # a full restart has gone back, and taken no step yet
+            step = view.restore.step if view.restore else 0
+        next_step = step + control.STEPS_UNSEEN
         directive = control.Directive(len(self.script), time.monotonic(), body, next_step, view)
         self.script.append(directive)
         for send in list(self.shares.values()):

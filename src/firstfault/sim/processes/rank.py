@@ -176,11 +176,10 @@ class RankShell:
             self._publish()  # which marks the new epoch in the log
         moment = line.epoch, self._core.latest.regroup
         if moment != self._noticed and classify(line.text).role in ("symptom", "link"):
-            if line.epoch > self._noticed[0]:
-                noticed = seen.Noticed(
-                    time.monotonic(), self._seat.host, self._seat.rank, line.epoch
-                )
-                self._around.recorder.add(noticed)
+            seat = self._seat
+            self._around.recorder.add(
+                seen.Noticed(time.monotonic(), seat.host, seat.rank, line.epoch)
+            )
             self._noticed = moment
             self._cue("symptom", epoch=line.epoch, view=moment[1])
         self._client.log([line.text])
