@@ -133,14 +133,14 @@ def test_voting_from_an_old_disk():
 def test_no_step_vote(monkeypatch):
     """One stage applies a step that the other never gets, so no replica is whole any more."""
     crash = fault("rank_crash", "h2", step_phase="allreduce")
-    scenario = passing(crash, expect={"full_restarts": [0, 0]})
+    scenario = passing(crash, expect={"full_restarts": [0, 0], "final_replicas": 4})
     run = Device.run
 
     def unvoted(self, value=0, *rest):
         return value if isinstance(value, Ballot) else (yield from run(self, value, *rest))
 
     monkeypatch.setattr(Device, "run", unvoted)
-    assert caught(scenario, "full restarts: 1")
+    assert caught(scenario, "expect:")
 
 
 def test_a_second_plan_for_an_epoch(monkeypatch):

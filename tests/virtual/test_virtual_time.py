@@ -50,11 +50,15 @@ def test_a_long_time_out_delays_the_plan_but_not_the_verdict():
 
 
 @pytest.mark.parametrize("kind", ["nic_down", "host_freeze", "gpu_hang", "switch_down"])
-def test_the_job_really_waits_out_a_pause_of_nine_tenths_of_the_time_out(kind):
-    outcome = outcome_of(scene(fault(kind, "h3", for_s=2.7)))
-    steps = outcome.steps_at_s
-    assert max(later - earlier for earlier, later in pairwise(steps)) > 2.2
-    assert (outcome.violations, outcome.verdicts, outcome.plans) == ([], [], [])
+def test_the_job_rides_out_a_pause_of_nine_tenths_of_the_time_out(kind):
+    waits, sits_out = (
+        outcome_of(scene(fault(kind, "h3", for_s=2.7), policy={"sit_out": on}))
+        for on in (False, True)
+    )
+    assert max(later - earlier for earlier, later in pairwise(waits.steps_at_s)) > 2.2
+    for outcome in (waits, sits_out):
+        assert (outcome.violations, outcome.verdicts, outcome.plans) == ([], [], [])
+        assert outcome.final.replicas == 4
 
 
 def test_a_host_that_reboots_at_once_cannot_resume_its_ranks():

@@ -117,7 +117,7 @@ def _everything(rng: random.Random, seed: int) -> tuple[str, Draft]:
         {"at_s": draft.seconds(0, 12 * draft.step_s + 3 * draft.limit_s), "count": 2 * lost + 1}
     ]
     draft.tables["policy"] = {"swap": rng.choice(("replica", "root")), "max_full_restarts": 20}
-    draft.tables["policy"]["sit_out"] = rng.random() < 0.3
+    draft.tables["policy"]["sit_out"] = rng.random() < 0.6
     draft.tables["expect"]["final_replicas"] = draft.job.dp
     _allow_time(draft)
     return "everything", draft

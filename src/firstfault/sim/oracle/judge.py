@@ -18,26 +18,27 @@ from firstfault.attribution.verdict import Finding, Link, to_json
 from firstfault.evidence.batch import unseal
 from firstfault.evidence.events import Event
 from firstfault.job import channels
+from firstfault.recovery.records import Ruling
 from firstfault.sim.checker.run import Judgement, Run
 from firstfault.sim.checker.verdicts import causes
 from firstfault.sim.history import History
-from firstfault.sim.oracle.trace import Trace, Truth
+from firstfault.sim.oracle.trace import Trace, Truths
 from firstfault.sim.scenario import Scenario
-
-Truths = dict[tuple[str, int], Truth]
 
 
 def objections(scenario: Scenario, history: History, trace: Trace) -> Iterator[str]:
     run = Run(scenario, history)
     urgent = (batch for _, batch in trace.sealed if batch.lane == "urgent")
     made = {event.id: event for batch in urgent for event in unseal(batch)} if trace.truths else {}
-    for judged, truths in zip(run.judgements, trace.truths, strict=False):
+    slots = [each.slot for each in run.decisions if isinstance(each.record, Ruling)]
+    for judged, slot in zip(run.judgements, slots, strict=True):
+        truths = [truth for at, truth in trace.truths.items() if at <= slot]
         for objection in _against(run, judged, trace, truths, made):
             yield f"verdict {judged.number} {objection}"
 
 
 def _against(
-    run: Run, judged: Judgement, trace: Trace, truths: Truths, made: dict[str, Event]
+    run: Run, judged: Judgement, trace: Trace, truths: list[Truths], made: dict[str, Event]
 ) -> Iterator[str]:
     events = judged.bundle.contents()
     for event in events.values():
@@ -78,32 +79,36 @@ def _cause_after_symptom(
             yield f"offers {', '.join(finding.hosts)} for {name}, which happened before its fault"
 
 
-def _flaw(link: Link, events: dict[str, Event], truths: Truths) -> str:
+def _flaw(link: Link, events: dict[str, Event], truths: list[Truths]) -> str:
     if link.kind == "record" and not any(events[name].host == link.host for name in link.events):
         return "it cites no event of that host"
     if link.kind == "waits":
         return _false_wait(link, truths)
-    if link.kind == "twin" and link.rank is not None and (link.host, link.rank) not in truths:
-        return f"rank {link.rank} never ran on {link.host}"
-    return ""
+    ran = link.rank is None or any((link.host, link.rank) in truth for truth in truths)
+    return "" if ran else f"rank {link.rank} never ran on {link.host}"
 
 
-def _false_wait(link: Link, truths: Truths) -> str:
-    """A wait that has since ended is real if the waiter did get to that operation."""
-    if link.rank is None or link.op is None or (link.host, link.rank) not in truths:
-        return f"rank {link.rank} never ran that operation on {link.host}"
-    op, waiter = link.op, truths[link.host, link.rank].progress
-    members = channels.members(op.channel)
-    if link.rank not in members or (link.on_rank is not None and link.on_rank not in members):
+def _false_wait(link: Link, truths: list[Truths]) -> str:
+    """A chain may rest on evidence from an earlier view, so the wait may be in any of `truths`."""
+    op, rank, on_rank = link.op, link.rank, link.on_rank
+    if op is None or rank is None or on_rank is None:
+        return "it does not say who waits for whom, or in what"
+    if not {rank, on_rank} <= set(channels.members(op.channel)):
         return "they do not share that operation"
-    if op not in waiter.pending:
-        never_entered = waiter.done.get(op.channel, op.seq) < op.seq
-        return f"rank {link.rank} has not entered it" if never_entered else ""
-    awaited = truths.get((link.on_host or "", -1 if link.on_rank is None else link.on_rank))
-    if not awaited or not awaited.heard or awaited.progress.view != waiter.view:
-        return ""
-    completed = awaited.progress.done.get(op.channel, 0) >= op.seq
-    return f"rank {link.on_rank} had completed it" if completed else ""
+    flaw = f"rank {rank} never entered it on {link.host}"
+    for truth in truths:
+        if (link.host, rank) not in truth:
+            continue
+        waiter, awaited = truth[link.host, rank].progress, truth.get((link.on_host or "", on_rank))
+        if op in waiter.pending:
+            if not awaited or not awaited.heard or awaited.progress.view != waiter.view:
+                return ""
+            if awaited.progress.done.get(op.channel, 0) < op.seq:
+                return ""
+            flaw = f"rank {on_rank} had completed it"
+        elif truth is truths[-1] and waiter.done.get(op.channel, 0) >= op.seq:
+            return ""  # the wait ended while the verdict was on its way
+    return flaw
 
 
 def _replays_in_any_order(judged: Judgement, rng: random.Random) -> bool:

@@ -23,10 +23,13 @@ class Onset(Struct, frozen=True):
 
 
 class Truth(Struct, frozen=True):
-    """Where a rank really was when a verdict was first seen."""
+    """Where a rank really was."""
 
     heard: bool  # it is alive, and the network holds back nothing that its host sent
     progress: Progress
+
+
+Truths = dict[tuple[str, int], Truth]  # by host and rank
 
 
 class Trace:
@@ -34,7 +37,8 @@ class Trace:
         self.onsets: dict[str, Onset] = {}
         self.symptoms: dict[Line, list[tuple[str, int]]] = {}  # -> (process, position)
         self.sealed: list[tuple[float, Batch]] = []  # every batch that an agent made, and when
-        self.truths: list[dict[tuple[str, int], Truth]] = []  # for each verdict, by (host, rank)
+        # By slot: as each verdict was first seen, and each record that makes ranks drop their work.
+        self.truths: dict[int, Truths] = {}
         self._faults = faults
         self._log: list[tuple[str, int, str]] = []  # (sender, the position of its send, receiver)
 

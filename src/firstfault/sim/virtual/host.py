@@ -55,6 +55,7 @@ class Host(Machine):
         self.agent: AgentProcess | None = None
         self.ranks: dict[int, RankProcess] = {}  # that are alive
         self.started: dict[tuple[int, int], RankProcess] = {}  # by the agent, since the boot
+        self.latest: dict[int, RankProcess] = {}  # the last that it started as each rank
         self.first_ranks: list[RankProcess] = []  # of its first epoch
         self.view = View()  # the latest that the agent announced
         self.memory: Memory | None = None
@@ -138,6 +139,7 @@ class Host(Machine):
         self.world.observer.add(seen.Started, self.name, (rank,), generation)
         self.world.observer.cue(self.world.injector.launched)
         process = self.started[rank, generation] = self._spawn(rank, generation, self.view)
+        self.latest[rank] = process
         if not self.first_ranks or self.first_ranks[0].generation == generation:
             self.first_ranks.append(process)
 

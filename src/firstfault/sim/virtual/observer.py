@@ -58,9 +58,10 @@ class Observer:
         state.apply(entry)
         if state.view is not view:
             self.disturbed_s = self._scheduler.now_s
+        if isinstance(entry.record, records.Ruling) or state.view.regroup != view.regroup:
+            self._world.record_truth(slot)
         if isinstance(entry.record, records.Ruling):
             self.ruled_s = self._scheduler.now_s
-            self._world.record_truth(entry.record.verdict)
             self.cue(self._injector.verdict, entry.record.verdict)
         if plan := records.plan_of(entry.record):
             self.cue(self._injector.plan, plan)

@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 from firstfault.agent.core import Agent
-from firstfault.attribution.verdict import Verdict
 from firstfault.coordinator.core import CoordinatorCore
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
@@ -103,18 +102,12 @@ class World:
         }
         return sorted(standing, key=lambda name: not standing[name].has_quorum)
 
-    def record_truth(self, verdict: Verdict) -> None:
-        """Notes where the ranks that a verdict speaks of really are."""
-        links = [link for finding in verdict.findings for link in finding.chain]
-        named = {name for link in links for name in (link.host, link.on_host)}
-        hosts = (host for name, host in self.hosts.items() if name in named)
+    def record_truth(self, slot: int) -> None:
         cut_off = self.network.holding()
-        self.trace.truths.append(
-            {
-                (host.name, process.rank): Truth(
-                    process.alive and host.name not in cut_off, process.core.progress()
-                )
-                for host in hosts
-                for process in (*host.first_ranks, *host.started.values())
-            }
-        )
+        self.trace.truths[slot] = {
+            (name, process.rank): Truth(
+                process.alive and name not in cut_off, process.core.progress()
+            )
+            for name, host in self.hosts.items()
+            for process in host.latest.values()
+        }
