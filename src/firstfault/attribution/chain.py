@@ -101,8 +101,12 @@ def _wait_links(case: Case, claim: Claim, behind: list[Wait]) -> list[Link]:
         node, on_rank, kind = wait.node, wait.on_rank, channels.label(wait.node.op.channel)
         if on_rank is None or kind in links:
             continue
-        elsewhere = (w for w in node.waiters if facts.host(w.rank) not in claim.hosts)
-        links[kind] = _wait_link(case, node, next(elsewhere, node.waiters[0]), on_rank)
+        waiters = node.waiters
+        if facts.positions[on_rank] is None:  # it may have done its part before it went silent
+            waiters = [w for w in waiters if on_rank in w.awaits or not (w.awaits or node.finished)]
+        if waiters:
+            elsewhere = (w for w in waiters if facts.host(w.rank) not in claim.hosts)
+            links[kind] = _wait_link(case, node, next(elsewhere, waiters[0]), on_rank)
         if len(links) == MAX_WAIT_LINKS:
             break
     return list(links.values())
@@ -113,11 +117,6 @@ def _wait_link(case: Case, node: Node, waiter: Position, on_rank: int) -> Link:
     host, on_host = facts.host(waiter.rank), facts.host(on_rank)
     others = f" with {len(node.waiters) - 1:,} more" if len(node.waiters) > 1 else ""
     text = f"rank {waiter.rank} on {host} waits in {name_op(op)}{others}, "
-    # A member that has not reported may have done its part before it went silent.
-    doubt = node.finished or (waiter.awaits and on_rank not in waiter.awaits)
-    if doubt and facts.positions[on_rank] is None:
-        text += f"which rank {on_rank} on {on_host} is not known to have reached"
-        return Link("waits", host, text, facts.cite(host), waiter.rank, op, None, on_host)
     text += f"for rank {on_rank} on {on_host}"
     return Link("waits", host, text, facts.cite(host), waiter.rank, op, on_rank, on_host)
 
