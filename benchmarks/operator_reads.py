@@ -70,11 +70,16 @@ def main():
         time.sleep(0.1)
         with suppress(Unreachable):
             incidents = len(client.incidents())
-    http = httpx.Client(base_url=client.endpoints[0], trust_env=False)
+    http = httpx.Client(base_url=f"http://{client.endpoints[0]}", trust_env=False)
     if credentials:
         trust = ssl.create_default_context(cafile=credentials / "ca.pem")
         headers = {"Authorization": f"Bearer {strongest_token(credentials)}"}
-        http = httpx.Client(base_url=http.base_url, verify=trust, headers=headers, trust_env=False)
+        http = httpx.Client(
+            base_url=f"https://{client.endpoints[0]}",
+            verify=trust,
+            headers=headers,
+            trust_env=False,
+        )
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as pool:
         routes = {r: lambda r=r: http.get(r, timeout=30).raise_for_status() for r in ROUTES}
         commands = {command: partial(run, path, folder, command) for command in COMMANDS}

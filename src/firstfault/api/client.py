@@ -14,15 +14,15 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
-import httpx
 import msgspec
 
 from firstfault.api import models
 from firstfault.api.errors import Rejected, Unreachable
+from firstfault.api.transport import Answer, exchange
 from firstfault.recovery import records
-from firstfault.wire.peers import parse_address
+from firstfault.wire.peers import Address, parse_address
 from firstfault.wire.tls import authority_path
 
 DEFAULT_API_PORT = 7401
@@ -31,7 +31,6 @@ READ_TIMEOUT_S = 5.0
 ACT_TIMEOUT_S = 15.0  # longer than the coordinator's own wait for a quorum
 
 _T = TypeVar("_T")
-_Answer = tuple[str, httpx.Response | httpx.HTTPError]
 
 
 class Client:
@@ -40,19 +39,17 @@ class Client:
     def __init__(
         self, endpoints: Sequence[str], credentials: Path | None = None, token: str = ""
     ) -> None:
-        self.endpoints = [_url(endpoint, secure=credentials is not None) for endpoint in endpoints]
+        self.endpoints = [_address(endpoint, credentials is not None) for endpoint in endpoints]
         self.stale = False
-        trusted = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        if credentials:
-            try:
-                trusted.load_verify_locations(authority_path(credentials))
-            except OSError as error:
-                raise ValueError(f"cannot use {authority_path(credentials)}: {error}") from error
-        headers = {"Authorization": f"Bearer {token}"} if token else {}
-        self._http = httpx.Client(verify=trusted, headers=headers, trust_env=False)
+        self._trust = _trust(credentials) if credentials else None
+        self._headers = {"Content-Type": "application/json"}
+        if token:
+            if not (token.isascii() and token.isprintable()):
+                raise ValueError("the token has characters that no token has")
+            self._headers["Authorization"] = f"Bearer {token}"
 
     def close(self) -> None:
-        self._http.close()
+        """Nothing is held between requests."""
 
     def status(self) -> models.Status:
         return self._get("/v1/status", models.Status)
@@ -79,8 +76,7 @@ class Client:
         params = {k: v for k, v in msgspec.structs.asdict(query).items() if v not in (None, "")}
         # A cursor is a position on the disk of the coordinator that gave it.
         pinned = query.cursor not in ("", "end")
-        data = self._read("/v1/events", params, self.endpoints[:1] if pinned else None)
-        return msgspec.json.decode(data, type=models.EventPage)
+        return self._decode(self._read("/v1/events", params, pinned=pinned), models.EventPage)
 
     def entries(self, since: int, wait_s: float = 0.0) -> list[records.Entry]:
         """Ledger entries from slot `since` on; none if `wait_s` passes without one."""
@@ -99,51 +95,38 @@ class Client:
         return self._post("/v1/events", posted, models.Acknowledged)
 
     def _get(self, path: str, kind: type[_T], **params: Any) -> _T:
+        return self._decode(self._read(path, params), kind)
+
+    def _decode(self, data: bytes, kind: type[_T]) -> _T:
         try:
-            return msgspec.json.decode(self._read(path, params), type=kind)
+            return msgspec.json.decode(data, type=kind)
         except msgspec.DecodeError as error:
             raise Rejected(f"{self.endpoints[0]} is not a firstfault API ({error})") from error
 
     def _read(
-        self,
-        path: str,
-        params: Mapping[str, Any],
-        endpoints: list[str] | None = None,
-        wait_s: float = 0.0,
+        self, path: str, params: Mapping[str, Any], *, pinned: bool = False, wait_s: float = 0.0
     ) -> bytes:
-        failures: list[str] = []
-        best: tuple[str, httpx.Response] | None = None
-        for endpoint, answer in self._race(path, params, endpoints or self.endpoints, wait_s):
-            if isinstance(answer, httpx.HTTPError) or answer.is_server_error:
-                failures.append(f"{endpoint}: {_cause(answer)}")
-                continue
-            best = endpoint, answer
-            if models.STALE_HEADER not in answer.headers:
+        endpoints = self.endpoints[:1] if pinned else self.endpoints
+        answers = []
+        for answer in self._race(f"{path}?{urlencode(params)}", endpoints, wait_s):
+            answers.append(answer)
+            if answer.usable and not answer.stale:
                 break
-        if best is None:
-            raise Unreachable("no coordinator answered\n  " + "\n  ".join(failures))
-        endpoint, answer = best
-        self.endpoints = [endpoint, *(other for other in self.endpoints if other != endpoint)]
-        self.stale = models.STALE_HEADER in answer.headers
-        if not answer.is_success:
-            raise Rejected(_cause(answer))
-        return answer.content
+        if not (usable := [answer for answer in answers if answer.usable]):
+            raise Unreachable(_failures("no coordinator answered", answers))
+        best = min(usable, key=lambda answer: answer.stale)
+        self.endpoints = sorted(self.endpoints, key=lambda endpoint: endpoint != best.endpoint)
+        self.stale = best.stale
+        return _body(best)
 
-    def _race(
-        self, path: str, params: Mapping[str, Any], endpoints: list[str], wait_s: float
-    ) -> Iterator[_Answer]:
-        answers: queue.SimpleQueue[_Answer] = queue.SimpleQueue()  # at most one an endpoint
+    def _race(self, target: str, endpoints: list[Address], wait_s: float) -> Iterator[Answer]:
+        answers: queue.SimpleQueue[Answer] = queue.SimpleQueue()  # at most one an endpoint
 
-        def ask(endpoint: str) -> None:
-            try:
-                timeout_s = READ_TIMEOUT_S + wait_s
-                answers.put(
-                    (endpoint, self._http.get(endpoint + path, params=params, timeout=timeout_s))
-                )
-            except httpx.HTTPError as error:
-                answers.put((endpoint, error))
+        def ask(endpoint: Address) -> None:
+            timeout_s = READ_TIMEOUT_S + wait_s
+            answers.put(exchange(endpoint, self._trust, target, self._headers, timeout_s))
 
-        def start(some: list[str]) -> None:
+        def start(some: list[Address]) -> None:
             for endpoint in some:
                 threading.Thread(target=ask, args=(endpoint,), daemon=True).start()
 
@@ -151,55 +134,50 @@ class Client:
         waiting, answered = len(endpoints), False
         with suppress(queue.Empty):
             answer = answers.get(timeout=HEDGE_AFTER_S + wait_s)
-            waiting, answered = waiting - 1, _usable(answer)
+            waiting, answered = waiting - 1, answer.usable
             yield answer
         start(endpoints[1:])
         with suppress(queue.Empty):
             for _ in range(waiting):
                 # With some answer in hand, a silent endpoint is not worth its whole time-out.
                 answer = answers.get(timeout=HEDGE_AFTER_S if answered else None)
-                answered |= _usable(answer)
+                answered |= answer.usable
                 yield answer
 
     def _post(self, path: str, request: msgspec.Struct, kind: type[_T]) -> _T:
         self._read("/v1/history", {"last": 1})  # puts a coordinator with a quorum first
-        content, headers = msgspec.json.encode(request), {"Content-Type": "application/json"}
-        failures = []
+        body, answers = msgspec.json.encode(request), []
         for endpoint in self.endpoints[:1] if self.stale else self.endpoints:
-            answer: httpx.Response | httpx.HTTPError
-            try:
-                answer = self._http.post(
-                    endpoint + path, content=content, headers=headers, timeout=ACT_TIMEOUT_S
-                )
-            except httpx.HTTPError as error:
-                answer = error
-            if isinstance(answer, httpx.HTTPError) or answer.is_server_error:
-                failures.append(f"{endpoint}: {_cause(answer)}")
-            elif answer.is_success:
-                return msgspec.json.decode(answer.content, type=kind)
-            else:
-                raise Rejected(_cause(answer))
+            answer = exchange(endpoint, self._trust, path, self._headers, ACT_TIMEOUT_S, body)
+            if answer.usable:
+                done = self._decode(_body(answer), kind)
+                self.stale = False
+                return done
+            answers.append(answer)
         lead = "not confirmed; it may yet take effect, so check `firstfault history`"
-        raise Unreachable("\n  ".join([lead, *failures]))
+        raise Unreachable(_failures(lead, answers))
 
 
-def _url(endpoint: str, secure: bool) -> str:
-    scheme = "https" if secure else "http"
-    given, _, address = endpoint.rstrip("/").rpartition("://")
-    if given not in ("", scheme):
+def _address(endpoint: str, secure: bool) -> Address:
+    scheme, _, address = endpoint.rstrip("/").rpartition("://")
+    if scheme not in ("", "https" if secure else "http"):
         rule = "with credentials the API speaks https" if secure else "https needs credentials"
         raise ValueError(f"cannot use the endpoint {endpoint}: {rule}")
-    return f"{scheme}://{parse_address(address, DEFAULT_API_PORT)}"
+    return parse_address(address, DEFAULT_API_PORT)
 
 
-def _usable(answer: _Answer) -> bool:
-    return isinstance(answer[1], httpx.Response) and not answer[1].is_server_error
-
-
-def _cause(answer: httpx.Response | httpx.HTTPError) -> str:
-    if isinstance(answer, httpx.HTTPError):
-        return str(answer) or type(answer).__name__
+def _trust(credentials: Path) -> ssl.SSLContext:
     try:
-        return msgspec.json.decode(answer.content, type=models.Problem).detail
-    except msgspec.DecodeError:
-        return f"HTTP {answer.status_code} {answer.reason_phrase}"
+        return ssl.create_default_context(cafile=authority_path(credentials))
+    except OSError as error:
+        raise ValueError(f"cannot use {authority_path(credentials)}: {error}") from error
+
+
+def _body(answer: Answer) -> bytes:
+    if answer.code != 200:
+        raise Rejected(answer.cause)
+    return answer.body
+
+
+def _failures(lead: str, answers: list[Answer]) -> str:
+    return "\n  ".join([lead, *(f"{answer.endpoint}: {answer.cause}" for answer in answers)])

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, get_args
@@ -33,6 +34,7 @@ if TYPE_CHECKING:
     Source = Client | Archive
 
 WATCH_EVERY_S = 1.0
+SLOW_SEARCH_S = 1.0
 FOLLOW_EVERY_S = 0.25
 
 _incident_argument = click.argument("incident", type=click.IntRange(min=1), required=False)
@@ -170,7 +172,7 @@ def events(
     query = EventQuery(hosts=hostlist.brief(read_hosts(hostlists)), role=role or "", **filters)
     cursor = cursor or ("end" if follow else "")
     limit = (0 if follow else 100) if limit is None else limit
-    shown = 0
+    shown, began_s = 0, time.monotonic()
     while True:
         size = min(limit - shown, MAX_PAGE_EVENTS) if limit else MAX_PAGE_EVENTS
         page = source.events(replace(query, cursor=cursor, limit=size))
@@ -181,6 +183,9 @@ def events(
             if page.more:
                 click.echo(f"For the next page, add: --cursor {cursor}", err=True)
             return
+        if page.more and not shown and time.monotonic() - began_s > SLOW_SEARCH_S:
+            began_s = math.inf
+            click.echo("Still searching. --epoch, --role and --lane narrow it down.", err=True)
         if not page.more:
             if not follow:
                 if page.missing:

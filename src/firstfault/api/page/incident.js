@@ -12,7 +12,7 @@ const RELATIONS = {
   candidate: "a candidate",
   chain: "waits on the chain",
   waits: "waits, further down",
-  later: "a symptom, stored after the verdict",
+  later: "a later symptom",
   unrelated: "not shown to wait",
 };
 const STAGES = {
@@ -34,7 +34,7 @@ export function incidentView(detail, ordering) {
     verdict.refines && el("p", {}, "It refines ",
       el("a", { href: `#incident=${verdict.refines}` }, `incident ${verdict.refines}`), "."),
     el("h3", {}, "Why we believe it"),
-    verdict.findings.slice(0, MAX_FINDINGS).map((one) => finding(one, verdict.findings.length > 1)),
+    verdict.findings.slice(0, MAX_FINDINGS).map((one) => finding(one, verdict.findings.length > 1, detail.storm)),
     hidden > 0 && el("p", { class: "dim" }, `${count(hidden, "more finding")}: `,
       el("code", {}, `firstfault explain ${incident.number} --full`)),
     el("div", { class: "panels" },
@@ -47,19 +47,19 @@ export function incidentView(detail, ordering) {
 
 const panel = (id, title, ...children) => el("div", { id }, el("h3", {}, title), children);
 
-function finding(one, several) {
+function finding(one, several, storm) {
   const line = (link) =>
     el("li", {}, el("span", { class: "kind" }, link.kind),
       el("span", { class: link.kind === "record" ? "log" : "" }, link.text));
   return el("div", { class: "finding" },
     several && el("p", {}, el("b", {}, one.summary)),
-    chain(one),
+    chain(one, several ? {} : storm),
     el("ol", { class: "links" }, one.chain.map(line),
       one.check && line({ kind: "check", text: one.check })));
 }
 
 // The root, then each wait that leads away from it, then everyone who waits in the end.
-function chain({ hosts, outcome, rule, chain: links, waiting_ranks: waiting, symptoms }) {
+function chain({ hosts, outcome, rule, chain: links, waiting_ranks: waiting, symptoms }, storm) {
   const node = (kind, title, note) =>
     el("div", { class: `node ${kind}` }, el("b", {}, title), el("small", {}, note));
   const arrow = (label) => el("div", { class: "arrow" }, el("small", {}, label));
@@ -69,6 +69,9 @@ function chain({ hosts, outcome, rule, chain: links, waiting_ranks: waiting, sym
     node("waiter", hostLink(host), `rank ${rank} waits${op ? ` in ${op[0].split("@")[0]}` : ""}`),
   ];
   const logged = Object.values(symptoms).reduce((sum, each) => sum + each, 0);
+  const stored = Object.entries(storm)
+    .filter(([kind]) => kind.startsWith("symptom/"))
+    .reduce((sum, [, each]) => sum + each, 0);
   const skipped = waits.length - MAX_HOPS;
   return el("div", { class: "chain" },
     node(outcome, hosts.length ? hostLinks(hosts, 3) : "no host", `rule: ${rule}`),
@@ -76,6 +79,10 @@ function chain({ hosts, outcome, rule, chain: links, waiting_ranks: waiting, sym
     waiting > 0 && [
       arrow(skipped > 0 ? count(skipped, "more link") : "blocks"),
       node("crowd", `${count(waiting, "rank")} in all`, `${count(logged, "symptom")} in evidence`),
+    ],
+    stored > logged && [
+      arrow("then"),
+      node("crowd storm", count(stored, "symptom"), "stored in its epoch so far"),
     ]);
 }
 
