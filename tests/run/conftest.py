@@ -42,10 +42,7 @@ class Run:
 
     def records(self):
         client = connect(next(self.folder.glob("*/firstfault.toml")), (), None)
-        try:
-            return [entry.record for entry in client.entries(0)]
-        finally:
-            client.close()
+        return [entry.record for entry in client.entries(0)]
 
     def verdicts(self):
         return [r.verdict for r in self.records() if isinstance(r, records.Ruling)]

@@ -74,18 +74,19 @@ class Process:
         if code == -SIGTERM:
             return Ending("terminated")
         since_s = self.progress.moved_at_s - CLUE_SLACK_S
+        # An elastic rank that notices a peer's error waits for a view. Any other exits.
+        gave_up = self.progress.noticed and not elastic
         error = self._error if self._error and self._error.at_s >= since_s else None
         signalled = code is not None and code < 0 and code != -SIGABRT
         if signalled or (error and error.reading.kind in _KILLS):
             return self._killed(code, error, kernel)
         if error:
-            # A script may wrap its peer's error in one of its own. An elastic rank does not
-            # exit over a peer's error, so there the wrapping must show in the traceback.
-            if self._raised_symptom_at_s >= since_s or (self.progress.noticed and not elastic):
+            # A script may wrap its peer's error in one of its own.
+            if gave_up or self._raised_symptom_at_s >= since_s:
                 return Ending("failed")
             alike = signature(error.reading, error.line)
             return Ending("crashed", error.reading.kind, error.line, "exception", alike)
-        if code is None and kernel:
+        if code is None and kernel and not gave_up:
             return self._killed(code, None, kernel)
         if self.progress.noticed or self._symptom_at_s >= since_s:
             return Ending("failed")
