@@ -1,0 +1,67 @@
+# Reading logs and dumps
+
+## Classifying a line
+
+The agent classifies every line of a storm, and the target is 100,000 lines a second on a core.
+There are about 150 patterns, and a search that fails still costs a few tenths of a microsecond,
+so trying them in turn could not meet it. One big alternation would lose their order, which
+matters: the same watchdog wrapper holds a time-out, an ECC error or an illegal address. Both
+were ruled out on paper.
+
+What was built: each pattern names keywords, a line's words select a handful, and the selection
+is cached by the line without its digits. The first version had only that cache. Error lines with
+a fresh hexadecimal address missed it every time, so a second cache is keyed by the set of
+keywords. The slowest line that we could construct, every keyword followed by a repeated fragment
+of a real line, takes 4 ms, because lines are cut to 4,096 characters and repeats are bounded.
+
+Xids follow the immediate action in NVIDIA's catalogue. A non-fatal uncorrectable PCIe error is
+benign: the agent acts on a hardware line at once, and a device that does not survive one logs a
+record of its own.
+
+## Which kernel records count
+
+The first guess was that a fatal record within the job's time is a fault. That fails three ways:
+plain dmesg has no wall time, other programs crash too, and ports flap. A generator that gives
+every bystander such noise measured it. The first version blamed an innocent host in 21 of 340
+incidents: 11 for a monitoring daemon's segfault on a host at the end of a failed path, and 10
+because a job-wide exception was compared rank by rank, though torchrun had stopped the twins
+before they could raise it. Now a process id must be the job's, and twins are compared by host.
+Records that cannot be placed only break ties.
+
+Cutting a bystander's log at a random byte found two more. An exception that the rank had caught
+became its last words, and a host with one cut file looked silent. The job cannot step without a
+rank, so a log that ends steps before the others' is now known to be cut. A missing file is never
+silence, which has a price: of two culprits, one with no files goes unnamed.
+
+A bug that every passing test hid: repeats of a line are folded together, and NCCL's `Bootstrap`
+line was folded into the INFO line after it, so no address was tied to a host. The sample with a
+failed path was still right, because both ends complained. Emptying each file of the samples in
+turn (584 cases, with cuts) showed it.
+
+## Rules for a dead job
+
+The live rules were tried on paper first. They wait for twins, probes and fresh reports, none of
+which can come, and with dumps alone every rank is every other's twin, which is quadratic. So
+final bundles have their own list, on the same graph, sharing the live rules where they fit.
+
+In NVIDIA's dumps of two GPU errors, nobody's oldest operation waits on rank 14: its CPU had
+enqueued all that its peers had. Following edges finds only rank 12. So every rank is checked
+for an operation that a peer has completed. Broadcasts and the like are exempt, since their root
+can finish alone.
+
+`pg_status` is keyed by a local id that only entries tie to a group, and a healthy peer may have
+no entry in the group that matters. Ids and numeric group names both grow in order of creation,
+so the sorted lists are paired when they are equally long and no entry disagrees.
+
+Not solved: a GPU that dies inside a receive makes a two-rank cycle that is symmetric in the
+dumps. Its tensor peers could break the tie, if all ranks of a group run the same code. A wrong
+guess would name an innocent rank, so it stays ambiguous.
+
+## The cost of 24,576 dumps
+
+One core first took 6.3 s. `pickle.Unpickler` on a `BytesIO` calls `read` for every opcode,
+because that stream has no `peek`; a `BufferedReader` around it brought the run to 3.7 s. A third
+of what remains for each file is the unpickler itself, so the rest of the gain comes from worker
+processes. They were wanted anyway: nine bytes of pickle can ask for 32 GiB, and a deeply nested
+key crashes the interpreter. The world group adds 160 KB to each dump. It is parsed once in each
+worker and then only compared.
