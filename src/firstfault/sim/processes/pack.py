@@ -134,7 +134,8 @@ class _Pack:
         for agent in self._agents.values():
             agent.hurry()
         await asyncio.sleep(4 * DRAIN_POLL_S)  # for agents to read what ranks logged last
-        while not all(agent.drained for agent in self._agents.values()):
+        waiting = list(self._agents.values())
+        while waiting := [agent for agent in waiting if not agent.drained]:
             await asyncio.sleep(DRAIN_POLL_S)
         self._around.recorder.flush()
         self._pipe.send(control.Done("drain"))

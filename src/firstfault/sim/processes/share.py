@@ -31,6 +31,7 @@ from firstfault.sim.processes.nursery import Nursery
 from firstfault.sim.processes.pack import run_pack
 from firstfault.sim.processes.recorder import Cues, Recorder
 from firstfault.sim.processes.setting import Setting
+from firstfault.sim.scenario import STORM_S
 from firstfault.store.reader import EvidenceReader
 
 CONFIG_NAME = "cluster.toml"
@@ -228,7 +229,8 @@ class Share:
         lags = (fault for fault in self.scenario.faults if isinstance(fault, faults.TelemetryLag))
         patience_s = QUIET_S + 2 * max((lag.lag_s for lag in lags), default=0.0)
         self._acked_at_s = time.monotonic()
-        while self._draining and time.monotonic() < self._acked_at_s + patience_s:
+        limit_s = self._acked_at_s + STORM_S + 2 * patience_s  # a stuck job may report for ever
+        while self._draining and time.monotonic() < min(self._acked_at_s + patience_s, limit_s):
             await asyncio.sleep(GATHER_S)
         self.upward(control.Done("drain"))
 
