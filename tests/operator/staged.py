@@ -19,7 +19,7 @@ from firstfault.coordinator.live import Live
 from firstfault.ledger.status import Standing, describe
 from firstfault.recovery import records
 from firstfault.wire.credentials import write_credentials
-from tests.attribution.scene import Scene
+from tests.attribution.scene import Scene, dp, recv
 
 PATIENCE_S = 60  # only a failing test waits this long
 HOSTILE = "Xid 79 <img src=x onerror=alert(1)> <!channel> \x1b[2J\r\nforged \u202e $(reboot)"
@@ -58,8 +58,9 @@ class Ledger:
     def break_h2(self):
         """h2's GPU dies. By the clocks, every other host saw an error before it did."""
         scene = Scene()
-        scene.others_wait_on_rank_2()
-        scene.events = [replace(e, role="symptom", wall_ns=10**6 * e.seq) for e in scene.events]
+        waits = {3: recv(2, 3), 0: dp(0), 4: dp(0), 1: dp(1), 5: dp(1)}
+        for rank, op in waits.items():
+            scene.report(rank, op, noticed=True, role="symptom", wall_ns=10**6 * rank)
         scene.fault(2, "device", wall_ns=40 * 10**6)
         scene.events[-1] = replace(scene.events[-1], text=HOSTILE)
         self.add(records.Begin(replace(scene.job, spares=("spare0", "spare1"))))

@@ -86,8 +86,12 @@ def _headline(state: JobState, live: Live | None, condition: Condition, training
         case "training":
             return f"All {job.dp} replicas are training." if job.dp > 1 else "The job is training."
         case "degraded":
-            out = [f"{words.replicas(view.healing)} healing"] if view.healing else []
-            out += [f"{words.replicas(view.parked)} parked"] if view.parked else []
+            absent = {
+                "sitting out": [r for r in view.healing if r in state.sitting],
+                "healing": [r for r in view.healing if r not in state.sitting],
+                "parked": list(view.parked),
+            }
+            out = [f"{words.replicas(some)} {how}" for how, some in absent.items() if some]
             return f"{training} of {job.dp} replicas are training; {', '.join(out)}."
 
 

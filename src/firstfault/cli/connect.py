@@ -32,7 +32,7 @@ EXIT_UNREACHABLE = 3
 EXIT_ATTENTION = 4
 EXIT_TIMED_OUT = 5
 
-_Command = Callable[..., None]
+_Command = Callable[..., int | None]  # it may return an exit code
 _FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)
 
 config_option = click.option(
@@ -73,13 +73,15 @@ def with_client(command: _Command) -> _Command:
     ) -> None:
         try:
             source = _archive(data_dir) if data_dir else connect(config, endpoints, credentials)
-            command(source, **arguments)
+            exit_code = command(source, **arguments)
         except Unreachable as error:
             raise Failure(error, EXIT_UNREACHABLE) from error
         except (Rejected, ValueError) as error:
             raise Failure(error) from error
         if source.stale:
             click.echo("Warning: no majority confirmed this answer; it may be old.", err=True)
+        if exit_code:
+            raise SystemExit(exit_code)
 
     for option in reversed(_LIVE_OPTIONS):
         run = option(run)

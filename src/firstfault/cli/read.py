@@ -43,7 +43,7 @@ _incident_argument = click.argument("incident", type=click.IntRange(min=1), requ
 @click.command()
 @click.option("--watch", "-w", is_flag=True, help="Show it afresh every second.")
 @with_source
-def status(source: Source, watch: bool, as_json: bool) -> None:
+def status(source: Source, watch: bool, as_json: bool) -> int:
     """Show the job, its suspects and the quorum. Exits with 4 if an operator is needed."""
     while True:
         try:
@@ -60,7 +60,7 @@ def status(source: Source, watch: bool, as_json: bool) -> None:
                     click.clear()
                 print_lines(screens.status(found))
             if not watch:
-                raise SystemExit(EXIT_ATTENTION if found.attention else 0)
+                return EXIT_ATTENTION if found.attention else 0
         time.sleep(WATCH_EVERY_S)
 
 

@@ -49,11 +49,13 @@ def _expand_term(term: str, room: int) -> list[str]:
     if term in "[]":
         raise HostlistError(f"the hostlist has a {term!r} with no partner")
     parts = _BRACKETS.split(term)
-    brackets = [_ranges(body, term) for body in parts[1::2]]
-    # Every bracket adds a character to each name. Check both sizes before making any name.
-    if len(brackets) > MAX_NAME_LENGTH or sum(map(len, parts[::2])) > MAX_NAME_LENGTH:
+    # Sizes are checked before any work that grows with them. Each bracket adds a character.
+    if len(parts) // 2 + sum(map(len, parts[::2])) > MAX_NAME_LENGTH:
         raise HostlistError(f"{_quote(term)} has names of over {MAX_NAME_LENGTH} characters")
-    if prod(sum(len(numbers) for numbers, _ in ranges) for ranges in brackets) > room:
+    brackets = (
+        [_ranges(body, term) for body in parts[1::2]] if term.count(",") <= MAX_HOSTS else None
+    )
+    if brackets is None or prod(sum(len(r) for r, _ in ranges) for ranges in brackets) > room:
         raise HostlistError(f"the hostlist passes the limit of {MAX_HOSTS} hosts at {_quote(term)}")
     choices = [[part] for part in parts]
     choices[1::2] = [

@@ -88,7 +88,7 @@ export class Grid {
     const colour = (name) => style.getPropertyValue(`--${name}`);
     const groups = this.groups();
     for (const [doing, cells] of groups) this.paint(pen, cells, colour, COLOURS[doing] ?? "idle");
-    this.ring(pen, groups, colour("bad"));
+    this.ring(pen, groups, colour("ink"));
     this.label(pen, colour("dim"));
     const key = ([doing, cells]) =>
       el("span", { class: `key ${COLOURS[doing] ?? "idle"}` }, `${number(cells.length)} ${doing}`);
@@ -114,9 +114,11 @@ export class Grid {
     const { width, height } = this.size;
     const gap = width > 20 ? 2 : 1;
     pen.fillStyle = colour(name);
+    pen.globalAlpha = name === "wait" && width <= 20 ? 0.55 : 1; // victims must not hide the root
     for (const { x, y } of cells) {
       pen.fillRect(Math.round(x), y, Math.round(x + width) - Math.round(x) - gap, height - gap);
     }
+    pen.globalAlpha = 1;
     if (width < 56 || height < 16) return;
     pen.fillStyle = colour("card");
     for (const { x, y, host } of cells) pen.fillText(host, x + 6, y + height / 2, width - 12);
@@ -129,7 +131,7 @@ export class Grid {
     pen.strokeStyle = colour;
     pen.lineWidth = 2;
     const cells = ["suspected", "blamed"].flatMap((doing) => groups.get(doing) ?? []);
-    for (const { x, y } of cells.slice(0, 64)) pen.strokeRect(x - 4, y - 4, width + 7, height + 7);
+    for (const { x, y } of cells.slice(0, 64)) pen.strokeRect(x - 5, y - 5, width + 9, height + 9);
   }
 
   label(pen, colour) {
