@@ -90,9 +90,10 @@ def _flaw(link: Link, events: dict[str, Event], truths: list[Truths]) -> str:
 
 def _false_wait(link: Link, truths: list[Truths]) -> str:
     """A chain may rest on evidence from an earlier view, so the wait may be in any of `truths`."""
-    op, rank, on_rank = link.op, link.rank, link.on_rank
-    if op is None or rank is None or on_rank is None:
-        return "it does not say who waits for whom, or in what"
+    op, rank = link.op, link.rank
+    if op is None or rank is None:
+        return "it does not say who waits, or in what"
+    on_rank = rank if link.on_rank is None else link.on_rank  # it may not claim to know for whom
     if not {rank, on_rank} <= set(channels.members(op.channel)):
         return "they do not share that operation"
     flaw = f"rank {rank} never entered it on {link.host}"
