@@ -54,8 +54,6 @@ def site(tmp_path):
         for name in site.clients:
             site.await_quorum(name)
         yield site
-        for client in site.clients.values():
-            client.close()
 
 
 def tear(data: Path, old: Path) -> None:
