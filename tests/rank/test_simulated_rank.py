@@ -260,3 +260,14 @@ def test_random_overlapping_changes_never_fork_and_always_finish(seed):
     assert all(rank.trained for rank in network.ranks.values())
     assert network.commits_s()[-1] > network.time_s - 0.6
     network.check_states()
+
+
+def test_the_end_of_a_hang_does_not_end_a_storage_stall():
+    network = running()
+    for number in network.ranks:
+        network.call(number, "stall_storage_at", 5)
+    network.run(1)
+    network.call(0, "hang")
+    network.call(0, "mend", "hang")
+    network.run(1)
+    assert {(rank.step, rank.progress().pending) for rank in network.ranks.values()} == {(5, ())}

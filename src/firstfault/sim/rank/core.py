@@ -186,7 +186,7 @@ class Rank:
         return self._resume(now)
 
     def hang(self, now: Now) -> list[Effect]:
-        self._process.hung = True
+        self._process.hung.add("hang")
         return self._resume(now)
 
     def mismatch(self, now: Now) -> list[Effect]:
@@ -210,9 +210,10 @@ class Rank:
             return self.slow(1.0, now)
         if kind == "mismatch":
             self._device.mismatches = False
-        else:
-            self._process.hung, self._trainer.stalls_at = False, inf
-            self._trainer.donor.serve()
+        if kind == "storage":
+            self._trainer.stalls_at = inf
+        self._process.hung.discard(kind)
+        self._trainer.donor.serve()
         return self.on_view(self._deferred, now) + self._resume(now)
 
     def hold(self, phase: StepPhase, now: Now) -> list[Effect]:

@@ -33,7 +33,7 @@ class Process:
         self.weights = 0
         self.effects: list[Effect] = []
         self.wake_at = now.mono_s
-        self.hung = False  # the CPU is stuck: it enqueues nothing, and answers nobody
+        self.hung: set[str] = set()  # why the CPU enqueues nothing, and answers nobody
         self.device_dead = False
         self.exited = False
         # Published for the agent.
@@ -45,7 +45,7 @@ class Process:
 
     @property
     def stuck(self) -> bool:
-        return self.hung or self.device_dead
+        return bool(self.hung) or self.device_dead
 
     def move(self) -> None:
         self.moved_at = self.now.mono_s

@@ -123,7 +123,7 @@ class Trainer:
             yield from self._raise("FileNotFoundError: [Errno 2] No such file or directory: "
                                    f"'/mnt/corpus/shard-{protocol.step:05d}.idx'")  # fmt: skip
         if protocol.step >= self.stalls_at:
-            process.hung = True
+            process.hung.add("storage")
         self._began_s = process.now.mono_s
         device.begin(queue, protocol.step)
         gradient = yield from self._passes(routes)
