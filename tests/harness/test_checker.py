@@ -176,3 +176,21 @@ def test_a_journal_resumes_after_a_torn_line(tmp_path):
     with seen.Journal(path, resume=True) as journal:
         journal.add(second)
     assert list(seen.History.load(path)) == [first, second]
+
+
+@pytest.mark.parametrize(
+    "incidents",
+    [
+        [(["a"], ["root:h3"]), (["b"], ["root:h5"])],
+        [(["a", "b"], ["root:h3,h5"])],
+    ],
+)
+def test_roots_may_share_a_verdict_or_not(incidents):
+    expect = {"incident": [{"faults": faults, "accept": accept} for faults, accept in incidents]}
+    for second_s in (1.0, 7.0):
+        faults = [
+            {"id": "a", "kind": "host_crash", "target": ["h3"], "at_s": 1.0},
+            {"id": "b", "kind": "host_crash", "target": ["h5"], "at_s": second_s},
+        ]
+        scenario = validate({"duration_s": 14.0, "fault": faults, "expect": expect}, Scenario)
+        assert check(scenario, run(scenario)) == []

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from firstfault.sim import faults
 from firstfault.sim.checker.run import Run, count
-from firstfault.sim.history import Finished
+from firstfault.sim.history import Finished, Noticed
 
 # A host that is down prints nothing, and what it had not sent is gone.
 MIN_SHARE_OF_STORM = 0.5
@@ -25,7 +25,10 @@ def enough_traffic(run: Run) -> Iterator[str]:
         yield "the run did not reach its end"
     if not run.steps:
         yield "no step was committed"
-    stated = run.scenario.storm.events if any(f.fault.storm for f in run.faults.values()) else 0
+    # A storm starts at the first symptom, so a fault that the job rides out has none.
+    noticed_s = max((seen.at_s - run.zero_s for seen in run.history.of(Noticed)), default=-math.inf)
+    stormed = any(hit.fault.storm and hit.at_s <= noticed_s for hit in run.faults.values())
+    stated = run.scenario.storm.events if stormed else 0
     if run.printed < stated * MIN_SHARE_OF_STORM:
         yield f"hosts printed {run.printed:,} lines of a storm of {stated:,}"
     acknowledged = count(run.acknowledged)

@@ -9,6 +9,8 @@ from firstfault.sim.checker.run import Run
 from firstfault.sim.checker.verdicts import causes
 from firstfault.sim.faults import CommonCause
 
+_Answer = tuple[str, frozenset[str]]  # an outcome, and its hosts
+
 
 def every_trigger_fired(run: Run) -> Iterator[str]:
     for fault in run.scenario.faults:
@@ -46,15 +48,18 @@ def _within(what: str, found: int, bounds: Sequence[int] | None) -> Iterator[str
 
 
 def _answered(run: Run, names: Sequence[str], accept: Sequence[str]) -> Iterator[str]:
-    """The answer is every finding about these faults, whether one verdict gave them or several."""
+    """One verdict may answer several incidents, and several verdicts one."""
     findings = _findings_about(run, names)
-    roots = {host for found in findings if found.outcome == "attributed" for host in found.hosts}
-    answers = {(found.outcome, frozenset(found.hosts)) for found in findings}
-    answers = {answer for answer in answers if answer[0] != "attributed"}
-    if roots:
-        answers.add(("attributed", frozenset(roots)))
+    answers: set[_Answer] = {(found.outcome, frozenset(found.hosts)) for found in findings}
+    unsure = {answer for answer in answers if answer[0] != "attributed"}
+    roots = frozenset().union(*(hosts for _, hosts in answers - unsure))
+    real = causes(run, math.inf)
+    ours = {host for hit in real if hit.fault.id in names for host in hit.targets}
+    theirs = {host for hit in real for host in hit.targets} - ours
+    groupings = (hosts for hosts in (roots, roots - theirs) if hosts)
+    readings = [answers, *(unsure | {("attributed", hosts)} for hosts in groupings)]
     accepted = {_parse(run, text, names) for text in accept}
-    if accept and not (answers and answers <= accepted):
+    if not any(reading and reading <= accepted for reading in readings):
         given = "; ".join(sorted(f"{kind} {','.join(sorted(hosts))}" for kind, hosts in answers))
         yield f"{', '.join(names)}: got {given.strip() or 'no verdict'}, not {' or '.join(accept)}"
 
@@ -82,7 +87,7 @@ def _findings_about(run: Run, names: Sequence[str]) -> list[Finding]:
     return findings
 
 
-def _parse(run: Run, text: str, names: Sequence[str]) -> tuple[str, frozenset[str]]:
+def _parse(run: Run, text: str, names: Sequence[str]) -> _Answer:
     kind, _, listed = text.partition(":")
     words = filter(None, map(str.strip, listed.split(",")))
     hosts = frozenset(host for word in words for host in _hosts(run, word, names))
