@@ -10,7 +10,7 @@ import ssl
 import threading
 import time
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
 from multiprocessing.connection import Connection
@@ -19,6 +19,7 @@ from typing import Any, Literal
 
 import httpx
 import msgspec
+import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
 from firstfault.api.client import Client
@@ -57,8 +58,8 @@ class Result:
     driver_behind_s: float = 0.0
     refill_s: float = 0.0  # after the load, until every coordinator held everything
     delays_s: dict[str, list[float]] = field(default_factory=dict)
-    memory_mib: dict[str, float] = field(default_factory=dict)  # proportional set size, at the end
-    cores: dict[str, float] = field(default_factory=dict)  # of the last coordinator, and drivers
+    memory_mib: dict[str, float] = field(default_factory=dict)  # of the largest, at the end
+    cores: dict[str, float] = field(default_factory=dict)  # of the last coordinator
     disk_mib: float = 0.0  # at each coordinator
     problems: list[str] = field(default_factory=list)
 
@@ -79,16 +80,15 @@ def run(
         cluster.start()
         controls = [_start(stack, traffic, cluster, index, drivers) for index in range(drivers)]
         _collect(controls, CONNECT_S)
-        client = stack.enter_context(closing(_client(cluster)))
+        client = _client(cluster)
         tallies = _load(traffic, cluster, controls, client, loss, result)
         _sum_up(traffic, tallies, result)
         blamed = [row.hosts for row in client.incidents()]
         if sorted(blamed) != sorted((root,) for root in traffic.roots):
             result.problems.append(f"{traffic.roots} failed, and the verdicts name {blamed}")
         _await_refill(cluster, result)
-        for name in cluster.config.names:
-            pss = sum(each.memory_full_info().pss for each in cluster.processes(name))
-            result.memory_mib[name] = pss / 2**20
+        memories = [_usage(cluster, name, _memory_mib) for name in cluster.config.names]
+        result.memory_mib = max(memories, key=lambda parts: sum(parts.values()))
     _read_back(cluster, sum(tally.checksum for tally in tallies), drivers, result)
     return result
 
@@ -151,10 +151,20 @@ def _load(
     return _collect(controls, CONNECT_S)
 
 
+def _usage(
+    cluster: LocalCluster, name: str, measure: Callable[[psutil.Process], float]
+) -> dict[str, float]:
+    decider, *gateways, api = map(measure, cluster.processes(name))
+    return {"decider": decider, "gateways": sum(gateways), "api": api}
+
+
 def _cpu_s(cluster: LocalCluster) -> dict[str, float]:
-    decider, *gateways, api = cluster.processes(cluster.config.names[-1])
-    parts = {"decider": [decider], "gateways": gateways, "api": [api]}
-    return {part: sum(sum(each.cpu_times()[:2]) for each in parts[part]) for part in parts}
+    return _usage(cluster, cluster.config.names[-1], lambda each: sum(each.cpu_times()[:2]))
+
+
+def _memory_mib(process: psutil.Process) -> float:
+    """Its proportional set size, in which shared pages count once."""
+    return process.memory_full_info().pss / 2**20
 
 
 def _ask(client: Client, traffic: Traffic, until_s: float, result: Result) -> None:

@@ -13,6 +13,7 @@ from firstfault.bench import ingest as ingest_bench
 from firstfault.bench.spread import spread_ms
 from firstfault.bench.traffic import Line, Traffic
 from firstfault.cli.bench_job import job
+from firstfault.cli.bench_rules import rules
 from firstfault.config.cluster import DEFAULT_GATEWAYS, MAX_GATEWAYS
 from firstfault.logs.classify import classify
 from firstfault.sim import lines
@@ -36,6 +37,7 @@ def bench() -> None:
 
 
 bench.add_command(job)
+bench.add_command(rules)
 
 
 @bench.command()
@@ -88,7 +90,7 @@ def ingest(
     """Send events to real coordinators over TLS, then read them all back."""
     seed = secrets.randbits(32) if seed is None else seed
     cores = len(os.sched_getaffinity(0))
-    drivers = drivers or 1 + max(min(cores // 2, hosts // 256), hosts // HOSTS_PER_DRIVER + 1)
+    drivers = drivers or 1 + max(min(cores * 5 // 8, hosts // 150), hosts // HOSTS_PER_DRIVER + 1)
     traffic = Traffic(seed, hosts, storms, rate, seconds, _storm_lines(seed))
     connections = 2 * int(coordinators) * (hosts + len(traffic.job.spares))
     click.echo(
@@ -121,7 +123,8 @@ def _show(result: ingest_bench.Result) -> None:
         "drivers behind, at worst": f"{1000 * result.driver_behind_s:.0f} ms",
         "gaps filled, after the load": f"{result.refill_s:.1f} s",
         "cores, one coordinator": ", ".join(f"{k} {v:.2f}" for k, v in result.cores.items()),
-        "memory, largest coordinator": f"{max(result.memory_mib.values()):.0f} MiB",
+        "memory, largest coordinator": f"{sum(result.memory_mib.values()):.0f} MiB: "
+        + ", ".join(f"{k} {v:.0f}" for k, v in result.memory_mib.items()),
         "disk, each coordinator": f"{result.disk_mib:.0f} MiB",
     }
     for label, text in rows.items():

@@ -7,15 +7,16 @@ or even empty, while `more` is true.
 
 import re
 import threading
+import zlib
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import Struct
 
-from firstfault.evidence.batch import BadBatch, Batch, unseal
+from firstfault.evidence.batch import MAX_UNPACKED_BYTES, Batch, unpack, unseal
 from firstfault.evidence.events import Event, Lane
 from firstfault.store.holdings import Holdings
 from firstfault.store.logfile import Record, scan
@@ -30,7 +31,9 @@ from firstfault.store.segments import (
 # One call's work, in units of about a microsecond.
 PAGE_BUDGET = 40_000
 BATCH_COST = 2
-UNPACK_COST = 10
+UNPACK_COST = 4
+BYTES_PER_COST = 1000  # of searching unpacked bytes
+HOST_BITS = 1 << 14
 
 _PLACE = re.compile(r"(urgent|bulk-[0-9]{1,3})((?:\.[0-9]{1,12}){4})")
 
@@ -73,6 +76,7 @@ class _Place(NamedTuple):
 class _Summary:
     offset: int = 0  # how far the segment has been counted
     sealed: bool = False  # a newer segment existed, so it has been counted in full
+    hosts: int = 0  # as `_host_bits` gives them
     counts: dict[int, dict[str, int]] = field(default_factory=dict)  # epoch -> "role/kind" -> n
 
 
@@ -128,10 +132,11 @@ class EvidenceReader:
     def page(self, query: Query, cursor: str = "", limit: int = 1000) -> Page:
         """Raises BadCursor."""
         places, search = _parse(cursor), _Search(query, limit)
+        hosts = _host_bits(query.hosts)
         for folder in self._folders(query.lane):
             place = places.get(folder, _Place())
             for number in segment_numbers(self._data / folder):
-                if number < place.segment or self._rules_out(folder, number, query):
+                if number < place.segment or self._rules_out(folder, number, query, hosts):
                     continue
                 place = place if number == place.segment else _Place(number)
                 for record in self._records(folder, number, place.offset):
@@ -153,16 +158,20 @@ class EvidenceReader:
 
     def _count(self, folder: str, number: int, summary: _Summary) -> None:
         for record in self._records(folder, number, summary.offset):
-            for batch in decode_group(record.body):
+            batches = decode_group(record.body)
+            summary.hosts |= _host_bits({batch.host for batch in batches})
+            for batch in batches:
                 counts = summary.counts.setdefault(batch.epoch, {})
                 for kind, count in batch.kinds.items():
                     counts[kind] = counts.get(kind, 0) + count
             summary.offset = record.end
 
-    def _rules_out(self, folder: str, number: int, query: Query) -> bool:
+    def _rules_out(self, folder: str, number: int, query: Query, hosts: int) -> bool:
         summary = self._summaries.get((folder, number))
         if summary is None or not summary.sealed:
             return False
+        if hosts and not hosts & summary.hosts:
+            return True
         return not any(
             query.epoch in (None, epoch) and query.wants_any(counts)
             for epoch, counts in summary.counts.items()
@@ -207,12 +216,27 @@ class _Search:
             return []
         if query.epoch not in (None, batch.epoch) or not query.wants_any(batch.kinds):
             return []
+        self._budget -= UNPACK_COST
         try:
+            if self._text and self._text.isascii():
+                raw = unpack(batch.payload, MAX_UNPACKED_BYTES)
+                self._budget -= len(raw) // BYTES_PER_COST
+                if self._text.encode() not in raw.lower():
+                    return []
             events = unseal(batch)
-        except BadBatch:
-            events = []  # bulk is stored unread, so one agent's garbage first shows here
-        self._budget -= UNPACK_COST + len(events)
+        except ValueError:
+            return []  # bulk is stored unread, so one agent's garbage first shows here
+        self._budget -= len(events)
         return events
+
+
+def _host_bits(hosts: Iterable[str]) -> int:
+    """A set in 2 KiB. Two that share no bit share no host."""
+    bits = bytearray(HOST_BITS // 8)
+    for host in hosts:
+        byte, bit = divmod(zlib.crc32(host.encode()) % HOST_BITS, 8)
+        bits[byte] |= 1 << bit
+    return int.from_bytes(bits)
 
 
 def _spell(places: dict[str, _Place]) -> str:
