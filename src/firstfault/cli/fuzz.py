@@ -3,9 +3,9 @@
 import os
 import signal
 import sys
-from collections.abc import Iterator
+from concurrent.futures import Future, as_completed
 from concurrent.futures.process import BrokenProcessPool, ProcessPoolExecutor
-from functools import partial
+from multiprocessing import active_children
 from pathlib import Path
 
 import click
@@ -49,18 +49,20 @@ def fuzz(mode: str, runs: int, seed: int, jobs: int | None, out: Path | None) ->
         except OSError as error:
             raise click.ClickException(f"cannot make {out}: {error.strerror}") from error
     workers = min(runs, jobs or len(os.sched_getaffinity(0)))
-    # Ctrl-C reaches the workers too, and should end them without a traceback.
-    pool = ProcessPoolExecutor(workers, None, signal.signal, (signal.SIGINT, signal.SIG_DFL))
+    others = set(active_children())
+    pool = ProcessPoolExecutor(workers, None, signal.signal, (signal.SIGINT, signal.SIG_IGN))
     try:
-        results = _with_progress(
-            mode, runs, pool.map(partial(trial, mode), range(seed, seed + runs))
-        )
+        results = _with_progress(mode, [pool.submit(trial, mode, seed + n) for n in range(runs)])
         failures = [result for result in results if result.violations]
-        shrunk = list(pool.map(partial(shrink, mode), failures[: MAX_LISTED if out else 1]))
+        chosen = failures[: MAX_LISTED if out else 1]
+        shrunk = [task.result() for task in [pool.submit(shrink, mode, each) for each in chosen]]
     except BrokenProcessPool as error:
         raise click.ClickException("a worker was killed; if for memory, lower --jobs") from error
     finally:
-        pool.shutdown(cancel_futures=True)
+        # After Ctrl-C, the runs in hand could take minutes.
+        for worker in set(active_children()) - others:
+            worker.terminate()
+        pool.shutdown()
     _list(failures)
     for tables, result in shrunk if out else ():
         Path(out or "", f"{tables['name']}.toml").write_text(_scenario_file(tables, result))
@@ -72,18 +74,18 @@ def fuzz(mode: str, runs: int, seed: int, jobs: int | None, out: Path | None) ->
     sys.exit(1 if failures else 0)
 
 
-def _with_progress(mode: str, runs: int, coming: Iterator[Result]) -> list[Result]:
+def _with_progress(mode: str, trials: list[Future[Result]]) -> list[Result]:
     columns = (*Progress.get_default_columns(), MofNCompleteColumn())
-    results, failed = [], 0
+    results, failed, runs = [], 0, len(trials)
     with Progress(*columns, console=Console(stderr=True), transient=True) as progress:
         task = progress.add_task(mode, total=runs)
-        for result in coming:
-            results.append(result)
+        for done in as_completed(trials):
+            results.append(result := done.result())
             failed += bool(result.violations)
             progress.update(task, advance=1, description=f"{mode}: {failed} failed")
             if not progress.console.is_terminal and len(results) % PLAIN_PROGRESS_RUNS == 0:
                 click.echo(f"{len(results):,} of {runs:,} runs, {failed:,} failed", err=True)
-    return results
+    return sorted(results, key=lambda result: result.seed)
 
 
 def _list(failures: list[Result]) -> None:
