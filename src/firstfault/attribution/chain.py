@@ -50,13 +50,22 @@ def _before_sitting_out(case: Case, claim: Claim) -> tuple[Case, Claim]:
     """The evidence in which the job last waited on a root that now sits out, if it does."""
     if any(map(case.facts.is_healing, claim.hosts)) and not _has_own_record(case, claim):
         for earlier in map(Case, map(bundles.decode, case.facts.bundle.pinned)):
-            silent = set(claim.hosts) <= earlier.facts.silences.keys()
-            idle = {position.rank for position in earlier.graph.idle}
-            ends = [rank for rank in claim.ends if silent or rank in idle]
+            ranks = [rank for host in claim.hosts for rank in earlier.facts.ranks_on(host)]
+            ends = [rank for rank in claim.ends or ranks if _was_an_end(earlier, claim, rank)]
             sinks = earlier.sinks_with(claim.hosts) if not claim.ends else []
             if sinks or not earlier.graph.blocking.isdisjoint(ends):
                 return earlier, replace(claim, ends=ends, sinks=sinks)
     return case, claim
+
+
+def _was_an_end(earlier: Case, claim: Claim, rank: int) -> bool:
+    """Whether the rank had stopped by then, and not behind another that is known to have."""
+    facts, node = earlier.facts, earlier.graph.node_of[rank]
+    position = facts.positions[rank]
+    if position is None or not facts.held(position):
+        return facts.host(rank) in facts.silences
+    ahead = (facts.positions[blocker] for blocker in node.blockers) if node else ()
+    return not any(other and facts.held(other) for other in ahead) and not (node and claim.ends)
 
 
 def _has_own_record(case: Case, claim: Claim) -> bool:

@@ -145,7 +145,9 @@ def no_root(case: Case) -> None:
 
 
 def _gave_up(case: Case, failed: Sequence[Position]) -> None:
-    if not any(map(case.facts.overdue, failed)):
+    hosts = case.facts.hosts(position.rank for position in failed)
+    paths_sound = all(_paths_answer(case, host) for host in hosts)
+    if not (paths_sound and any(map(case.facts.overdue, failed))):
         case.leads.append(Lead((), "ranks gave up on an operation that every member reached"))
         return
     case.claim(
@@ -189,6 +191,12 @@ def _entered(case: Case, waiter: Position, verb: str) -> Link:
 
 
 def _paths_answer(case: Case, host: str) -> bool:
-    facts = case.facts
-    results = (facts.probes.get(target, {}).get(host) for target in case.want_probe.get(host, ()))
-    return facts.bundle.final or all(probe and probe.result != "silent" for probe in results)
+    """Whether a probe, in either direction, got through to each host that this one waits with."""
+    probes = case.facts.probes
+    return case.facts.bundle.final or all(
+        any(
+            probe and probe.result != "silent"
+            for probe in (probes.get(peer, {}).get(host), probes.get(host, {}).get(peer))
+        )
+        for peer in case.want_probe.get(host, ())
+    )

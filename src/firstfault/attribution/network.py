@@ -119,6 +119,9 @@ def _ask_members_to_probe(case: Case, sink: Node) -> None:
         awaited = (rank for rank in waiter.awaits if 0 <= rank < facts.job.ranks)
         if targets := set(facts.hosts(awaited) if hinted else hosts) - {host}:
             case.want_probe.setdefault(host, set()).update(targets)
+            # A host that the coordinators cannot hear cannot be asked, so its peers probe it.
+            for target in targets if host in facts.silences else ():
+                case.want_probe.setdefault(target, set()).add(host)
 
 
 def _exchange_data(case: Case, ends: tuple[str, ...]) -> bool:

@@ -21,6 +21,7 @@ class Watch:
         self._state, self._roster = state, roster
         self._latest: dict[str, Event] = {}
         self._first_symptom: dict[str, Event] = {}  # in the latest view that a host logged one in
+        self._port_records: dict[str, Event] = {}
         self._faults: dict[str, dict[str, Event]] = {}  # host -> id -> event
         self.stalled: dict[str, None] = {}  # hosts with a rank that holds still
         self.cut_off: dict[str, None] = {}  # hosts with a port down, or a probe that fails
@@ -50,6 +51,8 @@ class Watch:
             first = self._first_symptom.get(host)
             if not (first and first.snapshot and first.snapshot.view >= snapshot.view):
                 self._first_symptom[host] = event
+        if event.kind == "port_down":
+            self._port_records[host] = event
         if not self._supersedes(event):
             return
         self._latest[host] = event
@@ -116,6 +119,9 @@ class Watch:
                 first = self._first_symptom.get(host, event)
                 if first.seq != event.seq and first.snapshot and first.snapshot.view >= regroup:
                     reports.append(first)
+                port = self._port_records.get(host, event)
+                if snapshot.port_down_s is not None and port.hlc < event.hlc:
+                    reports.append(port)
         for event in self._corroborated(reports, now_s):
             self._add_fault(event)
             reports.append(event)
