@@ -265,5 +265,5 @@ class Injector:
     def _lowest_healthy_twin(self, place: int) -> str:
         topology = self._topology
         twins = topology.twins(topology.ranks_at(place)[0])
-        healthy = (twin for twin in twins if topology.replica(twin) not in self._away)
-        return next((self._holders[topology.place(twin)] for twin in healthy), "")
+        twins.sort(key=lambda twin: topology.replica(twin) in self._away)
+        return self._holders[topology.place(twins[0])] if twins else ""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 from firstfault.rank import checkpoints
@@ -24,8 +25,7 @@ class Nature(Process):
         self._world = world
         self._armed: dict[str, Change] = {}  # faults that wait for a step phase
         self._last_act_s = 0.0
-        # A `raise` also meets ranks that start later, until the next full restart.
-        self.raises: list[tuple[Act, int, int]] = []  # with its epoch, and its step
+        self._job_wide: dict[str, tuple[Act, int, int]] = {}  # with its epoch, and its step
 
     @property
     def busy(self) -> bool:
@@ -42,6 +42,20 @@ class Nature(Process):
             else:
                 self._apply(change)
         self.recheck()
+
+    def awaiting(self, host: str, gpu: int, lineage: int) -> Iterator[tuple[Act, int]]:
+        """What a rank that starts now will suffer, and from which step.
+
+        Until the next full restart, a job-wide cause meets it at the same step as all the others.
+        """
+        steps = {}
+        for name, (act, epoch, step) in self._job_wide.items():
+            if lineage <= epoch:
+                steps[name] = step
+                if act.what == "raise":
+                    yield act, step
+        for act in self._world.physics.standing(host, gpu):
+            yield act, steps.get(act.fault.id, 0)
 
     def hold(self, host: Host) -> None:
         """Makes the host's rank stop at the phase that the first armed fault waits for."""
@@ -87,8 +101,8 @@ class Nature(Process):
             host.kernel.soon(host.kernel.tick)
         next_step = world.observer.next_step()
         for act in world.physics.apply(change):
-            if act.what == "raise" and act.on == change.targets[0]:
-                self.raises.append((act, change.epoch, next_step))
+            if isinstance(fault, faults.CommonCause):
+                self._job_wide.setdefault(fault.id, (act, change.epoch, next_step))
             if act.after_s:
                 self._last_act_s = max(self._last_act_s, world.scheduler.now_s + act.after_s)
                 self.after(act.after_s, self._act, act, next_step)

@@ -45,13 +45,10 @@ class RankProcess(Process):
 
     def boot(self) -> None:
         """Takes on whatever already ails this host."""
-        physics, now = self._world.physics, self._host.now()
-        self.carry_out(self.core.slow(physics.slowdown(self._host.name), now))
-        for act in physics.standing(self._host.name, self.gpu):
-            self.suffer(act, next_step=0)
-        for act, epoch, step in self._world.nature.raises:
-            if self.core.latest.lineage <= epoch:
-                self.suffer(act, step)
+        world, host = self._world, self._host
+        self.carry_out(self.core.slow(world.physics.slowdown(host.name), host.now()))
+        for act, step in world.nature.awaiting(host.name, self.gpu, self.core.latest.lineage):
+            self.suffer(act, step)
 
     def suffer(self, act: Act, next_step: int) -> None:
         if self.alive:
