@@ -48,9 +48,6 @@ class Client:
                 raise ValueError("the token has characters that no token has")
             self._headers["Authorization"] = f"Bearer {token}"
 
-    def close(self) -> None:
-        """Nothing is held between requests."""
-
     def status(self) -> models.Status:
         return self._get("/v1/status", models.Status)
 

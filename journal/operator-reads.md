@@ -1,0 +1,29 @@
+# Keeping operators' reads quick during a storm
+
+Operators look exactly when the coordinators are busiest, and their queries must not slow a verdict.
+
+## What failed
+
+The API runs in its own process and folds the ledger itself, so I expected it to be independent of the deciding process. It was not: each read first asked that process for its live view, and waited for the answer. In the first full-size run (3,072 hosts, all on one saturated 32-core machine) the five deciding processes sat at 100% CPU. One route failed after its 10 s wait, and `firstfault explain` timed out at every endpoint, although each API process held the verdict.
+
+| Option | Outcome |
+|---|---|
+| Wait for the live view and a majority barrier on every read | The failure above |
+| Never ask; serve the local fold | Not tried. A cut-off coordinator would answer "no incident" with full confidence |
+| Ask, wait at most 0.12 s, then answer from the last view and mark it stale | Chosen. The client prefers an unmarked answer, and warns when it has none |
+
+The deciding processes' overload was a bug of its own and was fixed there too, so later timings do not isolate this change. A test freezes the deciding side to pin it.
+
+## Where a command's time went
+
+With routes at a few milliseconds, `firstfault status` still took 0.45 s of CPU. A profile gave 0.15 s to importing httpx and httpcore (httpx imports its own command line, and rich with it) and 0.16 s to loading the configuration. During the storm the medians were 0.44 to 0.60 s. The client now uses `http.client`, which is enough for one request on one connection. Tables are aligned by hand for the same reason.
+
+`events --host` was the one command over a second (median 1.03 s, worst 1.42 s): it read every gateway's folder, 27 pages and 0.77 s of CPU. With a bitmask of hosts for each segment it is 2 pages and 0.04 s. A `--grep` that finds one line among 2.5 million fell from 19 s to 4.8 s by testing the bytes before decoding them. It still reads everything, and says so while it runs.
+
+## Clock order needs more than the bundle
+
+I first drew clock order from the verdict's bundle alone. For a fatal record, the commonest fault, that showed one host, because the verdict commits before anyone else's error arrives. Searching the store for each host's first error cost 1.3 s of CPU in one request. It is now a search that advances one bounded page for each request, on a route of its own, and the page draws everything else without waiting for it. Those errors are marked as later, since the verdict says nothing of them.
+
+## Tokens, not client certificates
+
+Agents use mutual TLS, and operators could have too. But a browser and Prometheus handle a header far more easily than a client certificate, and a browser offers a certificate or a cookie by itself, which is what makes cross-site requests work. A bearer token kept in the tab has no such ambient authority.
