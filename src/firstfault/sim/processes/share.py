@@ -19,7 +19,8 @@ from msgspec.structs import replace
 from firstfault.agent.setup import SHARED_MEMORY
 from firstfault.config.cluster import dump_config, load_config
 from firstfault.coordinator.process import allow_many_files, run_coordinator
-from firstfault.sim import faults
+from firstfault.logs.classify import classify
+from firstfault.sim import faults, lines
 from firstfault.sim import history as seen
 from firstfault.sim.injector import Arrival, Change
 from firstfault.sim.physics import Act, Physics
@@ -71,7 +72,7 @@ class Share:
             for name in layout.coordinators_of(machine)
         }
         allow_many_files()
-        import_module("firstfault.api.server")  # once here, rather than at each coordinator's start
+        _load_before_forking()
         memory = _memory_folder(folder, len(layout.hosts_of[machine]))
         self._setting = Setting(layout, self.config, folder, memory)
         self._nursery = Nursery(self._child, folder / LOG_NAME, memory)
@@ -255,6 +256,13 @@ class Share:
                 self._sink(seen.ReadBack(at_s, name, tuple(news)))
         processes = self.layout.rank_processes(self.machine)
         self._sink(seen.Finished(at_s, "processes", processes, self.layout.packing()))
+
+
+def _load_before_forking() -> None:
+    """What loads on first use would otherwise load in a thousand processes, at the first fault."""
+    import_module("firstfault.api.server")
+    for name in (*lines.KERNEL, *lines.RANK):
+        classify(lines.render(name, "host", 0.0))
 
 
 def _memory_folder(folder: Path, hosts: int) -> Path:
