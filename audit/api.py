@@ -1,0 +1,141 @@
+"""Calls to the HTTP API. Each notes when it was sent and what came back.
+
+A call with no answer, or with 503, may or may not have taken effect.
+"""
+
+import hashlib
+import random
+import time
+import uuid
+from typing import Any
+
+import httpx
+import msgspec
+
+from audit.history import History
+from audit.layout import replica_of
+
+TIMEOUT_S = 3.0
+STALE = "Firstfault-Stale"
+
+
+def sha(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()[:24]
+
+
+class Api:
+    def __init__(self, urls: dict[str, str], history: History) -> None:
+        self.nodes = list(urls)
+        self._urls, self._history = urls, history
+        self._http = httpx.Client(timeout=TIMEOUT_S, trust_env=False)
+        self._records: dict[str, dict[str, Any]] = {}
+
+    def close(self) -> None:
+        self._http.close()
+
+    def get(self, node: str, path: str, **query: Any) -> httpx.Response | None:
+        try:
+            response = self._http.get(self._urls[node] + path, params=query)
+        except httpx.TransportError:
+            return None
+        if response.status_code == 500:
+            self._history.note("trouble", text=f"{node} answered 500 to GET {path} {query}")
+        return response if response.status_code == 200 else None
+
+    def current(self, path: str) -> Any:
+        """An answer that a majority confirmed, or None."""
+        response = self.get(random.choice(self.nodes), path)
+        return response.json() if response and STALE not in response.headers else None
+
+    def _post(self, kind: str, node: str, path: str, body: dict[str, Any]) -> int:
+        sent_s, status, answer = time.time(), 0, None
+        try:
+            response = self._http.post(self._urls[node] + path, json=body)
+            status = response.status_code
+            answer = response.json() if status == 200 else response.text
+        except httpx.TransportError:
+            pass
+        self._history.note(
+            kind, node=node, path=path, sent_s=sent_s, body=body, status=status, answer=answer
+        )
+        return status
+
+    def post_lines(self, node: str, post_id: str, host: str, lines: list[str]) -> int:
+        return self._post("post", node, "/v1/events", {"id": post_id, "host": host, "lines": lines})
+
+    def act_once(self, node: str, verb: str, request_id: str, **fields: Any) -> int:
+        path = "/v1/recover" if verb == "recover" else f"/v1/actions/{verb}"
+        body = {"request_id": request_id, "actor": "audit", **fields}
+        return self._post("action", node, path, body)
+
+    def act(self, verb: str, patience_s: float = 120, **fields: Any) -> int:
+        """Retries under one id at any coordinator, and repeats a success once more."""
+        request_id, deadline_s = uuid.uuid4().hex, time.time() + patience_s
+        while time.time() < deadline_s:
+            status = self.act_once(random.choice(self.nodes), verb, request_id, **fields)
+            if status == 200:
+                self.act_once(random.choice(self.nodes), verb, request_id, **fields)
+            if status not in (0, 503):
+                return status
+            time.sleep(0.1)
+        return 0
+
+    def read_status(self, node: str) -> None:
+        sent_s = time.time()
+        if response := self.get(node, "/v1/status"):
+            slots, stale = response.json()["slot"], STALE in response.headers
+            self._history.note("status", node=node, sent_s=sent_s, slots=slots, stale=stale)
+
+    def read_ledger(self, node: str, since: int, final: bool = False) -> int | None:
+        """Returns the slot after the last one read. Each distinct value is noted once."""
+        sent_s = time.time()
+        if not (response := self.get(node, "/v1/ledger", since=since, wait_s=0)):
+            return None
+        values = [
+            bytes(v) for v in msgspec.msgpack.decode(response.content, type=list[msgspec.Raw])
+        ]
+        for value in values:
+            if sha(value) not in self._records:
+                entry = _decode(value)
+                self._history.note("value", sha=sha(value), entry=entry)
+                self._records[sha(value)] = entry["record"]
+        if values:
+            shas = [sha(value) for value in values]
+            self._history.note(
+                "ledger", node=node, sent_s=sent_s, since=since, shas=shas, final=final
+            )
+        return since + len(values)
+
+    def generation_of(self, rank: int) -> int:
+        """The latest epoch whose plan, as any client has read it, restarts this rank."""
+        records = list(self._records.values())
+        job = next(record["job"] for record in records if record["type"] == "Begin")
+        plans = [record["plan"] for record in records if record.get("plan")]
+        replica = replica_of(job, rank)
+        return max((p["epoch"] for p in plans if replica in p["replicas"] + p["parked"]), default=0)
+
+    def read_incident(self, node: str, number: int) -> bytes | None:
+        """Notes the verdict and the plan, and returns the bundle."""
+        path = f"/v1/incidents/{number}"
+        answers = [self.get(node, path + part) for part in ("", "/verdict", "/bundle")]
+        detail, verdict, bundle = answers
+        if not (detail and verdict and bundle):
+            return None
+        self._history.note(
+            "incident",
+            node=node,
+            number=number,
+            verdict=verdict.content.decode(),
+            bundle=sha(bundle.content),
+            plan=detail.json().get("plan"),
+        )
+        return bundle.content
+
+
+def _decode(value: bytes) -> dict[str, Any]:
+    entry = msgspec.msgpack.decode(value)
+    if isinstance(entry, bytes):
+        entry = msgspec.msgpack.decode(entry)
+    if "bundle" in entry["record"]:
+        entry["record"]["bundle"] = sha(entry["record"]["bundle"])
+    return entry

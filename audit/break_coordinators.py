@@ -1,0 +1,115 @@
+"""Failures of coordinators, one episode at a time.
+
+The promises allow a minority of damaged disks at once, so an episode that damages one ends only
+when it is repaired. Other episodes may begin while the last one's victims are still catching up.
+"""
+
+import random
+import signal
+import time
+from collections.abc import Callable
+
+from audit import disks
+from audit.world import World
+
+Undo = Callable[[], None]
+CUTS = ("isolate", "deaf", "mute", "split")
+# Signals and cuts take a moment to land.
+MARGIN_S = 0.3
+
+
+def episode(world: World, rng: random.Random) -> None:
+    rng.choices((minority, outage, recover), (8, 2, 1))[0](world, rng)
+
+
+def minority(world: World, rng: random.Random) -> None:
+    nodes = world.cluster.coordinators
+    # The first in the list proposes, so it is hit more often.
+    victims = sorted(set(rng.choices([nodes[0], *nodes], k=len(nodes) // 2)))
+    hows = {
+        node: rng.choice(("damage",) * 4 + ("intact",) * 2 + ("pause", *CUTS)) for node in victims
+    }
+    undos = [_break(world, node, how, rng) for node, how in hows.items()]
+    time.sleep(rng.uniform(0.2, 2.5))
+    for undo in undos:
+        undo()
+    for node, how in hows.items():
+        if how in ("damage", "intact"):
+            _await_repair(world, node)
+
+
+def outage(world: World, rng: random.Random) -> None:
+    """Takes away the majority, up to everyone, with at most a minority of disks damaged."""
+    nodes = world.cluster.coordinators
+    victims = rng.sample(nodes, rng.randint(len(nodes) // 2 + 1, len(nodes)))
+    kinds = ("intact", "pause", "isolate")
+    hows = [
+        rng.choice(("damage", *kinds) if n < len(nodes) // 2 else kinds)
+        for n in range(len(victims))
+    ]
+    undos = [_break(world, node, how, rng) for node, how in zip(victims, hows, strict=True)]
+    _hold_outage(world, rng)
+    for undo in rng.sample(undos, len(undos)):
+        undo()
+        time.sleep(rng.random() / 2)
+    for node in nodes:
+        _await_repair(world, node)
+
+
+def recover(world: World, rng: random.Random) -> None:
+    """All die with intact disks. A bare majority returns, waits, and is told to go on."""
+    nodes = rng.sample(world.cluster.coordinators, len(world.cluster.coordinators))
+    undos = [_break(world, node, "intact", rng) for node in nodes]
+    majority = len(nodes) // 2 + 1
+    for undo in undos[:majority]:
+        undo()
+    _hold_outage(world, rng)
+    for node in nodes[:majority]:
+        world.wait(f"{node} to answer", lambda node=node: world.api.get(node, "/v1/status"))
+    # An attempt whose answer was lost may have worked, and the next is then refused.
+    world.wait(
+        "recover to take effect",
+        lambda: world.api.act("recover") == 200 or world.api.get(nodes[0], "/healthz"),
+    )
+    time.sleep(rng.uniform(0.5, 2))
+    for undo in undos[majority:]:
+        undo()
+    for node in nodes:
+        _await_repair(world, node)
+
+
+def _hold_outage(world: World, rng: random.Random) -> None:
+    time.sleep(MARGIN_S)
+    from_s = time.time()
+    time.sleep(rng.uniform(2, 2.5 if world.short else 6))
+    world.history.note("outage", from_s=from_s)
+
+
+def _await_repair(world: World, node: str) -> None:
+    world.wait(f"{node} to catch up", lambda: world.repaired(node))
+
+
+def _break(world: World, node: str, how: str, rng: random.Random) -> Undo:
+    cluster = world.cluster
+    if how == "damage":
+        how = rng.choice(disks.possible(cluster.disk(node)))
+    if how in CUTS:
+        world.failure(f"coordinator cut, {how}", node)
+        ways = _ways(world, node, how)
+        cluster.network.cuts |= ways
+        return lambda: cluster.network.cuts.difference_update(ways)
+    if how == "pause":
+        world.failure("coordinator paused", node)
+        cluster.send(node, signal.SIGSTOP)
+        return lambda: cluster.send(node, signal.SIGCONT)
+    world.failure(f"coordinator killed, disk {how}", node)
+    cluster.kill(node)
+    disks.damage(cluster.disk(node), how, rng)
+    return lambda: cluster.start(node)
+
+
+def _ways(world: World, node: str, how: str) -> set[tuple[str, str]]:
+    """`split` leaves its hosts in touch. `deaf` and `mute` are one-way."""
+    others = world.cluster.coordinators + ([] if how == "split" else world.cluster.hosts)
+    inward = {(other, node) for other in others if how != "mute"}
+    return inward | {(node, other) for other in others if how != "deaf"}

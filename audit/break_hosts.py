@@ -1,0 +1,129 @@
+"""Failures of hosts, ranks and agents.
+
+A host is blameworthy from its fault until the job is whole again. Dead agents, management cuts
+and floods stop no training, so they make nobody blameworthy.
+"""
+
+import random
+import signal
+import time
+import uuid
+from collections.abc import Callable
+
+from audit.ranks import Rank
+from audit.world import World
+
+FATAL = "NVRM: Xid (PCI:0000:3b:00): 79, pid=0, GPU has fallen off the bus."
+QUICK = ("gpu fatal", "fatal record from a monitor", "rank killed")
+SLOW = ("rank hung", "host frozen, then a zombie", "host dead")
+ZOMBIE_S = 3
+
+
+def episode(world: World, rng: random.Random) -> None:
+    """One fault or one operator's restart, and often a second fault during the recovery."""
+    hit: list[str] = []
+    endings = []
+    if not world.short and rng.random() < 0.15:
+        _operator_restart(world, rng)
+    else:
+        endings.append(_strike(world, rng, hit))
+    if not world.short and rng.random() < 0.5:
+        time.sleep(rng.choice((0, 0.1, 1, 2, 4, 6)))
+        endings.append(_strike(world, rng, hit))
+    for ending in endings:
+        ending()
+    world.wait(f"the job to be whole after faults on {hit}", lambda: _release_all(world))
+    world.history.note("whole")
+
+
+def disturb(world: World, rng: random.Random) -> None:
+    cluster = world.cluster
+    host = rng.choice(cluster.hosts)
+    time.sleep(rng.uniform(1, 4))
+    if rng.random() < 0.25:
+        world.failure("host cut from the coordinators", host)
+        ways = {way for c in cluster.coordinators for way in ((host, c), (c, host))}
+        cluster.network.cuts |= ways
+        time.sleep(rng.choice((1, 2) if world.short else (1, 3, 13)))
+        cluster.network.cuts -= ways
+    elif world.agent_locks[host].acquire(blocking=False):
+        world.failure("agent killed", host)
+        cluster.kill(host)
+        time.sleep(rng.uniform(0, 2))
+        cluster.start(host)
+        world.agent_locks[host].release()
+
+
+def _operator_restart(world: World, rng: random.Random) -> None:
+    if rng.random() < 0.5:
+        world.api.act("restart", reason="audit")
+    else:
+        world.api.act("evict", hosts=[rng.choice(world.ranks.live()).host], reason="audit")
+
+
+def _strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], None]:
+    """Injects a fault, and returns what waits for its plan and then mends the host."""
+    if not (candidates := [r for r in world.ranks.live() if r.host not in hit]):
+        return lambda: None
+    rank = rng.choice(candidates)
+    how = rng.choice(QUICK if world.short else QUICK + SLOW)
+    hit.append(rank.host)
+    world.burst.set()
+    if how.startswith("host"):
+        return _freeze(world, rank, how)
+    world.failure(how, rank.host, blameworthy=True)
+    if how == "gpu fatal":
+        world.cluster.log(rank.host, [FATAL])
+    if how != "fatal record from a monitor":
+        rank.send(signal.SIGSTOP if how == "rank hung" else signal.SIGKILL)
+    else:
+        # The ranks are left running: a kill before a delayed post would be a second fault.
+        post_id, api = uuid.uuid4().hex, world.api
+        world.wait(
+            "a fatal record to be acknowledged",
+            lambda: api.post_lines(rng.choice(api.nodes), post_id, rank.host, [FATAL]) == 200,
+        )
+    return lambda: _await_plan(world, rank)
+
+
+def _freeze(world: World, rank: Rank, how: str) -> Callable[[], None]:
+    cluster, host = world.cluster, rank.host
+    world.agent_locks[host].acquire()
+    world.failure(how, host, blameworthy=True)
+    cluster.send(host, signal.SIGSTOP)
+    frozen = world.ranks.live(host)
+    for each in frozen:
+        each.send(signal.SIGSTOP)
+
+    def thaw() -> None:
+        _await_plan(world, rank)
+        if how == "host dead":
+            for each in frozen:
+                each.send(signal.SIGKILL)
+            cluster.kill(host)
+            cluster.start(host)
+        else:
+            # The ranks wake first, with no agent to tell them of the plan or to kill them.
+            for each in frozen:
+                world.history.note("zombie", **each.fields())
+                each.send(signal.SIGCONT)
+            time.sleep(ZOMBIE_S)
+            cluster.send(host, signal.SIGCONT)
+        world.agent_locks[host].release()
+
+    return thaw
+
+
+def _await_plan(world: World, rank: Rank) -> None:
+    world.wait(
+        f"a plan that replaces rank {rank.rank} of generation {rank.generation} on {rank.host}",
+        lambda: world.api.generation_of(rank.rank) > rank.generation,
+    )
+
+
+def _release_all(world: World) -> bool:
+    """Returns repaired hosts to the pool, and says whether the job is whole."""
+    if (status := world.api.current("/v1/status")) and status["aside"]:
+        world.api.act("release", hosts=[row["host"] for row in status["aside"]])
+        return False
+    return bool(status) and world.job_is_whole()

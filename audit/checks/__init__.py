@@ -1,0 +1,49 @@
+"""Judges a history. Each check is a pure function that yields what is wrong."""
+
+import collections
+from collections.abc import Callable, Iterator
+
+from audit.checks import blame, evidence, fencing, ledger, plans, progress
+from audit.checks.record import Record
+from audit.history import Note
+
+CHECKS: tuple[Callable[[Record], Iterator[str]], ...] = (
+    evidence.durability,
+    evidence.delivery,
+    blame.innocence,
+    blame.once,
+    blame.replay,
+    ledger.agreement,
+    ledger.freshness,
+    ledger.actions,
+    ledger.quorum,
+    plans.epochs,
+    plans.scope,
+    plans.escalation,
+    plans.places,
+    plans.paused,
+    fencing.starts,
+    fencing.fencing,
+    fencing.state,
+    progress.completion,
+    progress.traffic,
+)
+
+
+def violations(notes: list[Note]) -> list[str]:
+    """Each begins with its check's name."""
+    record = Record(notes)
+    return [
+        f"{check.__name__}: {text}" for check in CHECKS for text in dict.fromkeys(check(record))
+    ]
+
+
+def counts(notes: list[Note]) -> collections.Counter[str]:
+    record = Record(notes)
+    total = collections.Counter(progress.volumes(record))
+    total.update(f"failures: {note['what']}" for note in record.of("failure"))
+    total.update(f"plans: {e.plan['scope']}, {e.plan['trigger']}" for e in record.planned)
+    total.update(f"verdicts: {entry.record['verdict']['outcome']}" for entry in record.rulings)
+    total["majority outages"] = len(record.of("outage"))
+    total["zombie ranks"] = len(record.of("zombie"))
+    return total

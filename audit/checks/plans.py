@@ -1,0 +1,107 @@
+"""Promises 3 and 4: one plan an epoch, which touches only what depends on its roots."""
+
+import collections
+from collections.abc import Iterator
+
+from audit.checks.record import Entry, Record
+from audit.layout import replicas_at
+
+
+def _verdicts(record: Record, entry: Entry) -> list[dict]:
+    rulings = filter(None, map(record.incidents.get, entry.plan["incidents"]))
+    return [ruling.record["verdict"] for ruling in rulings if ruling.slot <= entry.slot]
+
+
+def _dependents(record: Record, entry: Entry) -> set[int]:
+    """The replicas with a rank on a host that the plan's verdicts, or its eviction, name."""
+    roots = {host for verdict in _verdicts(record, entry) for host in verdict["hosts"]}
+    roots.update(entry.record.get("hosts", ()))
+    held = [place for place, host in enumerate(entry.before) if host in roots]
+    return {replica for place in held for replica in replicas_at(record.job, place)}
+
+
+def _walk(record: Record) -> Iterator[tuple[Entry, set[int], set[int]]]:
+    """Each plan, with the replicas that were parked, and healing, just before it."""
+    parked: set[int] = set()
+    healing: set[int] = set()
+    for entry in record.entries:
+        if entry.record["type"] == "Healed":
+            healing = healing - set(entry.record["replicas"])
+        elif plan := entry.plan:
+            yield entry, parked, healing
+            parked = parked - set(plan["replicas"]) | set(plan["parked"])
+            healing = (healing | set(plan["replicas"])) - parked
+
+
+def epochs(record: Record) -> Iterator[str]:
+    for expected, entry in enumerate(record.planned, 1):
+        if entry.plan["epoch"] != expected:
+            yield f"plan number {expected}, in slot {entry.slot}, opens epoch {entry.plan['epoch']}"
+    answered = collections.Counter(n for entry in record.planned for n in entry.plan["incidents"])
+    yield from (f"incident {number} has {n} plans" for number, n in answered.items() if n > 1)
+    committed = {entry.plan["epoch"]: entry.plan for entry in record.planned}
+    for read in record.of("incident"):
+        if read["plan"] and read["plan"] != committed.get(read["plan"]["epoch"]):
+            yield f"{read['node']} served another plan for epoch {read['plan']['epoch']}"
+
+
+def scope(record: Record) -> Iterator[str]:
+    for entry, parked, healing in _walk(record):
+        plan = entry.plan
+        if plan["scope"] == "full":
+            continue
+        needed = _dependents(record, entry)
+        allowed = {"refill": parked, "stalled_healing": healing}.get(plan["trigger"], needed)
+        touched = set(plan["replicas"]) | set(plan["parked"]) - parked
+        moved = {r for place in plan["moves"] for r in replicas_at(record.job, int(place))}
+        if extra := (touched | moved - parked) - allowed:
+            yield f"epoch {plan['epoch']} touches replicas {sorted(extra)}, which depend on no root"
+        if left := needed - touched - parked:
+            yield f"epoch {plan['epoch']} leaves replicas {sorted(left)} running on a root"
+
+
+def escalation(record: Record) -> Iterator[str]:
+    """A full restart has a reason, and the reason is true."""
+    asked = [note["body"]["request_id"] for note in record.of("action")]
+    for entry, parked, healing in _walk(record):
+        plan, everyone = entry.plan, set(range(record.job["dp"]))
+        if plan["scope"] != "full":
+            continue
+        others = everyone - _dependents(record, entry)
+        true = {
+            "operator": entry.request_id.endswith(tuple(asked)),
+            "closure_is_whole_job": not others,
+            "no_live_holder": not others - parked - healing,
+            "below_min_replicas": len(others - parked - healing) < record.job["min_replicas"],
+            "no_root": any(v["outcome"] == "unattributed" for v in _verdicts(record, entry)),
+        }
+        if not plan["reason"] or not true.get(plan["escalation"]):
+            yield f"epoch {plan['epoch']} restarts everything without cause: {plan['escalation']}"
+
+
+def places(record: Record) -> Iterator[str]:
+    """No host holds two places, and none with broken hardware gets one until it is released."""
+    aside: set[str] = set()
+    for entry in record.entries:
+        if entry.record["type"] == "Release":
+            aside -= set(entry.record["hosts"])
+        for finding in entry.record.get("verdict", {}).get("findings", ()):
+            if finding["rule"] == "fatal_record" and not finding["sound_hardware"]:
+                aside.update(finding["hosts"])
+        if not entry.plan:
+            continue
+        restarted = set(entry.plan["replicas"]) - set(entry.plan["parked"])
+        for place, host in enumerate(entry.after):
+            if host and entry.after.count(host) > 1:
+                yield f"{host} holds two places in epoch {entry.plan['epoch']}"
+            if host in aside and replicas_at(record.job, place) & restarted:
+                yield f"epoch {entry.plan['epoch']} starts ranks on {host}, which is quarantined"
+
+
+def paused(record: Record) -> Iterator[str]:
+    """While plans are paused, only an operator makes one."""
+    held = False
+    for entry in record.entries:
+        held = {"Pause": True, "Resume": False}.get(entry.record["type"], held)
+        if held and entry.plan and entry.plan["trigger"] not in ("operator", "eviction"):
+            yield f"epoch {entry.plan['epoch']} opened while plans were paused"

@@ -1,0 +1,59 @@
+"""A history, and the ledger that its reads add up to, with the job's state at each slot."""
+
+import itertools
+from dataclasses import dataclass
+from typing import Any
+
+from audit import history
+from audit.history import Note
+
+
+@dataclass(frozen=True)
+class Entry:
+    slot: int
+    at_s: float
+    request_id: str
+    record: dict[str, Any]
+    before: list[str]
+    """Each place's holder before this entry."""
+    after: list[str]
+
+    @property
+    def plan(self) -> dict[str, Any]:
+        return self.record.get("plan") or {}
+
+
+class Record:
+    def __init__(self, notes: list[Note]) -> None:
+        self._notes = notes
+        self.values = {note["sha"]: note["entry"] for note in self.of("value")}
+        self.shas: dict[int, str] = {}
+        for read in self.of("ledger"):
+            for slot, sha in enumerate(read["shas"], read["since"]):
+                self.shas.setdefault(slot, sha)
+        self.job: dict[str, Any] = {}
+        self.entries = self._fold()
+        self.planned = [entry for entry in self.entries if entry.plan]
+        self.rulings = [entry for entry in self.entries if entry.record["type"] == "Ruling"]
+        self.incidents = dict(enumerate(self.rulings, 1))
+
+    def of(self, *kinds: str) -> list[Note]:
+        return history.of(self._notes, *kinds)
+
+    def succeeded(self, *kinds: str) -> list[Note]:
+        return [note for note in self.of(*kinds) if note["status"] == 200]
+
+    def _fold(self) -> list[Entry]:
+        entries, holders = [], []
+        for slot in itertools.takewhile(self.shas.__contains__, itertools.count()):
+            value = self.values[self.shas[slot]]
+            record = value["record"]
+            if record["type"] == "Begin":
+                self.job, holders = record["job"], record["job"]["hosts"]
+            after = list(holders)
+            for place, host in (record.get("plan") or record).get("moves", {}).items():
+                after[int(place)] = host
+            at_s = value["wall_ns"] / 1e9
+            entries.append(Entry(slot, at_s, value["request_id"], record, holders, after))
+            holders = after
+        return entries

@@ -1,0 +1,48 @@
+"""The clusters that are audited, and their configuration files."""
+
+import json
+from dataclasses import dataclass
+from typing import Any
+
+
+@dataclass(frozen=True)
+class Shape:
+    name: str
+    coordinators: int
+    pp: int
+    dp: int
+    spares: int
+    ranks_per_host: int = 1
+    layout: str = "replica_major"
+    swap: str = "replica"
+    sit_out: bool = False
+
+    @property
+    def hosts(self) -> list[str]:
+        return [f"h{n}" for n in range(self.pp * self.dp // self.ranks_per_host)]
+
+    @property
+    def spare_hosts(self) -> list[str]:
+        return [f"spare{n}" for n in range(self.spares)]
+
+    def tables(self) -> dict[str, dict[str, Any]]:
+        job = {key: getattr(self, key) for key in ("pp", "dp", "ranks_per_host", "layout")}
+        return {
+            "job": {**job, "hosts": self.hosts, "spares": self.spare_hosts},
+            # Generous, so that a busy machine is not itself a fault.
+            "timing": {"step_s": 1, "collective_timeout_s": 10, "resync_s": 20},
+            "policy": {"swap": self.swap, "sit_out": self.sit_out, "max_full_restarts": 100},
+        }
+
+
+FULL = (
+    Shape("plain", coordinators=5, pp=2, dp=3, spares=3),
+    Shape("shared-hosts", 5, pp=2, dp=4, spares=2, ranks_per_host=2, layout="stage_major"),
+    Shape("one-spare", 3, pp=2, dp=3, spares=1, swap="root", sit_out=True),
+)
+SHORT = Shape("short", coordinators=3, pp=1, dp=2, spares=1)
+
+
+def table(header: str, values: dict[str, Any]) -> str:
+    """TOML for strings, numbers, booleans and arrays, which JSON writes alike."""
+    return header + "\n" + "".join(f"{key} = {json.dumps(v)}\n" for key, v in values.items())

@@ -1,0 +1,102 @@
+"""Each of the audit's checks fails on a history with one lie in it."""
+
+import pytest
+
+from audit import checks
+from tests.audit import sound
+
+
+class Doctor:
+    def __init__(self):
+        self.notes = sound.history()
+
+    def last(self, kind):
+        return [note for note in self.notes if note["kind"] == kind][-1]
+
+    def change(self, kind, **fields):
+        self.last(kind).update(fields)
+
+    def add(self, kind, **fields):
+        self.notes.append(self.last(kind) | fields)
+
+    def drop(self, kind):
+        self.notes = [note for note in self.notes if note["kind"] != kind]
+
+    def entry(self, slot):
+        return next(note["entry"] for note in self.notes if note.get("sha") == f"s{slot}")
+
+    def plan(self, slot, **fields):
+        self.entry(slot)["record"]["plan"].update(fields)
+
+
+OLD_RANK = {"host": "h0", "rank": 0, "generation": 0}
+SECOND_ANSWER = {"scope": "partial", "trigger": "failure", "incidents": [1]}
+LIES = {
+    "durability: lost": lambda d: d.last("stored")["events"].pop("h1/a/b3"),
+    "durability: changed": lambda d: d.last("stored")["events"].update({"h1/a/b3": ["other"]}),
+    "durability: doubled": lambda d: d.last("stored")["events"]["h1/a/b3"].append("line 3"),
+    "durability: acknowledged as": lambda d: d.last("post")["answer"]["events"].reverse(),
+    "delivery: lacks 1 storm": lambda d: d.change("stored", storm_missing=[7]),
+    "innocence: had no fault": lambda d: d.change("failure", target="h1"),
+    "innocence: names ['h0']": lambda d: d.change("failure", at_s=11.5),
+    "innocence: which had no": lambda d: d.change("failure", blameworthy=False),
+    "innocence: incident 1 names": lambda d: d.change("whole", at_s=10.5),
+    "innocence: is attributed, with hosts []": lambda d: d.entry(2)["record"]["verdict"].update(
+        hosts=[]
+    ),
+    "once: epochs [1, 2]": lambda d: d.plan(4, **SECOND_ANSWER),
+    "replay: other bytes": lambda d: d.change("replay", output=d.last("replay")["output"] + " "),
+    "replay: not the ledger's": lambda d: d.change("incident", bundle="other"),
+    "replay: could not be replayed": lambda d: d.drop("replay"),
+    "agreement: slot 2 is": lambda d: d.add("ledger", since=2, shas=["s3"], final=False),
+    "agreement: ends with 4 slots": lambda d: d.last("ledger")["shas"].pop(),
+    "freshness: went back": lambda d: d.change("status", slots=4),
+    "actions: something else": lambda d: d.last("action")["answer"]["entry"].update(slot=3),
+    "actions: in 2 slots": lambda d: d.entry(3).update(request_id="restart/r"),
+    "quorum: a request": lambda d: d.change("action", sent_s=21, at_s=22),
+    "quorum: a post": lambda d: d.change("outage", from_s=2, at_s=3.2),
+    "quorum: a read": lambda d: d.change("status", sent_s=21, at_s=22),
+    "quorum: an entry": lambda d: d.change("outage", from_s=10.5, at_s=11.8),
+    "epochs: opens epoch 1": lambda d: d.plan(4, epoch=1),
+    "epochs: has 2 plans": lambda d: d.plan(4, **SECOND_ANSWER),
+    "epochs: another plan": lambda d: d.last("incident")["plan"].update(moves={}),
+    "scope: touches replicas [1]": lambda d: d.plan(2, replicas=[0, 1]),
+    "scope: depend on no root": lambda d: d.plan(2, moves={"0": "spare0", "1": "spare1"}),
+    "scope: running on a root": lambda d: d.plan(2, replicas=[]),
+    "escalation: None": lambda d: d.plan(4, escalation=None),
+    "escalation: operator": lambda d: d.plan(4, reason=""),
+    "escalation: no_live_holder": lambda d: d.plan(4, escalation="no_live_holder"),
+    "places: spare0 holds two": lambda d: d.plan(4, moves={"1": "spare0"}),
+    "places: quarantined": lambda d: d.plan(4, moves={"1": "h0"}),
+    "paused: epoch 1": lambda d: d.entry(1).update(record={"type": "Pause"}),
+    "starts: twice": lambda d: d.add("rank_start"),
+    "starts: no plan": lambda d: d.add("rank_start", generation=1),
+    "starts: does not hold": lambda d: d.change("rank_start", host="h0"),
+    "fencing: step 3 in epoch 1": lambda d: d.add("step", step=3, batches=6, epoch=1, **OLD_RANK),
+    "fencing: step 4 in epoch 0": lambda d: d.add("step", step=4, batches=8, epoch=0, **OLD_RANK),
+    "state: forked": lambda d: d.change("step", batches=1),
+    "state: twins": lambda d: d.change("digest", state=["1", "other"]),
+    "completion: waited": lambda d: d.notes.append({"kind": "stuck", "text": "waited"}),
+    "completion: did not become whole": lambda d: d.drop("finished"),
+    "completion: answered 500": lambda d: d.change("post", status=500),
+    "traffic: events posted": lambda d: d.drop("post"),
+    "traffic: only 1 failures": lambda d: d.change("goal", failures=500),
+    "traffic: not read back": lambda d: d.drop("stored"),
+}
+
+
+def test_a_sound_history_has_no_violation():
+    assert checks.violations(sound.history()) == []
+
+
+@pytest.mark.parametrize("lie", LIES)
+def test_a_lie_is_caught_by_its_check(lie):
+    doctor = Doctor()
+    LIES[lie](doctor)
+    check, words = lie.split(": ")
+    found = checks.violations(doctor.notes)
+    assert any(text.startswith(f"{check}: ") and words in text for text in found), found
+
+
+def test_every_check_has_a_lie():
+    assert {lie.split(":")[0] for lie in LIES} == {check.__name__ for check in checks.CHECKS}
