@@ -1,0 +1,22 @@
+# How coordinators fill each other's gaps
+
+**Problem.** An agent stops resending once a majority has a batch, so the rest must get it from peers. A coordinator may have missed one batch, or a day's worth, and a gateway stores 8,000 batches a second.
+
+These options were compared on paper; only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Agents resend until all have acknowledged | One dead coordinator fills 3,072 spools. It also cannot repair a disk that is lost later |
+| Each coordinator follows every peer's log of headers | Four more messages' worth of work for each batch, all the time, to find gaps that are rare |
+| An index from each batch to its place on disk | 30,000 entries a second in a storm, in memory or in a second file to keep consistent |
+| Exchange runs of sequence numbers, then scan pages from the newest | The summary is one pair of numbers for each agent, whatever the traffic. It is state, not a stream, so losing a message costs nothing. It needs no index, and a recent gap costs one page |
+
+The price is that a gap of one old batch scans every newer file once.
+
+**Details that the tests hold** (`tests/store/test_core.py`).
+
+- Batches still on their way from agents look like gaps, so a store waits a second after an offer before it asks.
+- A peer's retention can drop part of what it offered, and catching up must still end. So a pass that reaches the oldest page counts as complete. That is safe only if no page was skipped: each answer names its pass and page, and a failed write restarts the pass.
+- An ack carries the lives known when it is sent, not when its batch arrived. A peer that catches up from us copies only what is synced, so a batch that syncs just afterwards must reveal that peer's new life to the agent.
+
+**Gateways** take hosts by a hash of the name, each on a port of its own, rather than sharing a port with `SO_REUSEPORT`. A resend then always meets the process that holds the original, and gateway n fills only from gateway n. The price is that a data folder keeps its number of gateways.
