@@ -35,7 +35,8 @@ clock. Options:
 Of the failures in the first batches, more were the simulator's than the system's:
 
 - A job-wide `raise` during a restart met only the ranks that existed at that instant, so one host
-  threw alone and was rightly blamed. It now meets later ranks too.
+  threw alone and was rightly blamed. A storage stall likewise stopped late starters a step before
+  the rest. Both now meet every rank at one step.
 - `stale_rejoin` fired on a host whose ranks had not been replaced, so its forged fault was a
   believable lie from a host in good standing. Only fenced ranks are zombies now.
 - Drawing a dead path looped for ever on a job in which no two hosts talk directly.
@@ -43,7 +44,8 @@ Of the failures in the first batches, more were the simulator's than the system'
 
 The system's, in the same batches: a rank that hung while a full restart loaded was never named, so
 the job restarted again and again; and the checkpoint store took a zombie's write when the one rank
-that showed it new views was dead. Both are in `tests/virtual/test_regressions.py`.
+that showed it new views was dead. A later batch found a refill that moved a host from under a
+replica which it did not restart. All three are in `tests/virtual/test_regressions.py`.
 
 ## Speed
 

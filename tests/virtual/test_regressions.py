@@ -22,3 +22,17 @@ def test_the_checkpoint_store_fences_a_zombie_although_its_usual_writer_is_dead(
         expect={"final_replicas": 4},
     )
     assert outcome_of(scenario).violations == []
+
+
+def test_a_refill_does_not_move_a_host_from_under_a_replica_that_it_leaves_running():
+    shape = {"tp": 1, "pp": 4, "dp": 3, "ranks_per_host": 2, "layout": "stage_major"}
+    scenario = scene(
+        fault("switch_down", "h4", "h5", at_s=2.259),
+        fault("host_freeze", "h1", on="plan", of="switch_down", delay_s=2.559),
+        job={**shape, "spares": 1, "spare_arrivals": [{"at_s": 15.163, "count": 7}]},
+        timing={"step_s": 1.0, "collective_timeout_s": 4.0, "resync_s": 3.0},
+        policy={"swap": "root"},
+        duration_s=60,
+        expect={"final_replicas": 3},
+    )
+    assert outcome_of(scenario).violations == []
