@@ -72,7 +72,7 @@ def job(
     write: Path | None,
     report: Path | None,
 ) -> None:
-    """Break a running job again and again, and time each verdict and recovery."""
+    """Break a running job again and again, over TLS, and time each recovery."""
     if report and not out:
         raise click.UsageError("--report needs --out, the folder of the finished run.")
     with plain_errors():
@@ -89,7 +89,8 @@ def job(
             return
         click.echo(f"{len(kinds) * each} faults over {scenario.duration_s:.0f} s; seed {seed}")
         with tempfile.TemporaryDirectory(prefix="firstfault-bench-", dir=".") as scratch:
-            observed = run.run(layout.on_this_machine(scenario, packs), out or Path(scratch))
+            here = layout.on_this_machine(scenario, packs)
+            observed = run.run(here, out or Path(scratch), tls=True)
         if out:
             outcome.write(scenario, observed, out)
         _show(scenario, observed)

@@ -16,6 +16,7 @@ from firstfault.sim.history import History
 from firstfault.sim.processes import layout, span
 from firstfault.sim.processes import run as processes
 from firstfault.sim.processes.director import RunFailed
+from firstfault.sim.processes.keys import write_keys
 from firstfault.sim.virtual import run as virtual
 from firstfault.wire.peers import Address
 
@@ -40,7 +41,8 @@ sim.add_command(fuzz)
     type=click.IntRange(0, 4096),
     help="Pack ranks into this many processes, and agents too; 0 never packs. [default: what fits]",
 )
-def run(path: Path, out: Path, in_virtual_time: bool, packs: int | None) -> None:
+@click.option("--tls", is_flag=True, help="Encrypt every connection, as a real cluster does.")
+def run(path: Path, out: Path, in_virtual_time: bool, packs: int | None, tls: bool) -> None:
     """Run SCENARIO. Exits 0 only if every promise and expectation held."""
     with plain_errors():
         scenario = scenarios.load(path)
@@ -52,7 +54,7 @@ def run(path: Path, out: Path, in_virtual_time: bool, packs: int | None) -> None
             here = layout.on_this_machine(scenario, packs)
             if here.packs:
                 click.echo(here.packing())
-            history = processes.run(here, out)
+            history = processes.run(here, out, tls)
         judge(scenario, history, out)
 
 
@@ -83,7 +85,7 @@ def _check_machine(spanned: layout.Layout, number: int, option: str) -> None:
 def keys(path: Path, machines: str, credentials: Path) -> None:
     """Write the credentials for a run that spans machines."""
     with plain_errors():
-        span.write_keys(_span(path, machines), credentials)
+        write_keys(_span(path, machines), credentials)
 
 
 @sim.command()

@@ -10,6 +10,7 @@ import uvloop
 
 from firstfault.sim.history import History, Observation, Trouble
 from firstfault.sim.processes.director import Director
+from firstfault.sim.processes.keys import write_keys
 from firstfault.sim.processes.layout import Layout
 from firstfault.sim.processes.share import LOG_NAME, Share
 
@@ -18,9 +19,7 @@ WORK_FOLDER = "machine"  # in the output folder: the configuration, and every di
 Watcher = Callable[[Observation], None]
 
 
-def run(
-    layout: Layout, folder: Path, credentials: Path | None = None, watch: Watcher | None = None
-) -> History:
+def run(layout: Layout, folder: Path, tls: bool = False, watch: Watcher | None = None) -> History:
     """`watch` sees each observation as it is made. Raises RunFailed, ConfigError or OSError."""
     history = History()
 
@@ -29,7 +28,11 @@ def run(
         if watch:
             watch(observation)
 
-    share = play(layout, fresh_folder(folder), credentials, record, layout.scenario.duration_s)
+    work = fresh_folder(folder)
+    credentials = work / "credentials" if tls else None
+    if credentials:
+        write_keys(layout, credentials)
+    share = play(layout, work, credentials, record, layout.scenario.duration_s)
     share.read_back()
     return history
 

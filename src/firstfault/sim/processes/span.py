@@ -18,26 +18,16 @@ from firstfault.sim import history as seen
 from firstfault.sim.processes import control
 from firstfault.sim.processes.director import END_LIMIT_S, START_LIMIT_S, Director, RunFailed
 from firstfault.sim.processes.fabric import LIMITS
+from firstfault.sim.processes.keys import machine_peer
 from firstfault.sim.processes.layout import Layout
 from firstfault.sim.processes.run import WORK_FOLDER, fresh_folder
 from firstfault.sim.processes.share import Share
-from firstfault.sim.processes.storage import STORAGE
-from firstfault.wire.credentials import write_credentials
 from firstfault.wire.frames import frame
 from firstfault.wire.network import Accept, Connection, Network
-from firstfault.wire.peers import Peer
 
 SYNC_S = 1.0
 MAX_UNSENT_BYTES = 4 << 20  # of cues, while the director cannot be reached
 ROUND_TRIP_DECAY = 1.1  # an old measurement of the offset slowly loses out, as clocks drift
-
-
-def write_keys(layout: Layout, folder: Path) -> None:
-    """One set of credentials for every party of the run."""
-    scenario, machines = layout.scenario, layout.machines
-    coordinators = {name: machines[layout.machine_of[name]].host for name in scenario.coordinators}
-    harness = [STORAGE.name, *(_peer(machine).name for machine in range(len(machines)))]
-    write_credentials(folder, coordinators, [*scenario.hosts, *scenario.all_spares, *harness])
 
 
 def run_share(
@@ -54,7 +44,7 @@ def run_share(
             for observation in _power_loss(journal.earlier, layout.hosts_of[machine]):
                 journal.add(observation)
         with Share(layout, machine, work, credentials, journal.add) as share:
-            network = Network(_peer(machine), credentials)
+            network = Network(machine_peer(machine), credentials)
             uvloop.run(_direct(share, network, journal) if machine == 0 else _obey(share, network))
         share.read_back()
 
@@ -70,10 +60,6 @@ def merge(layout: Layout, folders: Sequence[Path], disturbed: Iterable[int]) -> 
     return history
 
 
-def _peer(machine: int) -> Peer:
-    return Peer("host", f"machine{machine}")
-
-
 def _power_loss(earlier: seen.History, hosts: Sequence[str]) -> list[seen.Observation]:
     at_s = max((observation.at_s for observation in earlier), default=math.inf)
     ended = (seen.Exited(at_s, s.host, s.ranks, s.generation) for s in earlier.of(seen.Started))
@@ -83,7 +69,7 @@ def _power_loss(earlier: seen.History, hosts: Sequence[str]) -> list[seen.Observ
 async def _direct(share: Share, network: Network, journal: seen.Journal) -> None:
     director = Director(share.scenario, share.config, journal.add)
     director.shares[0], share.upward = share.obey, partial(director.hear, 0)
-    numbers = {_peer(machine): machine for machine in range(1, len(share.layout.machines))}
+    numbers = {machine_peer(machine): machine for machine in range(1, len(share.layout.machines))}
     joined: dict[int, Connection] = {}
 
     def tell(connection: Connection, directive: control.Directive) -> None:
@@ -131,7 +117,7 @@ async def _obey(share: Share, network: Network) -> None:
         link.send(frame(message))
 
     link = network.link(
-        share.layout.control_address, _peer(0), control.FromDirector, receive, sync,
+        share.layout.control_address, machine_peer(0), control.FromDirector, receive, sync,
         limits=LIMITS, backlog_bytes=MAX_UNSENT_BYTES,
     )  # fmt: skip
     share.upward = send
