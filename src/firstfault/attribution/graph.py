@@ -21,6 +21,7 @@ class Node:
 
     view: int
     op: Op
+    in_view: bool  # False for an operation of a replica that heals or sits out
     waiters: list[Position] = field(default_factory=list)
     finished: list[int] = field(default_factory=list)
     blockers: list[int] = field(default_factory=list)  # not known to have reached it
@@ -48,8 +49,8 @@ class WaitGraph:
         views = {view.number: {*view.healing, *view.parked} for view in facts.bundle.views}
         for node in self.nodes:
             out = views.get(node.view, views[facts.view.number])
-            outside_the_view = facts.topology.replica(node.waiters[0].rank) in out
-            self._sort_members(node, set() if outside_the_view else out)
+            joining = facts.topology.replica(node.waiters[0].rank) in out
+            self._sort_members(node, out if node.in_view and not joining else set())
         self.sinks = [node for node in self.nodes if not node.blockers]
         self.blocking = {rank for node in self.nodes for rank in node.blockers}
 
@@ -69,7 +70,8 @@ class WaitGraph:
                 if node is None:
                     if not channels.is_within(op.channel, facts.job.ranks):
                         continue
-                    node = nodes[key] = Node(position.view, op)
+                    in_view = facts.view.trains(facts.topology.replica(position.rank))
+                    node = nodes[key] = Node(position.view, op, in_view)
                 node.waiters.append(position)
                 self.node_of[position.rank] = node
             elif position.state != "failed":
@@ -108,7 +110,7 @@ class WaitGraph:
         facts = self._facts
         return sorted(
             rank
-            for rank in self.blocking
+            for rank in {rank for node in self.nodes if node.in_view for rank in node.blockers}
             if self.node_of[rank] is None
             and ((position := facts.positions[rank]) is None or not facts.held(position))
         )

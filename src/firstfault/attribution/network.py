@@ -55,6 +55,11 @@ def failed_probes(case: Case) -> None:
     facts = case.facts
     for sink in case.graph.sinks:
         _ask_members_to_probe(case, sink)
+    for node in case.graph.nodes:
+        for host in () if node.in_view else facts.hosts(w.rank for w in node.waiters):
+            case.want_probe.setdefault(host, set()).update(
+                {*facts.hosts(node.blockers)} - {host, ""}
+            )
     settled = case.blamed | {host for lead in case.leads for host in lead.hosts}
     pairs: dict[tuple[str, ...], tuple[str, Probe]] = {}
     for target, results in sorted(facts.probes.items()):

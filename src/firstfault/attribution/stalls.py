@@ -1,7 +1,7 @@
 """Rules for waiting that ends at one host: it hangs, is cut off, or was."""
 
 from firstfault.attribution.case import Case, Claim, Lead, name_hosts, name_op, name_ranks
-from firstfault.attribution.twins import compare_with_twins, progress
+from firstfault.attribution.twins import compare_with_twins
 from firstfault.attribution.verdict import Link
 from firstfault.evidence.positions import Position
 
@@ -45,6 +45,8 @@ def ended_outage(case: Case) -> None:
         for host, snapshot in facts.snapshots.items()
         if snapshot.outage and snapshot.outage.lasted_s >= facts.timing.collective_timeout_s
     }
+    if sum(outage.kind == "hang" for outage in outages.values()) > 1:  # a shared stall, now over
+        outages = {host: outage for host, outage in outages.items() if outage.kind != "hang"}
     if not outages or not any(p and p.state == "failed" for p in facts.positions):
         return
     for host, outage in outages.items():
@@ -97,7 +99,7 @@ def _judge_idle(case: Case, ranks: list[Position]) -> None:
         twins = compare_with_twins(case, first.rank, first, by_point[_point(first)])
         left_behind = first.view < facts.view.regroup and facts.is_healing(host)
         exited = first.state in ("terminated", "finished")
-        if twins.mostly_alike and not left_behind:
+        if twins.mostly_alike:
             alike.append(first)
         elif not (twins.ahead or left_behind or (twins.all_held and exited)):
             if twins.all_held:
@@ -113,13 +115,13 @@ def _judge_idle(case: Case, ranks: list[Position]) -> None:
 
 
 def _point(position: Position) -> tuple[object, ...]:
-    return position.state, *progress(position)
+    return position.state, position.step, position.enqueued
 
 
 def _hung(case: Case, host: str, hung: list[Position], twin_links: list[Link]) -> Claim:
     facts, first = case.facts, hung[0]
     ranks = [position.rank for position in hung]
-    waiting = (node for node in case.graph.nodes if node.waiters[0].state != "loading")
+    waiting = (node for node in case.graph.nodes if node.in_view)
     missed = next((node.op for node in waiting if first.rank in node.blockers), None)
     exited = first.state in ("terminated", "finished")
     if exited:

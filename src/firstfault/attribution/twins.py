@@ -31,7 +31,8 @@ def compare_with_twins(
     facts, topology = case.facts, case.facts.topology
     replica = topology.replica(rank)
     twins = [twin for twin in topology.twins(rank) if facts.view.trains(topology.replica(twin))]
-    by_peers = not twins or not facts.view.trains(replica)
+    left_behind = position is not None and position.view < facts.view.regroup
+    by_peers = not twins or not (facts.view.trains(replica) or left_behind)
     if by_peers:  # it has no twin, or none that runs the same code at the moment
         twins = [peer for peer in topology.ranks_of(replica) if peer != rank]
     host_here = facts.host(rank)

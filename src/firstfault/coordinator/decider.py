@@ -216,14 +216,17 @@ class Decider:
 
     def _unseen(self, unheard_s: dict[str, float], now_s: float) -> list[str]:
         """Hosts whose reports are overdue, longest first."""
-        lagging_s = {host: now_s - at_s for host, at_s in self._watch.lagging_since_s.items()}
-        patience_s, places = self._roster.patience_s, self.state.places
+        # A relay makes more reports. When many hosts are late, the cause is more likely this
+        # coordinator's own backlog, which those would feed.
+        lagging = self._watch.lagging_since_s
+        if self._watch.stalled and len(lagging) <= MANY_HOSTS:
+            unheard_s = {host: now_s - at_s for host, at_s in lagging.items()} | unheard_s
+        many = len(unheard_s) > MANY_HOSTS
+        patience_s = self._roster.timing.stall_limit_s / 2 if many else self._roster.patience_s
         late = [
-            (s, h) for h, s in (lagging_s | unheard_s).items() if s > patience_s and h in places
+            host for host, s in unheard_s.items() if s > patience_s and host in self.state.places
         ]
-        if len(late) > MANY_HOSTS:  # more likely overload, which a wave of probes would feed
-            late = [(s, host) for s, host in late if s >= self._roster.timing.stall_limit_s / 2]
-        return [host for _, host in sorted(late, reverse=True)]
+        return sorted(late, key=unheard_s.__getitem__, reverse=True)
 
     def _examine(self, unheard_s: dict[str, float], now_s: float) -> Case | None:
         state, roster, watch = self.state, self._roster, self._watch

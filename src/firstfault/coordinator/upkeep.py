@@ -43,7 +43,7 @@ class Upkeep:
             self._end(now_s)
             or self._healed(now_s)
             or self._admit(suspected)
-            or self._replan(now_s)
+            or self._replan(suspected, now_s)
             or self._checkpoint(now_s)
         )
 
@@ -122,7 +122,7 @@ class Upkeep:
         whole = tuple(r for r in sorted(ready) if state.topology.closure([r]) <= ready)
         return records.Admit(whole) if whole and not state.view.stopping else None
 
-    def _replan(self, now_s: float) -> Record | None:
+    def _replan(self, suspected: Collection[str], now_s: float) -> Record | None:
         state, view = self._state, self._state.view
         keys = [(replica, state.since.get(replica, 0)) for replica in view.healing]
         self._healing_since_s = {key: self._healing_since_s.get(key, now_s) for key in keys}
@@ -136,7 +136,8 @@ class Upkeep:
             self.waiting_for = f"{len(view.parked)} replicas are parked until spares arrive"
         for (replica, _), since_s in self._healing_since_s.items():
             stuck = self._stuck_hosts(replica, now_s - since_s, now_s)
-            if stuck and supply.spares:
+            rules_have_it = any(host in suspected for host in self._phases(replica))
+            if stuck and supply.spares and not rules_have_it:
                 retry = Planner(state, supply, {}).for_stalled_healing(replica, stuck)
                 if isinstance(retry, Plan):
                     return records.Replan(retry)

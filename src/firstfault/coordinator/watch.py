@@ -30,7 +30,7 @@ class Watch:
 
     @property
     def quiet(self) -> bool:
-        return not (self.stalled or self.cut_off or self._faults or self.lagging_since_s)
+        return not (self.stalled or self.cut_off or self._faults)
 
     def add(self, event: Event, now_s: float) -> bool:
         """Returns whether it is a new record of a fault."""
@@ -58,6 +58,8 @@ class Watch:
         self._latest[host] = event
         if self._has_latest(host):
             self.lagging_since_s.pop(host, None)
+        elif host in self.lagging_since_s:
+            self.lagging_since_s[host] = now_s  # behind, but its reports do arrive
         settle_s = roster.timing.settle_s
         relayed = [each.snapshot for each in event.relayed if each.snapshot]
         stalled = any(

@@ -72,10 +72,15 @@ class Planner:
 
     def for_refill(self) -> Plan | None:
         """Starts the parked replicas that the pool can now complete."""
-        self._barred.update(self._supply.unreachable)
+        parked, places = set(self._view.parked), self._state.places
+        self._barred.update(
+            host
+            for host in self._supply.unreachable  # one that also serves a live replica stays
+            if host in places and self._topology.replicas_at(places[host]) <= parked
+        )
         placement = self._placement(self._view.parked)
         placement.fill(self._view.parked)
-        replicas = sorted(set(self._view.parked) - placement.parked)
+        replicas = sorted(parked - placement.parked)
         if not replicas or not self._state.holders_of_state():
             return None
         needed = set(places_of(self._topology, replicas))
