@@ -2,6 +2,7 @@
 
 from firstfault.agent.contract import METRIC_PREFIX, Acknowledged, Spool
 from firstfault.agent.outbox import MAX_IN_FLIGHT
+from firstfault.agent.recorder import MAX_HELD_AGE_S
 from firstfault.agent.triage import MAX_URGENT_LINES_PER_S
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch, unseal
@@ -97,6 +98,9 @@ def test_no_flood_or_backlog_holds_up_a_fatal_record():
         driver.do("on_lines", [PORT_DOWN, PORT_UP, PEER_CLOSED] * 200)
         driver.wait(0.1)
     assert len(driver.events()) < 4 * (MAX_URGENT_LINES_PER_S + 40)
+    for _ in range(MAX_IN_FLIGHT):
+        driver.do("on_lines", [PEER_CLOSED] * 200)
+        driver.wait(MAX_HELD_AGE_S + 0.1)
     assert len({b.message.first for b in sent(driver) if b.message.lane == "bulk"}) == MAX_IN_FLIGHT
 
     effects = driver.do("on_lines", [XID_79] * 1000)
@@ -108,7 +112,7 @@ def test_a_full_spool_skips_bulk_lines_and_says_how_many():
     driver = unanswered(settings={"max_spool_bytes": 4000})
     for number in range(100):
         driver.do("on_lines", [f"line {number}"])
-        driver.wait(0.1)
+        driver.wait(MAX_HELD_AGE_S + 0.1)
     kept = len(driver.events("bulk"))
     assert 0 < kept < 10
     assert fatal_batch(driver).lane == "urgent"
@@ -120,3 +124,13 @@ def test_a_full_spool_skips_bulk_lines_and_says_how_many():
     last = driver.events("bulk")[-1]
     assert (last.seq, last.kind) == (kept + 1, "skipped")
     assert last.text.startswith(f"{100 - kept} lines")
+
+
+def test_slow_coordinators_get_fewer_batches_and_few_resends():
+    driver = unanswered()
+    for number in range(100):
+        driver.do("on_lines", [f"line {number}"])
+        driver.wait(0.1)
+    firsts = [each.message.first for each in sent(driver) if each.message.lane == "bulk"]
+    assert len(set(firsts)) == MAX_IN_FLIGHT
+    assert {first for first in firsts if firsts.count(first) > 1} == {1}

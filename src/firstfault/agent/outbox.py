@@ -5,6 +5,8 @@
   life that another reply shows to be over: that life's disk may be gone.
 - Each lane has its own window, so a backlog of bulk never holds up an urgent batch, and slow
   coordinators slow only the sending. A batch with a fault does not wait for the window at all.
+- Connections rarely lose a batch, so a missing ack most likely means overload. Only the oldest
+  batch, and any fault, is resent on a timer. The rest follow once that one gets through.
 """
 
 from collections import deque
@@ -17,16 +19,19 @@ from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch
 from firstfault.wire.messages import Ack
 
-MAX_IN_FLIGHT = 32
-MAX_BACKOFF = 8  # resends slow down to this multiple of the first wait
+MAX_IN_FLIGHT = 8
+FAULT_RESEND_S = 0.25
+MAX_BACKOFF = 4  # resends slow down to this multiple of the first wait
 OVERHEAD_BYTES = 512  # what a batch costs beyond its payload, so that tiny ones are bounded too
 
 
 class _Flight(Struct):
     batch: Batch
+    is_fault: bool
     wait_s: float
     resend_at_s: float
     replies: dict[str, dict[str, int]]  # coordinator -> the lives that its ack knew of
+    resent: bool = False
 
     def holders(self) -> list[str]:
         known = self.replies.values()
@@ -56,10 +61,14 @@ class Outbox:
     def full(self) -> bool:
         return self._bytes >= self._max_bytes
 
+    @property
+    def busy(self) -> bool:
+        return bool(self._flying)
+
     def submit(self, batch: Batch, now_s: float, *, first: bool = False) -> None:
         self._bytes += len(batch.payload) + OVERHEAD_BYTES
         if first or len(self._flying) < MAX_IN_FLIGHT:
-            self._launch(batch, now_s)
+            self._launch(batch, now_s, is_fault=first)
         else:
             self._waiting.append(batch)
 
@@ -81,10 +90,11 @@ class Outbox:
                 del self._flying[ack.incarnation, first]
                 self._bytes -= len(flight.batch.payload) + OVERHEAD_BYTES
                 self._out.append(Acknowledged(flight.batch))
+                if flight.resent:
+                    self._resend_due(list(self._flying.values()), now_s)
         while self._waiting and len(self._flying) < MAX_IN_FLIGHT:
             self._launch(self._waiting.popleft(), now_s)
-        if not self._flying:
-            self.wake_at = inf
+        self._set_alarm()
 
     def on_connected(self, coordinator: str) -> None:
         for flight in self._flying.values():
@@ -92,19 +102,27 @@ class Outbox:
                 self._out.append(Send(coordinator, flight.batch))
 
     def tick(self, now_s: float) -> None:
-        for flight in self._flying.values():
+        self._resend_due(self._timed(), now_s)
+        self._set_alarm()
+
+    def _timed(self) -> list[_Flight]:
+        return [each for at, each in enumerate(self._flying.values()) if at == 0 or each.is_fault]
+
+    def _set_alarm(self) -> None:
+        self.wake_at = min([flight.resend_at_s for flight in self._timed()], default=inf)
+
+    def _resend_due(self, flights: list[_Flight], now_s: float) -> None:
+        for flight in flights:
             if flight.resend_at_s <= now_s:
                 holders = flight.holders()
                 missing = tuple(name for name in self._coordinators if name not in holders)
                 self._out.append(Broadcast(missing, flight.batch))
                 flight.wait_s = min(2 * flight.wait_s, MAX_BACKOFF * self._resend_s)
-                flight.resend_at_s = now_s + flight.wait_s
-        self.wake_at = min((flight.resend_at_s for flight in self._flying.values()), default=inf)
+                flight.resend_at_s, flight.resent = now_s + flight.wait_s, True
 
-    def _launch(self, batch: Batch, now_s: float) -> None:
-        resend_at_s = now_s + self._resend_s
-        self._flying[batch.incarnation, batch.first] = _Flight(
-            batch, self._resend_s, resend_at_s, {}
-        )
-        self.wake_at = min(self.wake_at, resend_at_s)
+    def _launch(self, batch: Batch, now_s: float, *, is_fault: bool = False) -> None:
+        wait_s = FAULT_RESEND_S if is_fault else self._resend_s
+        flight = _Flight(batch, is_fault, wait_s, now_s + wait_s, {})
+        self._flying[batch.incarnation, batch.first] = flight
+        self._set_alarm()
         self._out.append(Broadcast(self._coordinators, batch))

@@ -1,6 +1,8 @@
 """Numbers and stamps events, and seals them into batches.
 
 - An event with a snapshot is sealed at once. Any other waits for company, for under 100 ms.
+- A bulk batch stays open, for up to a second, while an earlier one is unacknowledged. Coordinators
+  pay per batch, so the busier they are, the fewer they get.
 - A batch holds one epoch's events.
 - While the bulk spool is full, bulk lines are counted instead of recorded, and the count is
   recorded once there is room. Reading never stops, since a fatal record may be the next line.
@@ -20,12 +22,13 @@ from firstfault.evidence.positions import Snapshot
 from firstfault.wire.messages import Ack
 
 MAX_BATCH_AGE_S = 0.09
+MAX_HELD_AGE_S = 1.0
 MAX_BATCH_CHARS = 500_000  # at four bytes each, still inside one frame
 EVENT_OVERHEAD_CHARS = 50
 MAX_TEXT_CHARS = 2000
 MAX_URGENT_SPOOL_BYTES = 8 << 20
 MAX_RELAYED_FAULTS = 4
-URGENT_RESEND_S = 0.25
+URGENT_RESEND_S = 1.0
 BULK_RESEND_S = 2.0
 
 
@@ -35,7 +38,12 @@ class _Stream:
         self.seq = 0
         self.open: list[Event] = []
         self.chars = 0
-        self.seal_at_s = inf
+        self.opened_at_s = inf
+
+    @property
+    def seal_at_s(self) -> float:
+        held = self.open and self.open[0].lane == "bulk" and self.outbox.busy
+        return self.opened_at_s + (MAX_HELD_AGE_S if held else MAX_BATCH_AGE_S)
 
 
 class Recorder:
@@ -147,7 +155,7 @@ class Recorder:
         if stream.open and stream.open[0].epoch != event.epoch:
             self._seal(stream, now_s)
         if not stream.open:
-            stream.seal_at_s = now_s + MAX_BATCH_AGE_S
+            stream.opened_at_s = now_s
         stream.open.append(event)
         stream.chars += len(event.text) + EVENT_OVERHEAD_CHARS
         if stream.chars >= MAX_BATCH_CHARS:
@@ -160,4 +168,4 @@ class Recorder:
         # Sending comes first: no incarnation is reused, so nothing depends on the spool's copy.
         stream.outbox.submit(batch, now_s, first=stream.open[-1].fault is not None)
         self._out.append(Spool(batch))
-        stream.open, stream.chars, stream.seal_at_s = [], 0, inf
+        stream.open, stream.chars, stream.opened_at_s = [], 0, inf
