@@ -131,6 +131,9 @@ async def measure(agent: psutil.Process, heard: Coordinators, paths: Paths) -> N
     await asyncio.sleep(QUIET_S)
     share = (cpu_s() - before_s) / QUIET_S
     print(f"quiet: {agent.memory_info().rss / 1e6:.0f} MB resident, {share:.2%} of a core")
+    waiters = [waiter.memory_full_info() for waiter in agent.children()]
+    own_mb, resident_mb = (sum(getattr(w, kind) for w in waiters) / 1e6 for kind in ("uss", "rss"))
+    print(f"{len(waiters)} waiters: {resident_mb:.0f} MB resident, {own_mb:.0f} MB of it their own")
 
     rank_log = paths.logs / "rank-0-g0.log"
     print("fatal record to coordinator:", await report_times(heard, paths.kernel_log, rank_log, ""))
@@ -155,7 +158,7 @@ async def main(folder: Path) -> None:
     try:
         await measure(agent, heard, paths)
     finally:
-        for process in (*agent.children(), agent):
+        for process in (*agent.children(recursive=True), agent):
             process.kill()
         agent.wait()
         shutil.rmtree(paths.run, ignore_errors=True)

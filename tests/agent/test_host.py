@@ -107,8 +107,8 @@ class Cluster:
         snapshots = [e for e in self.events.values() if e.host == host and e.snapshot]
         return max(snapshots, key=lambda event: event.hlc) if snapshots else None
 
-    async def train(self):
-        agent = await self.start("h0")
+    async def train(self, *command):
+        agent = await self.start("h0", *command)
         self.tell("h0", orders())
         await until(lambda: len(self.found("of 4 has view 0")) == 2)
         return agent, {event.rank: int(event.text.split()[1]) for event in self.found("view 0")}
@@ -116,14 +116,14 @@ class Cluster:
 
 @asynccontextmanager
 async def cluster_in(folder, secure=False, **agent):
-    cluster, before = Cluster(folder), set(psutil.Process().children())
+    cluster, before = Cluster(folder), set(psutil.Process().children(recursive=True))
     await cluster.listen(secure, agent)
     try:
         yield cluster
     finally:
         for each in (*cluster.agents, cluster.urgent, cluster.bulk):
             each.close()
-        for child in set(psutil.Process().children()) - before:
+        for child in set(psutil.Process().children(recursive=True)) - before:
             with suppress(psutil.NoSuchProcess):
                 child.kill()
 
@@ -180,6 +180,68 @@ def test_a_successor_adopts_the_ranks_and_misses_nothing(tmp_path):
 
             os.kill(pids[1], signal.SIGKILL)
             await until(lambda: len(cluster.faults()) == 2)
+
+    uvloop.run(scenario())
+
+
+# It knows nothing of firstfault. It exits with the status that appears in a file.
+PLAIN_RANK = """
+echo "pid $$ of $WORLD_SIZE has view 0"
+until [ -s "$0" ]; do sleep 0.02; done
+exit "$(cat "$0")"
+"""
+
+
+@pytest.mark.parametrize("agent_runs", [True, False], ids=["adopted", "with no agent"])
+@pytest.mark.parametrize(
+    ("ending", "phase", "faults"),
+    [
+        (0, "finished", set()),
+        (-signal.SIGTERM, "terminated", set()),
+        (3, "down", {"exited with status 3"}),
+        (-signal.SIGKILL, "down", {"was killed by signal 9"}),
+    ],
+)
+def test_a_successor_knows_how_any_program_ended(tmp_path, agent_runs, ending, phase, faults):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            agent, pids = await cluster.train(("sh", "-c", PLAIN_RANK, str(tmp_path / "status")))
+            waiters = [psutil.Process(pid).parent() for pid in pids.values()]
+            agent.close()
+            if agent_runs:
+                await cluster.start("h0")
+            if ending >= 0:
+                (tmp_path / "status").write_text(str(ending))
+            else:
+                for waiter, pid in zip(waiters, pids.values(), strict=True):
+                    waiter.terminate()  # as when a scheduler signals every process of a job
+                    os.kill(pid, -ending)
+            if not agent_runs:
+                psutil.wait_procs(waiters)
+                await cluster.start("h0")
+
+            await until(lambda: [duty.phase for duty in cluster.beats["h0"].duties] == [phase])
+            await until(lambda: cluster.agents[-1].idle and not cluster.agents[-1].unacknowledged)
+            assert {event.text.split(" ", 2)[2] for event in cluster.faults()} == faults
+
+    uvloop.run(scenario())
+
+
+def test_a_rank_outlives_its_waiter_and_is_still_watched(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            _, pids = await cluster.train()
+            waiter = psutil.Process(pids[0]).parent()
+            waiter.kill()
+            try:
+                await until(lambda: not waiter.is_running())
+                cluster.tell("h0", orders(2, View(number=1)))
+                await until(lambda: len(cluster.found("has view 1")) == 2)
+                assert not cluster.faults()
+            finally:
+                os.kill(pids[0], signal.SIGKILL)
+            await until(cluster.faults)
+            assert [(e.fault.cause, e.fault.ranks) for e in cluster.faults()] == [("killed", (0,))]
 
     uvloop.run(scenario())
 

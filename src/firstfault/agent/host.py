@@ -26,10 +26,11 @@ from firstfault.agent.core import Agent
 from firstfault.agent.datagrams import ProbeSocket
 from firstfault.agent.follow import Cursor, Follower, follow
 from firstfault.agent.health import HealthCheck
-from firstfault.agent.launch import Launcher, boot_id
+from firstfault.agent.launch import Launcher
 from firstfault.agent.links import Links
 from firstfault.agent.seats import Key, Seats
 from firstfault.agent.setup import Paths, Seams, settings_for
+from firstfault.agent.spawn import boot_id
 from firstfault.agent.spool import Bookmarks, Spool
 from firstfault.config.cluster import Config
 from firstfault.effects import Broadcast, Now, Send
@@ -145,12 +146,12 @@ class HostAgent:
         later(self._links.close)
         self._open = True
         self._bookmark()
-        # One that ended while no agent ran is judged by its board and logs, like any other.
-        for key in [key for key, running in found.items() if not running]:
+        # With no word from its launcher, a rank is judged by its board and logs alone.
+        for key in [key for key, watched in found.items() if not watched]:
             self._on_exit(key, None)
 
     def _adopt(self, memory: Memory) -> dict[Key, bool]:
-        """The ranks that have left a trace since the boot, and whether each still runs."""
+        """The ranks that have left a trace since the boot, and whether each was adopted."""
         marks = self._spool.bookmarks
         if marks and marks.boot != boot_id():
             memory.ports_down_at_s.clear()

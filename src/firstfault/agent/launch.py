@@ -3,20 +3,18 @@
 import asyncio
 import os
 import signal
-import subprocess
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
-from functools import cache
 from pathlib import Path
 from typing import Protocol, runtime_checkable
 
 from firstfault.agent import seat as files
 from firstfault.agent.datagrams import probe_address
 from firstfault.agent.seat import Seat
+from firstfault.agent.spawn import Spawned, exit_status, find, spawn
 from firstfault.config.cluster import Config
 from firstfault.watch import with_hook
 
-OnExit = Callable[[int | None], None]  # negative for a signal; None if it was not our child
+OnExit = Callable[[int | None], None]  # negative for a signal; None if unknown
 
 # Each lineage meets on a port of its own, so that no new rank can reach a fenced rank's store.
 MASTER_PORTS = 8
@@ -29,7 +27,7 @@ class Launcher(Protocol):
         """Raises OSError if it cannot."""
 
     def adopt(self, seat: Seat, on_exit: OnExit) -> bool:
-        """Whether the process that an earlier agent started in this seat still runs."""
+        """Whether `on_exit` will tell how the process that an earlier agent started here ends."""
 
     def stop(self, seat: Seat) -> None: ...
 
@@ -44,7 +42,7 @@ class SeesStops(Protocol):
 
 
 class Subprocesses:
-    """Each rank leads a session of its own and writes to a file, so it outlives its agent."""
+    """Each rank has a waiter for its parent and writes to a file, so it outlives its agent."""
 
     def __init__(
         self, config: Config, command: Sequence[str], environment: Mapping[str, str] | None = None
@@ -52,7 +50,7 @@ class Subprocesses:
         self._config = config
         self._command = command
         self._environment = {**os.environ, **(environment or {})}
-        self._running: dict[Seat, tuple[int, int]] = {}  # its pid, and a descriptor for it
+        self._running: dict[Seat, tuple[Spawned, int]] = {}  # with the descriptor being watched
         self._shutting_down = False
 
     def start(self, seat: Seat, on_exit: OnExit) -> None:
@@ -60,38 +58,20 @@ class Subprocesses:
             asyncio.get_running_loop().call_soon(on_exit, -signal.SIGTERM)
             return
         environment = self._environment | self._torch_variables(seat) | seat.environment()
-        with open(seat.log_path, "ab") as log:
-            child = subprocess.Popen(
-                self._command,
-                env=environment,
-                stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-                start_new_session=True,
-            )
-        self._watch(seat, child.pid, os.pidfd_open(child.pid), child.wait, on_exit)
-        with suppress(OSError):  # it runs all the same, though no successor could adopt it
-            files.replace_file(seat.path("pid"), f"{child.pid} {_born(child.pid)}".encode())
+        self._watch(seat, spawn(seat, self._command, environment), on_exit)
 
     def adopt(self, seat: Seat, on_exit: OnExit) -> bool:
-        try:
-            pid, born = seat.path("pid").read_text().split()
-            descriptor = os.pidfd_open(int(pid))
-        except (OSError, ValueError):
-            return False
-        if _born(int(pid)) != born:
-            os.close(descriptor)
-            return False
-        self._watch(seat, int(pid), descriptor, lambda: None, on_exit)
-        return True
+        if spawned := find(seat):
+            self._watch(seat, spawned, on_exit)
+        return spawned is not None
 
     def stop(self, seat: Seat) -> None:
         # A fenced rank has nothing worth saving, and its successor is waiting for the device.
         if seat in self._running:
-            _signal_group(self._running[seat][0], signal.SIGKILL)
+            self._running[seat][0].rank.signal_group(signal.SIGKILL)
 
     def is_stopped(self, seat: Seat) -> bool:
-        return seat in self._running and _stat(self._running[seat][0])[:1] in ([b"T"], [b"t"])
+        return seat in self._running and self._running[seat][0].rank.is_stopped()
 
     @property
     def running(self) -> bool:
@@ -100,24 +80,37 @@ class Subprocesses:
     def shut_down(self, number: int) -> None:
         """From now on every exit counts as a termination, however it comes about."""
         self._shutting_down = True
-        for pid, _ in self._running.values():
-            _signal_group(pid, number)
+        for spawned, _ in self._running.values():
+            spawned.rank.signal_group(number)
 
     def close(self) -> None:
         for seat in list(self._running):
             self._unwatch(seat)
 
-    def _watch(
-        self, seat: Seat, pid: int, descriptor: int, reap: Callable[[], int | None], on_exit: OnExit
-    ) -> None:
+    def _watch(self, seat: Seat, spawned: Spawned, on_exit: OnExit, waited: bool = False) -> None:
+        """Waits for the waiter, and then for the rank, which is left only if that was killed."""
+
         def ended() -> None:
             self._unwatch(seat)
-            _signal_group(pid, signal.SIGKILL)  # such as data loaders, which would be orphans
-            code = reap()
-            on_exit(-signal.SIGTERM if self._shutting_down else code)
+            if waited:
+                spawned.rank.signal_group(signal.SIGKILL)  # as the waiter would have
+                tell()
+            else:
+                if spawned.child:
+                    spawned.child.wait()
+                self._watch(seat, spawned, on_exit, waited=True)
 
-        self._running[seat] = (pid, descriptor)
-        asyncio.get_running_loop().add_reader(descriptor, ended)
+        def tell() -> None:
+            on_exit(-signal.SIGTERM if self._shutting_down else exit_status(seat))
+
+        loop = asyncio.get_running_loop()
+        if (descriptor := (spawned.rank if waited else spawned.waiter).open()) is not None:
+            self._running[seat] = (spawned, descriptor)
+            loop.add_reader(descriptor, ended)
+        elif waited:
+            loop.call_soon(tell)
+        else:
+            self._watch(seat, spawned, on_exit, waited=True)
 
     def _unwatch(self, seat: Seat) -> None:
         _, descriptor = self._running.pop(seat)
@@ -150,27 +143,3 @@ class Subprocesses:
         if not job.elastic:
             variables["PYTHONPATH"] = with_hook(given.get("PYTHONPATH", ""))
         return {name: str(value) for name, value in variables.items()}
-
-
-def _signal_group(pid: int, number: int) -> None:
-    with suppress(ProcessLookupError):
-        os.killpg(pid, number)
-
-
-def _stat(pid: int) -> list[bytes]:
-    """The fields of proc_pid_stat(5) from the third on. Empty once the process is gone."""
-    try:
-        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
-    except OSError:
-        return []
-
-
-def _born(pid: int) -> str:
-    """Tells a process from a later one with its pid, by its start time."""
-    fields = _stat(pid)
-    return f"{boot_id()}/{int(fields[19])}" if fields else ""
-
-
-@cache
-def boot_id() -> str:
-    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()

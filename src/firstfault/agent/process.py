@@ -67,7 +67,7 @@ class Process:
                 self._raised_symptom_at_s = now_s
 
     def judge(self, code: int | None, kernel: Clue | None, elastic: bool) -> Ending:
-        """`code` is negative for a signal, and None for a process that was not our child."""
+        """`code` is negative for a signal, and None if the rank's waiter was killed too."""
         code = _THROUGH_A_SHELL.get(code or 0, code)
         if code == 0 or (code is None and self.progress.state == "finished"):
             return Ending("finished")

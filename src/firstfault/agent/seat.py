@@ -5,6 +5,7 @@ bell                    a FIFO that a rank writes to, to make the agent look now
 rank-R-gG.board         the rank's progress (see firstfault.agent.board)
 rank-R-gG.bell          a FIFO that the agent writes to when there is a new view
 rank-R-gG.pid           written by the launcher, so that the agent's successor can adopt it
+rank-R-gG.exit          its exit status, written by its waiter
 """
 
 import os

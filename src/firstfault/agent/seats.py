@@ -88,7 +88,7 @@ class Seats:
             later(self._on_exit, key, CANNOT_RUN)
 
     def adopt(self, key: Key, job: Job, cursors: dict[str, Cursor]) -> bool | None:
-        """Whether it still runs; None if there is no trace of it, as after a reboot."""
+        """Whether its exit will be told; None if there is no trace of it, as after a reboot."""
         seat = self._seat(key, job)
         if not seat.path("board").exists():
             return None
@@ -110,7 +110,7 @@ class Seats:
             seat, board, log = self._held.pop(key)
             board.close()
             log.close()
-            for suffix in ("board", "bell", "pid"):
+            for suffix in ("board", "bell", "pid", "exit"):
                 seat.path(suffix).unlink(missing_ok=True)
         if gone:
             in_use = {files.stem(*key) for key in keys}

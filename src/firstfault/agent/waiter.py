@@ -1,0 +1,31 @@
+"""A rank's parent. It outlives the agent, and writes down how the rank ended.
+
+Only a process's parent learns its exit status, and a restarted agent is nobody's parent. This
+file runs as a script, once for each rank, so it imports only what a bare interpreter holds.
+"""
+
+import os
+import sys
+
+SIGKILL = 9
+INHERITED_DESCRIPTORS = 1024
+
+
+def wait(pid: int, path: str) -> None:
+    """Writes the status to `path` as one line. It is negative for a signal."""
+    os.closerange(3, INHERITED_DESCRIPTORS)
+    # Until it is reaped, no other process can take its number, and so its group's.
+    os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+    try:
+        os.killpg(pid, SIGKILL)  # such as data loaders, which would be orphans
+    finally:
+        code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        with open(path, "wb") as file:
+            file.write(b"%d\n" % code)
+
+
+if __name__ == "__main__":
+    try:
+        wait(int(sys.argv[1]), sys.argv[2])
+    finally:
+        os._exit(0)  # at once, and with no traceback, which would be read as the rank's own
