@@ -81,6 +81,14 @@ class LocalCluster:
         parent = psutil.Process(self._processes[name].pid)
         return [parent, *parent.children()]
 
+    def complaints(self) -> list[str]:
+        """The last of what each coordinator logged that was not routine."""
+        found = []
+        for name in self.config.names:
+            lines = (self.folder / f"{name}.log").read_text(errors="replace").splitlines()
+            found += [f"{name}: {line}" for line in lines if " level=info " not in line][-20:]
+        return found
+
     def _reserve(self) -> int:
         """A port that stays bound but not listening, so that no outgoing connection takes it."""
         sock = self._reserved.enter_context(socket.socket())

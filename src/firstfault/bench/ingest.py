@@ -83,12 +83,16 @@ def run(
         client = _client(cluster)
         tallies = _load(traffic, cluster, controls, client, loss, result)
         _sum_up(traffic, tallies, result)
-        blamed = [row.hosts for row in client.incidents()]
+        try:
+            blamed = [row.hosts for row in client.incidents()]
+        except (Rejected, Unreachable) as error:
+            raise BenchError("\n".join([str(error), *cluster.complaints()])) from error
         if sorted(blamed) != sorted((root,) for root in traffic.roots):
             result.problems.append(f"{traffic.roots} failed, and the verdicts name {blamed}")
         _await_refill(cluster, result)
         memories = [_usage(cluster, name, _memory_mib) for name in cluster.config.names]
         result.memory_mib = max(memories, key=lambda parts: sum(parts.values()))
+        result.problems += cluster.complaints()
     _read_back(cluster, sum(tally.checksum for tally in tallies), drivers, result)
     return result
 
