@@ -153,3 +153,26 @@ def test_kernel_records_from_before_the_first_agent_or_its_cursor_are_ignored():
         assert heard == ["4,2,99,-;record", "4,3,99,-;record"]
 
     uvloop.run(scenario())
+
+
+def test_a_trimmed_log_frees_its_disk_and_loses_no_line(tmp_path):
+    async def scenario():
+        path, read, again = tmp_path / "log", [], []
+        lines = [f"line {number} {'.' * 1000}" for number in range(8000)]
+        path.write_text("\n".join(lines[:6000]) + "\n")
+        follower = FileFollower(path, lambda found, _: read.extend(found), START)
+        follower.drain()
+        with path.open("a") as log:
+            log.write("\n".join(lines[6000:]) + "\n")
+        follower.keep_last(1 << 20)
+        follower.drain()
+        follower.close()
+        assert read == lines
+        assert path.stat().st_blocks * 512 < 5 << 20
+
+        successor = FileFollower(path, lambda found, _: again.extend(found), START)
+        successor.drain()
+        successor.close()
+        assert 3000 < len(again) < 4100 and again[1:] == lines[1 - len(again) :]
+
+    uvloop.run(scenario())

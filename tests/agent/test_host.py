@@ -246,6 +246,48 @@ def test_a_rank_outlives_its_waiter_and_is_still_watched(tmp_path):
     uvloop.run(scenario())
 
 
+@pytest.mark.parametrize("restarted", [True, False], ids=["restarted", "running"])
+def test_a_new_ledger_gets_new_ranks_and_no_fault_from_the_old_job(tmp_path, restarted):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            agent = await cluster.start("h0")
+            cluster.tell("h0", orders(9, View(number=4), ledger=1))
+            await until(lambda: len(cluster.found("has view 4")) == 2)
+            pids = [int(event.text.split()[1]) for event in cluster.found("has view 4")]
+            cluster.acknowledging = False
+            os.kill(pids[0], signal.SIGKILL)
+            await until(lambda: cluster.beats["h0"].duties[0].phase == "down")
+            if restarted:
+                agent.close()
+                await cluster.start("h0")
+            assert cluster.beats["h0"].ledger == 1
+
+            cluster.tell("h0", orders(ledger=2))
+            await until(lambda: cluster.beats["h0"].ledger == 2)
+            cluster.acknowledging = True
+            await until(lambda: len(cluster.found("has view 0")) == 2)
+            await until(lambda: cluster.beats["h0"].duties[0].phase == "training")
+            await until(lambda: not cluster.agents[-1].unacknowledged)
+            assert not any(map(psutil.pid_exists, pids))
+            assert not cluster.faults()
+
+    uvloop.run(scenario())
+
+
+def test_an_agent_leaves_its_shared_memory_only_for_ranks(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            (await cluster.train())[0].close()
+            assert (tmp_path / "h0" / "run").exists()
+            successor = await cluster.start("h0")
+            cluster.tell("h0", orders(2, running=False))
+            await until(lambda: successor.idle)
+            successor.close()
+            assert not (tmp_path / "h0" / "run").exists()
+
+    uvloop.run(scenario())
+
+
 def test_a_stopped_rank_is_not_shown_waiting_for_its_peers(tmp_path):
     async def scenario():
         async with cluster_in(tmp_path) as cluster:

@@ -163,6 +163,23 @@ def test_results_are_reported_once_all_are_in_and_withdrawn_when_the_ask_lapses(
     assert probes(driver) == [[("h1", "answered", 0.0), ("s0", "refused", 0.0)], []]
 
 
+def test_a_host_that_trains_on_testifies_once_however_long_it_is_asked():
+    driver = Driver.training()
+
+    def asked(steps):
+        before = len(driver.snapshots())
+        for step in steps:
+            for rank in (0, 1):
+                driver.publish(rank, step=step)
+            driver.do("on_datagram", "s0", Ping(relay=True))
+            driver.wait(0.25)
+        return len(driver.snapshots()) - before
+
+    assert asked(range(10, 50)) == 1
+    assert asked([49] * 12) > 1  # it moves and applies no step, so where it is may matter
+    assert driver.of(Datagram)[-1].message.events[-1].snapshot.positions[0].step == 49
+
+
 def test_a_host_that_no_coordinator_hears_testifies_through_its_prober():
     cut_off, prober = Driver.training(), Driver(host="s0")
     cut_off.do("on_lines", [XID_79])

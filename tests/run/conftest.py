@@ -1,4 +1,6 @@
+import json
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -9,6 +11,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from firstfault.agent.seat import VARIABLE
 from firstfault.cli.connect import connect
 from firstfault.recovery import records
 
@@ -21,6 +24,12 @@ def until(find):
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(0.05)
     return found
+
+
+def shared_memory(process):
+    """The folder that a rank shares with its agent, which a killed run cannot remove."""
+    with suppress(psutil.Error, KeyError):
+        return json.loads(process.environ()[VARIABLE])["run_dir"]
 
 
 class Run:
@@ -56,11 +65,14 @@ class Run:
     def end(self):
         if self.process.poll() is None:
             children = psutil.Process(self.process.pid).children(recursive=True)
+            shared = set(map(shared_memory, children))
             self.process.kill()
             self.process.wait()
             for child in children:
                 with suppress(psutil.NoSuchProcess):
                     child.send_signal(signal.SIGKILL)
+            for folder in shared - {None}:
+                shutil.rmtree(folder, ignore_errors=True)
 
 
 @pytest.fixture

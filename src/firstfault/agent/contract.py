@@ -65,6 +65,7 @@ class Memory(Struct, frozen=True, kw_only=True):
     started: tuple[Started, ...] = ()
     fatal_slot: int | None = None  # set by a fatal record; a later release clears it
     ports_down_at_s: dict[str, float] = {}
+    ledger: int = 0  # that all this is about; 0 before any orders
 
 
 class Ping(Struct, frozen=True, array_like=True, gc=False, tag="ping"):

@@ -19,6 +19,7 @@ from firstfault.agent.contract import (
     Pong,
     Remember,
     Settings,
+    Started,
     StartRank,
 )
 from firstfault.agent.ports import Ports
@@ -73,6 +74,7 @@ class Agent:
         self._triage.fatal = memory.fatal_slot is not None
         self._passed_check = not settings.checks_health
         self._pulse = Pulse(settings, self._roster, self._recorder, now.mono_s)
+        self._pulse.ledger = memory.ledger
         self.wake_at = now.mono_s
         self._set_job(memory.job)
         self._recorder.slot = memory.slot
@@ -85,6 +87,22 @@ class Agent:
     def idle(self) -> bool:
         """No rank process is left on this host."""
         return all(p.ended or p.missing for p in self._roster.processes.values())
+
+    @property
+    def ledger(self) -> int:
+        """Whose orders it follows. Another ledger's need a new core, made from `legacy`."""
+        return self._pulse.ledger
+
+    def legacy(self, ledger: int) -> Memory:
+        """All that holds under another ledger: the ports, and ranks that have yet to be stopped."""
+        held = self._roster.processes.values()
+        running = (process for process in held if not process.ended and not process.missing)
+        return Memory(
+            job=self._job,
+            started=tuple(Started(p.rank, p.generation, stopping=True) for p in running),
+            ports_down_at_s=dict(self._ports.down_at_s),
+            ledger=ledger,
+        )
 
     def tick(self, now: Now) -> list[Effect]:
         self._enter(now)
@@ -220,7 +238,7 @@ class Agent:
 
     def _set_job(self, job: Job | None) -> None:
         timing = job.timing if job else Timing()
-        self._job, self._timing, self._pulse.period_s = job, timing, timing.heartbeat_s
+        self._job, self._pulse.period_s = job, timing.heartbeat_s
         self._reporter.set_timing(timing)
         self._triage.hosts = job.hosts if job else ()
 
@@ -234,6 +252,7 @@ class Agent:
             if orders.job is None:
                 return False  # the next heartbeat tells the sender that the job is needed
             self._set_job(orders.job)
+        self._pulse.ledger = orders.ledger
         self._orders, self._view, self._recorder.slot = orders, orders.view, orders.slot
         if self._job and (not held or held.view != orders.view or held.begun != orders.begun):
             self._out.append(Announce(self._job, orders.view))
@@ -281,7 +300,7 @@ class Agent:
 
     def _testimony(self, now: Now) -> tuple[Event, ...]:
         """For a host that asks on behalf of coordinators that cannot hear this one."""
-        self._reporter.want_if_moved(now.mono_s, older_than_s=self._timing.settle_s / 2)
+        self._reporter.want_for_relay(now.mono_s)
         self._reporter.send_if_due(now)
         faults, latest = self._recorder.faults, self._recorder.latest
         events = (*faults, latest) if latest and not latest.fault else faults
@@ -296,5 +315,6 @@ class Agent:
             started=self._roster.started(),
             fatal_slot=self._fatal_slot,
             ports_down_at_s=dict(self._ports.down_at_s),
+            ledger=self.ledger,
         )
         self._out.append(Remember(memory, sync))

@@ -5,9 +5,11 @@ other. Its cursor lets the agent's successor go on from the first line not yet p
 """
 
 import asyncio
+import mmap
 import os
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import Struct
@@ -19,6 +21,7 @@ CHUNK_BYTES = 64 << 10  # also the longest line; a longer one is passed on in pi
 MAX_DRAIN_CHUNKS = 1024
 POLL_S = 0.05  # for a file that cannot be watched, or is being rotated
 CHECK_S = 2.0  # for one that is watched: a network file system sends no notices
+TRIM_BYTES = 1 << 20  # disk is given back in multiples of this
 KMSG_RECORD_BYTES = 8192
 KMSG_RECORDS_A_TURN = 500
 
@@ -46,7 +49,7 @@ class FileFollower:
         self._loop = asyncio.get_running_loop()
         self._descriptor: int | None = None
         self._unwatch: Callable[[], None] | None = None
-        self._inode = self._offset = 0
+        self._inode = self._offset = self._trimmed = 0
         self._partial = b""
         self._epoch = cursor.epoch if cursor else None
         self._rotating = False
@@ -55,7 +58,7 @@ class FileFollower:
             if cursor is None:
                 self._offset = size
             elif cursor.inode == self._inode and cursor.offset <= size:
-                self._offset = cursor.offset
+                self._offset = max(self._offset, cursor.offset)
         self._timer = self._loop.call_later(0, self._turn)
 
     @property
@@ -69,6 +72,23 @@ class FileFollower:
                 break
         if last:
             self._finish_line()
+
+    def keep_last(self, size: int) -> None:
+        """Frees the disk under all but the last `size` bytes read, if the file system can.
+
+        A hole moves no offset, so unlike rotation it needs no help from the writer, and unlike
+        truncation it cannot take a line that was written meanwhile.
+        """
+        end = (self._offset - size) // TRIM_BYTES * TRIM_BYTES
+        if end <= self._trimmed:
+            return
+        self._trimmed = end
+        with (
+            suppress(OSError, ValueError),
+            open(f"/proc/self/fd/{self._descriptor}", "r+b") as file,
+            mmap.mmap(file.fileno(), end) as head,
+        ):
+            head.madvise(mmap.MADV_REMOVE)
 
     def close(self) -> None:
         self._timer.cancel()
@@ -127,6 +147,9 @@ class FileFollower:
             return None
         found = os.fstat(self._descriptor)
         self._inode, self._offset = found.st_ino, 0
+        with suppress(OSError):  # a trimmed file begins with a hole
+            self._offset = os.lseek(self._descriptor, 0, os.SEEK_DATA)
+        self._trimmed = 0
         self._unwatch = Notifier.watch(self._path, self._notice)
         return found.st_size
 

@@ -8,8 +8,9 @@ paths adopts them and sends what was left unacknowledged.
 import asyncio
 import os
 import secrets
+import shutil
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import ExitStack
 from functools import partial
 from math import inf
@@ -87,6 +88,8 @@ class HostAgent:
         if self._open:
             self._bookmark()
             self._open = False
+            if self._seats.empty:  # or ranks still use it, or a successor must learn their ends
+                shutil.rmtree(self._paths.run, ignore_errors=True)
             self._cleanup.close()
 
     @property
@@ -120,7 +123,7 @@ class HostAgent:
     def _start(self) -> None:
         later = self._cleanup.callback
         patterns = [path.read_text("utf-8-sig") for path in self._config.agent.patterns]
-        reader = Classifier(patterns).classify if patterns else classify
+        self._classify = Classifier(patterns).classify if patterns else classify
         network = Network(Peer("host", self.host), self._config.credentials, self._seams.gate)
         self._paths.create()
         self._spool = Spool(self._paths.state)
@@ -133,12 +136,8 @@ class HostAgent:
         later(self._health.set_idle, False)
         later(self._disarm)
         memory = self._spool.memory() or Memory()
-        found, self._slot_at_start = self._adopt(memory), memory.slot
-        self._core = Agent(
-            self._settings, secrets.randbits(63), self._seats.progress,
-            Now(time.monotonic(), self._seams.wall_ns()),
-            memory=memory, alive=found, spooled=list(self._spool.waiting.values()), classify=reader,
-        )  # fmt: skip
+        found = self._adopt(memory)
+        self._core = self._new_core(memory, found)
         for path in filter(None, (self._paths.kernel_log, *self._config.agent.logs)):
             self.follow(path)
         self._listen_for_ranks()
@@ -149,6 +148,27 @@ class HostAgent:
         # With no word from its launcher, a rank is judged by its board and logs alone.
         for key in [key for key, watched in found.items() if not watched]:
             self._on_exit(key, None)
+
+    def _new_core(self, memory: Memory, alive: Collection[Key]) -> Agent:
+        return Agent(
+            self._settings, secrets.randbits(63), self._seats.progress,
+            Now(time.monotonic(), self._seams.wall_ns()), memory=memory, alive=alive,
+            spooled=list(self._spool.waiting.values()), classify=self._classify,
+        )  # fmt: skip
+
+    def _join(self, ledger: int) -> None:
+        """Slots and generations start again in a new ledger, so nothing said of the old holds."""
+        memory = self._core.legacy(ledger)
+        _log.warning(
+            "the coordinators have a new ledger; leaving the old one's job",
+            ranks=len(memory.started),
+            unacknowledged_batches=self.unacknowledged,
+        )
+        for batch in list(self._spool.waiting.values()):
+            self._spool.remove(batch)
+        self._seats.disown()
+        self._carry_out([contract.Remember(memory, sync=True)])
+        self._core = self._new_core(memory, {(s.rank, s.generation) for s in memory.started})
 
     def _adopt(self, memory: Memory) -> dict[Key, bool]:
         """The ranks that have left a trace since the boot, and whether each was adopted."""
@@ -177,15 +197,9 @@ class HostAgent:
         self._cleanup.callback(self._loop.remove_reader, bell)
 
     def _on_message(self, coordinator: str, message: Orders | Ask | Ack) -> None:
+        if isinstance(message, Orders) and self._core.ledger not in (0, message.ledger):
+            self._join(message.ledger)
         if isinstance(message, Orders) and message.job:
-            if message.slot < self._slot_at_start:
-                _log.warning(
-                    "ignoring orders from before this host's last; for a new cluster, "
-                    "remove the agent's folder",
-                    folder=str(self._paths.state),
-                    coordinator=coordinator,
-                )
-                self._slot_at_start = 0  # said once
             message = replace(message, job=files.shared(message.job))
         self.apply(partial(self._core.on_message, coordinator, message))
 
@@ -243,6 +257,7 @@ class HostAgent:
         else:
             self.apply(self._core.flush)
             self._spool.add(Bookmarks(boot_id(), now_s, cursors))
+            self._seats.trim_logs()
         self._check_health()
 
     def _check_health(self) -> None:

@@ -16,6 +16,7 @@ class Pulse:
         self._standing: object = None  # what the latest heartbeat said, less its counters
         self.period_s = Timing().heartbeat_s
         self.due_at_s = now_s
+        self.ledger = 0
 
     def beat(self, orders: Orders | None, healthy: bool, errors: int, now_s: float) -> list[Effect]:
         roster, settings = self._roster, self._settings
@@ -39,5 +40,6 @@ class Pulse:
             checkpoint=max([at.checkpoint for at in published if at.checkpoint], default=None),
             refused=roster.refused_by_gone + sum([at.refused for at in published]),
             errors=errors,
+            ledger=self.ledger,
         )
         return [Broadcast(settings.coordinators, heartbeat)]

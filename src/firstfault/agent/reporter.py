@@ -47,6 +47,8 @@ class Reporter:
         self._wanted = ""
         self._reported_at_s = -inf
         self._reported_spots: list[object] | None = None
+        self._relay_asked_at_s = -inf
+        self._steps: tuple[object, float] = ((), -inf)  # as a relay last found them, and since when
 
     @property
     def look_at(self) -> float:
@@ -91,6 +93,21 @@ class Reporter:
         stale = now_s - self._reported_at_s >= older_than_s
         if stale and self._stillness.spots() != self._reported_spots:
             self.want("stall" if self._stillness.any_stalled else "moving")
+
+    def want_for_relay(self, now_s: float) -> None:
+        """A host that keeps applying steps holds nobody up, so one snapshot in a view says it all.
+
+        Reporting its every move would add to the backlog that may be why coordinators ask.
+        """
+        self.look(now_s)
+        settle_s, latest = self._timing.settle_s, self._recorder.latest
+        if (steps := self._stillness.steps()) != self._steps[0]:
+            self._steps = (steps, now_s)
+        asked_before = now_s - self._relay_asked_at_s < 2 * settle_s
+        self._relay_asked_at_s = now_s
+        told = asked_before and latest and latest.snapshot and latest.snapshot.view == self.view
+        if not told or now_s - self._steps[1] >= settle_s:
+            self.want_if_moved(now_s, older_than_s=settle_s / 2 if asked_before else 0.0)
 
     def ended(self, outage: Outage, now_s: float) -> None:
         """A disturbance is over. It matters only if it outlasted the stall limit."""

@@ -57,6 +57,8 @@ class Roster:
                     process.missing = True
         self._list()
         self.changed = False
+        if memory.job.policy.observe_only:
+            return []
         return [StopRank(*key) for key, p in self.processes.items() if p.stopping and not p.missing]
 
     def peek(self, process: Process) -> Progress:
@@ -70,7 +72,7 @@ class Roster:
         effects: list[Effect] = []
         lost = []
         for key, process in list(self.processes.items()):
-            if key in wanted:
+            if key in wanted and not process.stopping:
                 if process.missing:
                     lost.append(process)
             elif process.ended or process.missing:
@@ -78,7 +80,7 @@ class Roster:
             elif not process.stopping and not job.policy.observe_only:
                 process.stopping = self.changed = True
                 effects.append(StopRank(*key))
-        clear = may_start and all(key in wanted for key in self.processes)
+        clear = may_start and all(k in wanted and not p.stopping for k, p in self.processes.items())
         for key, replica in wanted.items():
             if key in self.processes:
                 continue

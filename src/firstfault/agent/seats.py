@@ -21,6 +21,7 @@ from firstfault.job.view import View
 
 LOG_GAP_S = 0.02  # a rank's lines gather for this long, so that a storm is read in chunks
 STOP_CHECK_AFTER_S = 0.1  # a rank that is moving is spared the system calls
+MAX_LOG_BYTES = 256 << 20  # of disk for each rank's log, beyond what has yet to be read
 MAX_OLD_LOGS = 64
 CANNOT_RUN = 127  # as a shell reports it
 
@@ -74,7 +75,16 @@ class Seats:
         for held in self._held.values():
             files.ring(held.seat.path("bell"))
 
+    def disown(self) -> None:
+        """Puts a blank board in the place of each rank's, so that no agent reads them again."""
+        for key, held in self._held.items():
+            held.board.close()
+            held.seat.path("board").unlink(missing_ok=True)
+            self._held[key] = held._replace(board=BoardFile(held.seat.path("board")))
+
     def start(self, key: Key) -> None:
+        if key in self._held:  # by a rank from under another ledger
+            self._let_go(key)
         try:
             seat = self._seat(key, self._job or files.read_job(self._run_dir))
             seat.path("board").unlink(missing_ok=True)
@@ -107,11 +117,7 @@ class Seats:
         """Lets go of ranks that the core has forgotten, and of all but the newest old logs."""
         gone = [key for key in self._held if key not in keys]
         for key in gone:
-            seat, board, log = self._held.pop(key)
-            board.close()
-            log.close()
-            for suffix in ("board", "bell", "pid", "exit"):
-                seat.path(suffix).unlink(missing_ok=True)
+            self._let_go(key)
         if gone:
             in_use = {files.stem(*key) for key in keys}
             old = [path for path in self._log_dir.glob("rank-*.log") if path.stem not in in_use]
@@ -119,12 +125,27 @@ class Seats:
                 for path in sorted(old, key=os.path.getmtime)[:-MAX_OLD_LOGS]:
                     path.unlink(missing_ok=True)
 
+    def trim_logs(self) -> None:
+        for held in self._held.values():
+            held.log.keep_last(MAX_LOG_BYTES)
+
+    @property
+    def empty(self) -> bool:
+        return not self._held
+
     def close(self) -> None:
         self._launcher.close()
         for _, board, log in self._held.values():
             board.close()
             log.close()
         self._held.clear()
+
+    def _let_go(self, key: Key) -> None:
+        seat, board, log = self._held.pop(key)
+        board.close()
+        log.close()
+        for suffix in ("board", "bell", "pid", "exit"):
+            seat.path(suffix).unlink(missing_ok=True)
 
     def _seat(self, key: Key, job: Job) -> Seat:
         return Seat(

@@ -32,8 +32,12 @@ class Pid(NamedTuple):
         """A descriptor that is readable once it has ended; None if it is gone already."""
         try:
             descriptor = os.pidfd_open(self.number)
-        except OSError:
+        except ProcessLookupError:
             return None
+        except OSError:
+            if Pid.of(self.number) == self:
+                raise
+            return None  # a thread has its number now
         if Pid.of(self.number) == self:
             return descriptor
         os.close(descriptor)

@@ -92,7 +92,7 @@ class Stillness:
         if crossings_s:
             horizon_s = min(crossings_s) + COALESCE_S
             self.wake_at = max([at_s for at_s in crossings_s if at_s <= horizon_s]) + PAST_S
-        if self.outage and self._steps() != self._outage_ends_with:
+        if self.outage and self.steps() != self._outage_ends_with:
             self.outage = None
         if hung_s:
             self.note(Outage("hang", hung_s))
@@ -100,11 +100,14 @@ class Stillness:
 
     def note(self, outage: Outage) -> None:
         """Keeps it until a step is applied or the generation changes."""
-        self.outage, self._outage_ends_with = outage, self._steps()
+        self.outage, self._outage_ends_with = outage, self.steps()
 
     def spots(self) -> list[object]:
         """Differs from an earlier result exactly when some rank has moved or changed state."""
         return [(p.rank, p.generation, p.state, _spot(p.progress)) for p in self._roster.current]
+
+    def steps(self) -> tuple[tuple[int, int, int], ...]:
+        return tuple((p.rank, p.generation, p.progress.step) for p in self._roster.current)
 
     def positions(self, now_s: float) -> tuple[Position, ...]:
         return tuple(self._position(process, now_s) for process in self._roster.current)
@@ -125,9 +128,6 @@ class Stillness:
             at.pending, at.done, still_s, at.allowed_s,
             at.noticed or process.ended == "failed", at.awaits,
         )  # fmt: skip
-
-    def _steps(self) -> tuple[tuple[int, int, int], ...]:
-        return tuple((p.rank, p.generation, p.progress.step) for p in self._roster.current)
 
 
 def _spot(progress: Progress) -> tuple[float, int, int, int]:

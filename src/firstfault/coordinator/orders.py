@@ -33,7 +33,7 @@ class Dispatcher:
         return [Broadcast((*hosts[start:], *hosts[:start]), orders)]
 
     def catch_up(self, host: str, beat: Heartbeat, now_s: float) -> list[Send | Broadcast]:
-        lacks_job = beat.begun < self._state.begun
+        lacks_job = beat.begun < self._state.begun or beat.ledger not in (0, self._state.ledger)
         behind = lacks_job or beat.slot < self._changed_at_slot
         if not behind or not self._state.begun or now_s - self._announced_at_s < IN_FLIGHT_S:
             return []
@@ -50,4 +50,5 @@ class Dispatcher:
             unproven=tuple(sorted(state.unproven)),
             released=dict(state.released),
             hlc=self.hlc,
+            ledger=state.ledger,
         )

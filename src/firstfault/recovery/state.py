@@ -40,6 +40,7 @@ class Incident(Struct):
 class JobState:
     def __init__(self) -> None:
         self.slot = 0  # records applied
+        self.ledger = 0  # its identity: when its first entry was proposed
         self.begun = 0  # `slot` when the current job began; 0 before any
         self.job = Job(hosts=())
         self.topology = Topology(self.job)
@@ -87,6 +88,7 @@ class JobState:
         if entry.request_id:
             self.requests[entry.request_id] = self.slot
         self.slot += 1
+        self.ledger = self.ledger or entry.wall_ns
         match record := entry.record:
             case records.Begin():
                 self._begin(record)

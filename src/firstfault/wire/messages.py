@@ -40,6 +40,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     checkpoint: Checkpoint | None = None  # the latest that its ranks know to be complete
     refused: int = 0  # acts of fenced ranks that this agent and its ranks have refused
     errors: int = 0  # hardware, software, link and symptom lines read since the epoch changed
+    ledger: int = 0  # `Orders.ledger` of the ledger that all this is about; 0 before any
 
 
 class Orders(Struct, frozen=True, array_like=True, gc=False, tag="orders"):
@@ -55,6 +56,7 @@ class Orders(Struct, frozen=True, array_like=True, gc=False, tag="orders"):
     unproven: tuple[int, ...]
     released: dict[str, int]  # host -> `slot` when an operator last cleared its fatal records
     hlc: int
+    ledger: int = 0  # tells this ledger from any other, whose slots and generations mean nothing
 
 
 class Ask(Struct, frozen=True, array_like=True, gc=False, tag="ask"):
