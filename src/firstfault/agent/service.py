@@ -13,6 +13,7 @@ from firstfault.agent.host import HostAgent
 from firstfault.agent.launch import Subprocesses
 from firstfault.agent.setup import CONFIG_VARIABLE, Paths, host_name
 from firstfault.config.cluster import load_config
+from firstfault.logs.classify import warm
 
 _log = structlog.get_logger()
 
@@ -28,6 +29,7 @@ def serve(config_path: Path, host: str | None, spare: bool, command: Sequence[st
         _log.warning(
             "the configured job does not list this host; see --host and --spare", host=name
         )
+    warm()
     launcher = Subprocesses(config, command, {CONFIG_VARIABLE: str(config_path.absolute())})
     uvloop.run(_run(HostAgent(config, name, Paths.of(config, name), launcher, spare=spare)))
 

@@ -137,6 +137,14 @@ def classify(line: str) -> Reading:
     return _default().classify(line)
 
 
+def warm() -> None:
+    """Compiles the built-in patterns now, so that a fault's first line does not wait for it."""
+    _default()
+    for source in _built_in():
+        for pattern in (*source.line, *source.field):
+            _ = pattern.compiled
+
+
 def signature(reading: Reading, line: str) -> str:
     """Equal for two ranks that fail in the same way, whatever their prefixes and numbers."""
     if reading.kind != "exception":

@@ -18,6 +18,7 @@ from firstfault.agent.setup import Paths, Seams
 from firstfault.api.client import Client
 from firstfault.api.errors import Unreachable
 from firstfault.config.cluster import Config
+from firstfault.logs.classify import warm
 from firstfault.recovery.records import Entry
 from firstfault.recovery.state import JobState
 
@@ -80,6 +81,7 @@ class Session:
         """Returns the exit status."""
         for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
             asyncio.get_running_loop().add_signal_handler(number, self._interrupt, number)
+        warm()
         started = []
         try:
             for member in self._members:
