@@ -291,6 +291,8 @@ class HostAgent:
                     self._seats.stop((effect.rank, effect.generation))
 
     def _send(self, names: Sequence[str], message: Struct) -> None:
+        if isinstance(message, Batch):
+            message = replace(message, ledger=self._core.ledger)
         if self._seams.courier and isinstance(message, Batch):
             self._seams.courier(message, partial(self._links.send, names, message))
         else:

@@ -4,6 +4,7 @@ Every coordinator runs one. It keeps at most one draft record, always decided fr
 after the latest chosen slot, so a proposer that loses a slot decides afresh.
 """
 
+from collections import deque
 from math import inf
 
 from msgspec.structs import replace
@@ -36,6 +37,7 @@ TURN_S = 0.08  # each coordinator proposes this long after the one before it
 DRAFT_KEEPS_S = 0.4  # the rules rest this long while a draft goes through the ledger
 MANY_HOSTS = 64
 MAX_REQUESTS = 1000
+MAX_EARLY_BATCHES = 1 << 16  # that name a ledger, and come before this one has a first entry
 
 Effects = list[Send | Broadcast]
 
@@ -55,6 +57,7 @@ class Decider:
         self._dispatcher = Dispatcher(self.state, coordinators.index(name) / len(coordinators))
         self._stopwatch = Stopwatch()
         self._case: Case | None = None
+        self._early: deque[Batch] = deque(maxlen=MAX_EARLY_BATCHES)
         self._suspected: set[str] = set()
         self._draft: Entry | None = None
         self._draft_since_s = inf
@@ -67,6 +70,8 @@ class Decider:
 
     def on_heartbeat(self, host: str, beat: Heartbeat, now: Now) -> Effects:
         state, now_s = self.state, now.mono_s
+        if beat.ledger not in (0, state.ledger):  # its generations and steps are another job's
+            beat = replace(beat, duties=(), checkpoint=None)
         previous = self._roster.hear(host, beat, state.view.lineage, now_s)
         if previous is None or beat.reported != previous.reported or beat.reported == 0:
             self._watch.check_watermark(host, now_s)
@@ -82,7 +87,12 @@ class Decider:
         return self._dispatcher.catch_up(host, beat, now_s) if self.active else []
 
     def on_batch(self, batch: Batch, now: Now) -> Effects:
-        for event in unseal(batch):
+        events = unseal(batch)
+        if batch.ledger not in (0, self.state.ledger):
+            if not self.state.slot:
+                self._early.append(batch)
+            return []
+        for event in events:
             if event.snapshot or event.fault:
                 self._stopwatch.on_event(event, now)
                 self._dispatcher.hlc = max(self._dispatcher.hlc, event.hlc)
@@ -116,6 +126,8 @@ class Decider:
             view = state.view.number
             self._stopwatch.on_plan(plan.incidents, entry, state.slot, view, roster.step, now)
         self._draft, self._draft_since_s, self._case = None, inf, None
+        while self._early:
+            self.on_batch(self._early.popleft(), now)
         self._think_by(now.mono_s + GATHER_S)  # the orders go out first
         hosts = list(roster.beats) if self.active else []
         return self._dispatcher.announce(entry.record, hosts, now.mono_s)

@@ -41,6 +41,7 @@ class Batch(Struct, frozen=True, array_like=True, gc=False, tag="batch"):
     epoch: int  # of its first event; agents seal a batch when the epoch changes
     kinds: dict[str, int]  # "role/kind" -> events, so that a storm is counted without unpacking
     payload: bytes
+    ledger: int = 0  # `Orders.ledger` as its sender knows it; 0 if it knows of none
 
 
 def seal(events: Sequence[Event]) -> Batch:
