@@ -2,8 +2,10 @@ import json
 import socket
 import subprocess
 import sys
+import time
 
 import pytest
+from msgspec.structs import replace
 
 from firstfault.cli.main import COMMANDS
 from firstfault.config.cluster import load_config
@@ -29,6 +31,16 @@ def test_a_log_line_cannot_steer_the_terminal(url, command):
     output = run(*command.split(), color=True).output
     assert "h2" in output
     assert not any(part in output for part in ("\x1b[2J", "\r", "\nforged", "\u202e"))
+
+
+def test_time_after_a_replica_sat_out_is_not_called_lost(url, ledger):
+    now_ns, ruling = time.time_ns(), ledger.records(records.Ruling)[0]
+    ledger.add(records.SitOut((2,), "all waiting ends there", b""), wall_ns=now_ns)
+    assert "replica 2 sitting out" in run("status").output
+    verdict = replace(ruling.verdict, hosts=("h4",))
+    ledger.add(records.Ruling(verdict, ruling.bundle), wall_ns=now_ns + 4 * 10**9)
+    assert "sat out  4.0 s before the verdict" in run("explain").output
+    assert "sat out" not in run("explain", 1).output
 
 
 def test_why_answers_for_the_innocent_too(url):

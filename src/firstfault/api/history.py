@@ -19,7 +19,7 @@ class Course(Struct):
     """What the entries around an incident show, beyond the job's state."""
 
     arose_in: int  # the epoch that its storm is stamped with
-    begun: int  # which job it belongs to
+    sat_out_wall_ns: int | None = None  # when the others went on without its replica, if earlier
     planned_wall_ns: int | None = None
     admitted_wall_ns: int | None = None
     restarted: tuple[str, ...] = ()  # hosts that held its plan's replicas before the plan
@@ -41,18 +41,21 @@ class History:
         self.quarantines: list[SetAside] = []
         self.hook_outcomes: Counter[str] = Counter()
         self.hosts: dict[str, None] = {}  # of this job and every earlier one
+        self._sat_out_wall_ns: dict[int, int] = {}  # by replica
 
     def apply(self, value: bytes) -> None:
         entry, state = records.decode(value), self.state
         record, slot, aside = entry.record, state.slot, dict(state.aside)
         if isinstance(record, records.Ruling):
-            self.courses.append(Course(arose_in=state.view.epoch, begun=state.begun))
+            self.courses.append(Course(state.view.epoch, self._sat_out(record)))
         if plan := records.plan_of(record):
             self.plans[slot] = plan
             self._note_plan(plan, entry.wall_ns)
         state.apply(entry)
         if isinstance(record, records.Admit):
             self._note_admission(entry.wall_ns)
+        elif isinstance(record, records.SitOut):
+            self._sat_out_wall_ns.update(dict.fromkeys(record.replicas, entry.wall_ns))
         elif isinstance(record, records.Note) and record.topic == "hook":
             self.hook_outcomes[record.text.partition(" ")[0]] += 1
         elif isinstance(record, records.Begin | records.AddSpares):
@@ -66,6 +69,14 @@ class History:
         self.rows.append(
             HistoryRow(slot, entry.wall_ns, kind, self._describe(entry), entry.by, entry.actor)
         )
+
+    def _sat_out(self, ruling: records.Ruling) -> int | None:
+        state = self.state
+        places = (state.places[host] for host in ruling.verdict.hosts if host in state.places)
+        replicas = {replica for place in places for replica in state.topology.replicas_at(place)}
+        if replicas and replicas.issubset(state.sitting):
+            return max(self._sat_out_wall_ns[replica] for replica in replicas)
+        return None
 
     def _note_plan(self, plan: records.Plan, wall_ns: int) -> None:
         state = self.state

@@ -43,6 +43,7 @@ def detail(
 ) -> IncidentDetail:
     incident, course = history.state.incidents[number - 1], history.courses[number - 1]
     spent_s = incident.spent_s | (live.spent_s.get(number, {}) if live else {})
+    sat_out_ns = course.sat_out_wall_ns
     return IncidentDetail(
         incident=row(incident),
         verdict=incident.verdict,
@@ -51,6 +52,7 @@ def detail(
         milestones=_milestones(incident, course),
         replacing=_replacing(history, live, incident),
         spent_s={stage: spent_s[stage] for stage in STAGES if stage in spent_s},
+        sat_out_s=None if sat_out_ns is None else max(0, incident.wall_ns - sat_out_ns) / 1e9,
         storm=storm,
     )
 

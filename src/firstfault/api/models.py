@@ -102,7 +102,8 @@ class IncidentDetail(Struct, frozen=True, kw_only=True):
     would_plan: Plan | None
     milestones: tuple[Milestone, ...]
     replacing: dict[str, str]  # each host that is still healing -> its phase
-    spent_s: dict[str, float]  # the survivors' lost time, stage by stage
+    spent_s: dict[str, float]  # from the fault to the survivors' regrouping, stage by stage
+    sat_out_s: float | None  # how long the others had trained on without it, at the verdict
     storm: dict[str, int]  # stored events of the epoch in which it arose, by "role/kind"
 
 

@@ -13,7 +13,9 @@ from firstfault.store.reader import EvidenceReader, Query
 EARLIEST_SHOWN = 5
 MAX_SHOWN = 14
 PAGE_EVENTS = 20_000
-CLOCK_MARGIN_S = 5.0
+CLOCK_MARGIN_S = 5.0  # errors from before the stall limit and this are some other incident's
+
+_ERROR_ROLES = ("hardware", "software", "link", "symptom")
 
 
 def events_of(bundle: Bundle) -> list[Event]:
@@ -27,14 +29,17 @@ class Search:
 
     def __init__(self, verdict: Verdict, bundle: Bundle, verdict_ns: int) -> None:
         self._verdict, self._epoch = verdict, bundle.views[-1].epoch
+        events = events_of(bundle)
+        # Either the coordinator's clock or some host's may be far ahead.
+        decided_ns = min(verdict_ns, events[-1].wall_ns) if events else verdict_ns
+        self._since_ns = decided_ns - (bundle.job.timing.stall_limit_s + CLOCK_MARGIN_S) * 1e9
         self._errors = [
             event
-            for event in events_of(bundle)
-            if event.fault or event.role in ("hardware", "software", "link", "symptom")
+            for event in events
+            if event.fault or (event.role in _ERROR_ROLES and event.wall_ns >= self._since_ns)
         ]
         self._pinned = {event.host for event in self._errors}
         self._unseen = bundle.views[-1].places(bundle.job).keys() - self._pinned
-        self._since_ns = verdict_ns - (bundle.job.timing.stall_limit_s + CLOCK_MARGIN_S) * 1e9
         self._cursor = ""
 
     def advance(self, reader: EvidenceReader) -> Ordering:

@@ -88,6 +88,9 @@ def incident(found: IncidentDetail, *, full: bool) -> list[str]:
     if found.spent_s:
         spent = (f"{stage} {words.seconds(value)}" for stage, value in found.spent_s.items())
         facts.append(f"  time     {', '.join(spent)}")
+    if found.sat_out_s is not None:
+        earlier = words.seconds(found.sat_out_s)
+        facts.append(f"  sat out  {earlier} before the verdict; the others trained on from then")
     if found.storm:
         ranked = sorted(found.storm.items(), key=lambda item: -item[1])
         shown = dict(ranked if full else ranked[:MAX_STORM_KINDS])

@@ -41,7 +41,7 @@ export function incidentView(detail, ordering) {
       panel("order", "Clock order beside causal order", ordering && orders(ordering), cleared(verdict)),
       panel("plan", "What was done", plan(detail)),
       panel("storm", "The storm, by kind", storm(detail.storm)),
-      panel("spent", "Where the lost time went", spent(detail.spent_s))),
+      panel("spent", "Where the lost time went", spent(detail))),
   ];
 }
 
@@ -78,7 +78,7 @@ function chain({ hosts, outcome, rule, chain: links, waiting_ranks: waiting, sym
     waits.slice(0, MAX_HOPS).map(hop),
     waiting > 0 && [
       arrow(skipped > 0 ? count(skipped, "more link") : "blocks"),
-      node("crowd", `${count(waiting, "rank")} in all`, `${count(logged, "symptom")} in evidence`),
+      node("crowd", `${count(waiting, "rank")} in all`, logged ? `${count(logged, "symptom")} in evidence` : "known to wait"),
     ],
     stored > logged && [
       arrow("then"),
@@ -138,11 +138,13 @@ function bars(entries, spell) {
   return el("div", { class: "bars" }, entries.map(bar));
 }
 
-function spent(stages) {
+function spent({ spent_s: stages, sat_out_s: satOut }) {
   const entries = Object.entries(stages).map(([stage, value]) => [STAGES[stage] ?? stage, value]);
   if (!entries.length) return el("p", { class: "dim" }, "This coordinator did not time it.");
   const total = entries.reduce((sum, [, value]) => sum + value, 0);
-  return [bars(entries, seconds), el("p", { class: "dim" }, `${seconds(total)} in all`)];
+  const spared = satOut !== null &&
+    `, but its replica sat out ${seconds(satOut)} before the verdict, and the others trained on`;
+  return [bars(entries, seconds), el("p", { class: "dim" }, `${seconds(total)} in all`, spared)];
 }
 
 function storm(kinds) {
