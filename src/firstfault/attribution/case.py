@@ -38,8 +38,8 @@ class Lead:
 
 
 class Case:
-    def __init__(self, bundle: Bundle) -> None:
-        self.facts = Facts(bundle)
+    def __init__(self, bundle: Bundle, settle_share: float = 1.0) -> None:
+        self.facts = Facts(bundle, settle_share)
         self.graph = WaitGraph(self.facts)
         self.claims: list[Claim] = []
         self.leads: list[Lead] = []
@@ -57,6 +57,11 @@ class Case:
     def unexplained(self) -> bool:
         """Whether the rules of last resort apply: nothing else is, or may be, the cause."""
         return not self.claims and not self.leads
+
+    def open_ends(self) -> list[tuple[tuple[str, ...], str]]:
+        """The hosts of every claim and lead, each with its reason."""
+        claims = [(claim.hosts, claim.summary) for claim in self.claims]
+        return claims + [(lead.hosts, lead.because) for lead in self.leads]
 
     def sinks_with(self, hosts: Iterable[str]) -> list[Node]:
         """The sinks that have a member on every one of these hosts."""

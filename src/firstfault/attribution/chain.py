@@ -49,7 +49,9 @@ def finding(case: Case, claim: Claim) -> Finding:
 def _before_sitting_out(case: Case, claim: Claim) -> tuple[Case, Claim]:
     """The evidence in which the job last waited on a root that now sits out, if it does."""
     if any(map(case.facts.is_healing, claim.hosts)) and not _has_own_record(case, claim):
-        for earlier in map(Case, map(bundles.decode, case.facts.bundle.pinned)):
+        for pinned in case.facts.bundle.pinned:
+            # The root had only just settled then, so those behind it had been still for less.
+            earlier = Case(bundles.decode(pinned), settle_share=0.5)
             ranks = [rank for host in claim.hosts for rank in earlier.facts.ranks_on(host)]
             ends = [rank for rank in claim.ends or ranks if _was_an_end(earlier, claim, rank)]
             sinks = earlier.sinks_with(claim.hosts) if not claim.ends else []
@@ -89,6 +91,8 @@ def _explains(case: Case, claim: Claim, waits: dict[Node, Wait], symptom: Event)
     An operation that also waits on others may have been blocked before the root was, unless the
     symptom itself is the loss of its connection to the root.
     """
+    if symptom.kind == "abort" or symptom.host in claim.hosts:
+        return False  # teardown, or the root's own
     then = position_in(symptom, symptom.rank)
     own = symptom.rank in case.facts.ranks_on(symptom.host)
     node = case.graph.node_of[symptom.rank] if own else None
@@ -96,6 +100,11 @@ def _explains(case: Case, claim: Claim, waits: dict[Node, Wait], symptom: Event)
         return False
     if not (then.noticed or then.state == "failed" or case.facts.bundle.final):
         return False  # the line may be about something that the rank has since left behind
+    if claim.rule == "silent_host" and not case.facts.bundle.final:
+        # Nobody knows what it was waiting on when it went silent, and it closed no connection.
+        others = [each for each in case.open_ends() if each[0] != claim.hosts]
+        if others or then.state == "failed":
+            return False
     op, wait = then.pending[0], waits[node]
     if (then.view, op.channel, op.seq) != (node.view, node.op.channel, node.op.seq):
         return False
@@ -108,7 +117,7 @@ def _wait_links(case: Case, claim: Claim, behind: list[Wait]) -> list[Link]:
     links: dict[str, Link] = {}
     for wait in behind:
         node, on_rank, kind = wait.node, wait.on_rank, channels.label(wait.node.op.channel)
-        if on_rank is None or kind in links:
+        if on_rank is None or kind in links or not node.in_view:
             continue
         waiters = node.waiters
         if facts.positions[on_rank] is None:  # it may have done its part before it went silent

@@ -42,7 +42,7 @@ def is_live_fault(event: Event, topology: Topology, view: View, place: int | Non
 
 
 class Facts:
-    def __init__(self, bundle: Bundle) -> None:
+    def __init__(self, bundle: Bundle, settle_share: float = 1.0) -> None:
         self.bundle = bundle
         self.job = bundle.job
         self.timing = bundle.job.timing
@@ -61,7 +61,7 @@ class Facts:
         self.snapshots: dict[str, Snapshot] = {}
         self.probes: dict[str, dict[str, Probe]] = {}  # target -> prober -> result
         self.positions: list[Position | None] = [None] * self.job.ranks
-        self._settle_s = -1.0 if bundle.final else self.timing.settle_s
+        self._settle_s = -1.0 if bundle.final else settle_share * self.timing.settle_s
         latest = {event.host: event for event in self.events if event.snapshot}
         for event in latest.values():
             self._read(event)

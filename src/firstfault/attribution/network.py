@@ -22,8 +22,10 @@ def silent_host(case: Case) -> None:
         failed = _failed_probes(case, host)
         # Probes start a little after the silence does. A rank that has waited out the whole
         # limit vouches for that gap.
-        long_enough = facts.past_limit(silence.for_s) and (
-            anyone_overdue or any(facts.past_limit(probe.for_s) for probe in failed.values())
+        long_enough = anyone_overdue and facts.past_limit(silence.for_s)
+        # A coordinator's restart resets its count of the silence, but not the probers'.
+        long_enough |= silence.for_s >= timing.settle_s and any(
+            facts.past_limit(probe.for_s) for probe in failed.values()
         )
         if failed and long_enough:
             due[host] = failed

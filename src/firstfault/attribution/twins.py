@@ -30,7 +30,9 @@ def compare_with_twins(
 ) -> Twins:
     facts, topology = case.facts, case.facts.topology
     replica = topology.replica(rank)
-    twins = [twin for twin in topology.twins(rank) if facts.view.trains(topology.replica(twin))]
+    twins = [
+        t for t in topology.data_group(rank) if t != rank and facts.view.trains(topology.replica(t))
+    ]
     left_behind = position is not None and position.view < facts.view.regroup
     by_peers = not twins or not (facts.view.trains(replica) or left_behind)
     if by_peers:  # it has no twin, or none that runs the same code at the moment

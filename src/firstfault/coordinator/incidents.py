@@ -78,6 +78,9 @@ class Incidents:
         self, verdicts: dict[int, Verdict], case: Case | None, now_s: float
     ) -> Plan | Hold | None:
         suspected = {host for hosts, _ in _open_ends(case) for host in hosts}
+        if case:
+            reports = case.facts.snapshots.items()
+            suspected.update(host for host, report in reports if report.port_down_s is not None)
         supply = dataclasses.replace(self._roster.supply(self._state, now_s), suspected=suspected)
         return Planner(self._state, supply, verdicts).for_failure()
 
@@ -130,7 +133,4 @@ class Incidents:
 
 
 def _open_ends(case: Case | None) -> list[tuple[tuple[str, ...], str]]:
-    if case is None:
-        return []
-    claims = [(claim.hosts, claim.summary) for claim in case.claims]
-    return claims + [(lead.hosts, lead.because) for lead in case.leads]
+    return case.open_ends() if case else []

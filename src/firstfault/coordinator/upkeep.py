@@ -152,6 +152,9 @@ class Upkeep:
         if healing_s < deadline_s or retries == MAX_HEALING_RETRIES:
             return []
         late = [host for host, phase in self._phases(replica).items() if phase != "ready"]
+        # Replacing a host that also serves a live replica would restart that one too.
+        healing, replicas_at = set(state.view.healing), state.topology.replicas_at
+        late = [host for host in late if replicas_at(state.places[host]) <= healing]
         lost = [host for host in late if self._roster.silent_s(host, now_s) >= deadline_s]
         return lost or (late if healing_s >= SLOW_HEALING * deadline_s else [])
 

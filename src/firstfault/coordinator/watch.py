@@ -110,16 +110,20 @@ class Watch:
             _mark(self.stalled, host, snapshot is not None and snapshot.view >= regroup)
 
     def events(self, now_s: float) -> list[Event]:
-        regroup, beats = self._state.view.regroup, self._roster.beats
+        beats = self._roster.beats
         reports: list[Event] = []
         for host, event in self._latest.items():
             snapshot = event.snapshot
-            if snapshot is None or (snapshot.view < regroup and not snapshot.probes):
+            if snapshot is None or self._is_spent(host, snapshot):
                 continue
             if self.is_current(host, now_s) and event.incarnation == beats[host].incarnation:
                 reports.append(event)
                 first = self._first_symptom.get(host, event)
-                if first.seq != event.seq and first.snapshot and first.snapshot.view >= regroup:
+                if (
+                    first.seq != event.seq
+                    and first.snapshot
+                    and self._is_recent(host, first.snapshot)
+                ):
                     reports.append(first)
                 port = self._port_records.get(host, event)
                 if snapshot.port_down_s is not None and port.hlc < event.hlc:
@@ -128,6 +132,17 @@ class Watch:
             self._add_fault(event)
             reports.append(event)
         return self._live_faults() + [event for event in reports if not event.fault]
+
+    def _is_spent(self, host: str, snapshot: Snapshot) -> bool:
+        of_network = snapshot.probes or snapshot.port_down_s is not None
+        return not (of_network or host in self.stalled or self._is_recent(host, snapshot))
+
+    def _is_recent(self, host: str, snapshot: Snapshot) -> bool:
+        """Whether it is of this view, and the host has not trained on since."""
+        beat = self._roster.beats.get(host)
+        duties, positions = beat.duties if beat else (), snapshot.positions
+        trained_on = duties and positions and duties[0].step > positions[0].step + 1
+        return snapshot.view >= self._state.view.regroup and not trained_on
 
     def _corroborated(self, reports: list[Event], now_s: float) -> list[Event]:
         """Relayed events that two hosts pass on alike, as no one agent may speak for another."""
