@@ -86,7 +86,7 @@ class LocalCluster:
         found = []
         for name in self.config.names:
             lines = (self.folder / f"{name}.log").read_text(errors="replace").splitlines()
-            found += [f"{name}: {line}" for line in lines if " level=info " not in line][-20:]
+            found += [f"{name}: {line}" for line in lines if " level=info " not in line][-5:]
         return found
 
     def _reserve(self) -> int:
