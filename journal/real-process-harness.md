@@ -66,3 +66,12 @@ spools to empty. The wait is now bounded. With 1,024 packed ranks confined to tw
 innocent hosts were blamed: their agents really had gone unanswered past the time-out. The same
 scenario passed with three to five cores. A simulator that cannot keep up is a fault that the
 checker does not know of, which is why jobs are packed by what the machine can carry.
+
+## What forking hides, and what it does not
+
+With 1,024 rank processes the survivors lost 0.9 to 1.0 s to a dead GPU, and ranks took up to 0.7 s
+to adopt the new view. The shell classifies a rank's log lines to find its first symptom, and the
+classifier compiled its patterns on first use: 17 ms, in each of 1,024 processes, at the moment of
+the fault. With the patterns compiled before the fork, the same scenario lost 0.40 s, on a quieter
+machine. One of the earlier runs had tipped into a loop in which coordinators that were behind asked
+for more reports, so the accident was useful.
