@@ -91,9 +91,8 @@ def measure(way, folder):
             sock.recv(100)
     after, grown = watched.cpu_times(), watched.memory_info().rss - rss
     user, system = ((after[i] - before[i]) / CONNECTIONS / ROUNDS * 1e6 for i in (0, 1))
-    print(
-        f"{way:<12}{user:5.1f} us user {system:5.1f} us system {grown / CONNECTIONS / 1024:4.0f} KiB"
-    )
+    kib = grown / CONNECTIONS / 1024
+    print(f"{way:<12}{user:5.1f} us user {system:5.1f} us system {kib:4.0f} KiB")
     server.kill()
 
 
