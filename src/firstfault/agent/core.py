@@ -162,17 +162,20 @@ class Agent:
         """`source` is a (rank, generation), or None for the host's own logs."""
         self._enter(now)
         process = self._roster.processes.get(source) if source else None
+        untroubled = False
         if process and not process.ended:
             # Not stored: the look that finds a move must be the one that reports it.
             published = self._roster.peek(process)
             epoch = published.epoch if epoch is None else epoch
+            untroubled = not published.noticed
             if published.view > self._reporter.view:
                 self._reporter.look(now.mono_s)
         if epoch is None:
             fallback = source[1] if source else self._recorder.epoch
             epoch = process.progress.epoch if process else fallback
         live = process if process and not process.stopping else None
-        self._triage.read(lines, source[0] if source else -1, live, epoch, now)
+        rank = source[0] if source else -1
+        self._triage.read(lines, rank, live, epoch, now, untroubled=untroubled)
         broke = self._triage.fatal and self._fatal_slot is None
         if broke:
             self._fatal_slot = self._orders.slot if self._orders else UNKNOWN_SLOT

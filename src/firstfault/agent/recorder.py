@@ -1,6 +1,6 @@
 """Numbers and stamps events, and seals them into batches.
 
-- An event with a snapshot is sealed at once. Any other waits for company, for under 100 ms.
+- An event with a snapshot is sealed at once, unless held. Any other waits for company, for under 100 ms.
 - A bulk batch stays open, for up to a second, while an earlier one is unacknowledged. Coordinators
   pay per batch, so the busier they are, the fewer they get.
 - A batch holds one epoch's events.
@@ -113,6 +113,7 @@ class Recorder:
         fault: Fault | None = None,
         snapshot: Snapshot | None = None,
         peer: str = "",
+        hold_s: float = 0.0,
     ) -> None:
         stream = self._urgent
         stream.seq += 1
@@ -128,6 +129,9 @@ class Recorder:
             self.faults.append(event)
         if snapshot:
             self.latest = event
+        if hold_s and len(stream.open) == 1:
+            stream.opened_at_s += hold_s - MAX_BATCH_AGE_S
+        elif snapshot:
             self._seal(stream, now.mono_s)
 
     def on_ack(self, coordinator: str, ack: Ack, now: Now) -> None:

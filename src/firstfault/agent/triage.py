@@ -2,12 +2,14 @@
 
 Urgent: the host's first fatal record until it is released; a port going down or coming up; and
 the first line of each kind in a view, the first symptom with a snapshot. All else is bulk, and
-so are the lines of a fenced rank or an earlier epoch. Only the fatal record is exempt from the
+so are the lines of a fenced rank or an earlier epoch, and the symptoms of an untroubled rank.
+In a large job, first symptoms are spread over up to a second. Only the fatal record is exempt from the
 limit on urgent lines, so no flood can queue ahead of it.
 """
 
 from collections.abc import Callable, Sequence
 from math import inf
+from zlib import crc32
 
 from firstfault.agent.contract import METRIC_PREFIX
 from firstfault.agent.ports import Ports
@@ -20,6 +22,9 @@ from firstfault.evidence.positions import Outage
 from firstfault.logs.classify import Reading
 
 MAX_URGENT_LINES_PER_S = 16
+SPREAD_S_PER_HOST = 0.0003  # about what a report costs a coordinator, three times over
+MAX_SPREAD_S = 1.0
+MIN_HOLD_S = 0.02  # the first few reports go at once, and fill in the evidence chain
 KILL_RECORD_S = 5.0  # how long the kernel's record of a kill may precede the exit
 
 
@@ -57,9 +62,19 @@ class Triage:
         return self._kill if self._kill and now_s - self._kill.at_s <= KILL_RECORD_S else None
 
     def read(
-        self, lines: Sequence[str], rank: int, process: Process | None, epoch: int, now: Now
+        self,
+        lines: Sequence[str],
+        rank: int,
+        process: Process | None,
+        epoch: int,
+        now: Now,
+        *,
+        untroubled: bool = False,
     ) -> None:
-        """`rank` is -1 for the host's own logs. `process` is None for those and a fenced rank."""
+        """`rank` is -1 for the host's own logs. `process` is None for those and a fenced rank.
+
+        An `untroubled` rank has noticed nothing wrong, so its symptoms explain nothing.
+        """
         classify, bulk = self._classify, self._recorder.bulk
         current = epoch >= self._recorder.epoch and (rank < 0 or process is not None)
         # A rank that has yet to hear of a new epoch still dies of what it prints now.
@@ -82,7 +97,8 @@ class Triage:
                     witness.note(reading, line, now.mono_s)
                 elif rank < 0 and is_kill(reading):
                     self._kill = Clue(reading, line, now.mono_s)
-            if current and role != "benign" and kind not in self._kinds and self._may_hurry(now):
+            telling = role != "benign" and not (untroubled and role == "symptom")
+            if current and telling and kind not in self._kinds and self._may_hurry(now):
                 self._first_of_its_kind(reading, line, rank, now)
             else:
                 bulk(role, kind, line, rank, epoch, now)
@@ -129,9 +145,13 @@ class Triage:
             snapshot = self._reporter.snapshot(now)
         named = str(reading.fields.get("peer", ""))
         peer = next((name for name in (named, named.partition(".")[0]) if name in self.hosts), "")
+        # A cascade reaches every host at once, and the verdict must not queue behind it.
+        share = crc32(self._host.encode()) / 2**32 if reading.role == "symptom" else 0.0
+        hold_s = share * min(len(self.hosts) * SPREAD_S_PER_HOST, MAX_SPREAD_S)
         self._recorder.urgent(
-            reading.role, reading.kind, line, now, rank=rank, snapshot=snapshot, peer=peer
-        )
+            reading.role, reading.kind, line, now, rank=rank, snapshot=snapshot, peer=peer,
+            hold_s=hold_s if hold_s > MIN_HOLD_S else 0.0,
+        )  # fmt: skip
 
     def _may_hurry(self, now: Now) -> bool:
         if now.mono_s - self._allowance_at_s >= 1.0:

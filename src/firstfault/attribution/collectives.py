@@ -13,6 +13,7 @@ from firstfault.attribution.graph import Node
 from firstfault.attribution.verdict import Link
 from firstfault.evidence.positions import Position
 
+MAX_ASKED_HOSTS = 128  # when more have not reported, their reports are merely late
 MAX_CYCLE_HOSTS = 8  # a larger cycle says nothing about any one host
 PATIENCE_TIMEOUTS = 3  # how long the job may be stuck before it is given up on without a root
 MAX_WAIT_S = 55.0  # but operators hear of it within a minute
@@ -54,13 +55,14 @@ def mismatch(case: Case) -> None:
 def missing_reports(case: Case) -> None:
     """A rank that others wait on and that has not reported may be the cause of anything."""
     facts = case.facts
-    ranks = case.graph.unknown_ends()
-    if not ranks or case.claims:
+    ranks = set() if case.claims else case.graph.unknown_ends()
+    if not ranks:
         return
     hosts = facts.hosts(ranks)
-    awaiting = [node for node in case.graph.nodes if not set(ranks[:64]).isdisjoint(node.blockers)]
-    if all(facts.overdue(waiter) for node in awaiting for waiter in node.waiters):
-        case.want_report.update(hosts)
+    if len(hosts) <= MAX_ASKED_HOSTS:
+        awaiting = [node for node in case.graph.nodes if not ranks.isdisjoint(node.blockers)]
+        if all(facts.overdue(waiter) for node in awaiting for waiter in node.waiters):
+            case.want_report.update(hosts)
     suspected = {host for lead in case.leads for host in lead.hosts}
     if unheard := [host for host in hosts if host in facts.silences and host not in suspected]:
         case.leads.append(Lead((), f"no agent reports the ranks on {name_hosts(unheard)}"))

@@ -98,7 +98,8 @@ class Facts:
         return self.view.holder(self.job, self.topology.place(rank))
 
     def hosts(self, ranks: Iterable[int]) -> tuple[str, ...]:
-        places = sorted({self.topology.place(rank) for rank in ranks})
+        per_host = self.job.ranks_per_host
+        places = sorted({rank // per_host for rank in ranks})
         return tuple(self.view.holder(self.job, place) for place in places)
 
     def ranks_on(self, host: str) -> range:

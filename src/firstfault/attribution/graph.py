@@ -105,15 +105,15 @@ class WaitGraph:
         """Some ranks have finished and nobody waits, so the rest may take as long as they like."""
         return not self.nodes and any(position.state == "finished" for position in self.idle)
 
-    def unknown_ends(self) -> list[int]:
-        """Ranks that others wait on, and that are not known to hold still."""
-        facts = self._facts
-        return sorted(
+    def unknown_ends(self) -> set[int]:
+        """Ranks that the job waits on, and that are not known to hold still."""
+        facts, node_of = self._facts, self.node_of
+        return {
             rank
-            for rank in {rank for node in self.nodes if node.in_view for rank in node.blockers}
-            if self.node_of[rank] is None
+            for rank in set[int]().union(*(node.blockers for node in self.nodes if node.in_view))
+            if node_of[rank] is None
             and ((position := facts.positions[rank]) is None or not facts.held(position))
-        )
+        }
 
     def behind(self, ranks: Sequence[int], sinks: Sequence[Node]) -> list[Wait]:
         """The operations that wait on these ranks and sinks, directly or not, nearest first."""

@@ -30,9 +30,8 @@ def compare_with_twins(
 ) -> Twins:
     facts, topology = case.facts, case.facts.topology
     replica = topology.replica(rank)
-    twins = [
-        t for t in topology.data_group(rank) if t != rank and facts.view.trains(topology.replica(t))
-    ]
+    same_shard = (twin for twin in topology.data_group(rank) if twin != rank)
+    twins = [twin for twin in same_shard if facts.view.trains(topology.replica(twin))]
     left_behind = position is not None and position.view < facts.view.regroup
     by_peers = not twins or not (facts.view.trains(replica) or left_behind)
     if by_peers:  # it has no twin, or none that runs the same code at the moment

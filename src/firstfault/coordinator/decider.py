@@ -32,9 +32,10 @@ from firstfault.wire.messages import Heartbeat, Unheard
 __all__ = ["Decider", "Refused"]
 
 GATHER_S = 0.02  # after telling evidence, for faults of the same instant and the first symptoms
-REST_S_PER_RANK = 1e-5  # between runs of the rules on ordinary reports, to leave time for acks
+REST_FACTOR = 3  # after a run of the rules, they rest this many times as long as it took
 TURN_S = 0.08  # each coordinator proposes this long after the one before it
 DRAFT_KEEPS_S = 0.4  # the rules rest this long while a draft goes through the ledger
+PRIME_SUSPECTS = 2  # news of so few is worth cutting a rest short for
 MANY_HOSTS = 64
 MAX_REQUESTS = 1000
 MAX_EARLY_BATCHES = 1 << 16  # that name a ledger, and come before this one has a first entry
@@ -79,7 +80,7 @@ class Decider:
         if previous is None or phases != [duty.phase for duty in previous.duties]:
             if "finished" in phases or "terminated" in phases:
                 self._upkeep.exited.add(host)
-            self._think_by(max(now_s + GATHER_S, self._rested_at_s))
+            self._think_by(now_s + GATHER_S)
         if beat.spare and host not in state.known:
             self._upkeep.volunteers[host] = None
         if self._stopwatch.running:
@@ -96,9 +97,9 @@ class Decider:
             if event.snapshot or event.fault:
                 self._stopwatch.on_event(event, now)
                 self._dispatcher.hlc = max(self._dispatcher.hlc, event.hlc)
-                telling = self._watch.add(event, now.mono_s) or event.host in self._suspected
-                soon_s = now.mono_s + GATHER_S
-                self._think_by(soon_s if telling else max(soon_s, self._rested_at_s))
+                if self._watch.add(event, now.mono_s) or self._is_prime_suspect(event.host):
+                    self._rested_at_s = now.mono_s
+                self._think_by(now.mono_s + GATHER_S)
         return []
 
     def on_unheard(self, peer: str, unheard: Unheard, now: Now) -> Effects:
@@ -126,6 +127,7 @@ class Decider:
             view = state.view.number
             self._stopwatch.on_plan(plan.incidents, entry, state.slot, view, roster.step, now)
         self._draft, self._draft_since_s, self._case = None, inf, None
+        self._rested_at_s = now.mono_s
         while self._early:
             self.on_batch(self._early.popleft(), now)
         self._think_by(now.mono_s + GATHER_S)  # the orders go out first
@@ -136,6 +138,11 @@ class Decider:
         effects = self._think(now) if now.mono_s >= self._think_at_s else []
         self.wake_at = self._think_at_s
         return effects
+
+    def rest(self, worked_s: float, now: Now) -> None:
+        """The shell says how long a tick took. Heartbeats that go unread look like silence."""
+        self._rested_at_s = max(self._rested_at_s, now.mono_s + REST_FACTOR * worked_s)
+        self._think_at_s = max(self._think_at_s, self._rested_at_s)
 
     def proposal(self, now: Now, turn: int) -> bytes | None:
         if self._draft is None or not self.active:
@@ -187,7 +194,11 @@ class Decider:
             spent_s=self._stopwatch.spent_s,
         )
 
+    def _is_prime_suspect(self, host: str) -> bool:
+        return len(self._suspected) <= PRIME_SUSPECTS and host in self._suspected
+
     def _think_by(self, at_s: float) -> None:
+        at_s = max(at_s, self._rested_at_s)
         if self._draft is None or self._draft.request_id:
             self._think_at_s = min(self._think_at_s, at_s)
             self.wake_at = min(self.wake_at, at_s)
@@ -208,23 +219,20 @@ class Decider:
         informed = roster.has_heard_enough(state.known, now_s)
         self._draft = self._next_entry(case, now) if self.active and informed else None
         self._draft_since_s = min(self._draft_since_s, now_s) if self._draft else inf
-        reports = len(case.facts.snapshots) if case else 0
-        rest_s = REST_S_PER_RANK * reports * state.job.ranks_per_host
-        self._rested_at_s = now_s + max(rest_s, REST_S_PER_RANK * len(roster.beats))
-        self._think_at_s = now_s + self._next_look_s(case, rest_s)
+        self._think_at_s = now_s + self._next_look_s(case)
         return effects
 
-    def _next_look_s(self, case: Case | None, rest_s: float) -> float:
+    def _next_look_s(self, case: Case | None) -> float:
         timing = self._roster.timing
         if self._draft:
-            return min(DRAFT_KEEPS_S + rest_s, 2 * timing.heartbeat_s)
+            return min(DRAFT_KEEPS_S, 2 * timing.heartbeat_s)
         waits = [timing.heartbeat_s]
         if case and 0 < len(case.want_report) <= FEW_HOSTS:
-            waits.append(max(REPORT_EVERY_S, rest_s))
+            waits.append(REPORT_EVERY_S)
         silences = [silence.for_s for silence in case.facts.silences.values()] if case else []
         for deadline_s in (timing.settle_s, timing.stall_limit_s):
             waits += [max(deadline_s - s, GATHER_S) for s in silences if s < deadline_s]
-        return max(min(waits), rest_s / 2)
+        return min(waits)
 
     def _unseen(self, unheard_s: dict[str, float], now_s: float) -> list[str]:
         """Hosts whose reports are overdue, longest first."""

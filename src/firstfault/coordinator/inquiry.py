@@ -11,7 +11,7 @@ from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Ask
 
 WITNESSES = 3  # one more than the rules need
-MAX_TARGETS = 512  # several racks; beyond that, the trouble is more likely this coordinator's
+MAX_TARGETS = 128  # at a time; more would bury a coordinator that is merely behind
 MAX_TRIES = 64  # hosts looked at for each witness
 FEW_HOSTS = 32  # so few may be asked for their positions every REPORT_EVERY_S
 REPORT_EVERY_S = 0.05

@@ -125,7 +125,11 @@ class Server:
         self._carry_out(self._core.on_loaded(load, batches, older, self._machine.now()))
 
     def _tick(self) -> None:
-        self._carry_out(self._core.tick(self._machine.now()))
+        before = self._machine.now()
+        effects = self._core.tick(before)
+        after = self._machine.now()
+        self._core.decider.rest(after.mono_s - before.mono_s, after)
+        self._carry_out(effects)
 
     def _stores(self) -> tuple[StoreStatus, ...]:
         urgent = self._shelf.status(len(self._station.hosts), self._station.network.refusals)

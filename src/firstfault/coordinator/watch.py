@@ -146,19 +146,19 @@ class Watch:
 
     def _corroborated(self, reports: list[Event], now_s: float) -> list[Event]:
         """Relayed events that two hosts pass on alike, as no one agent may speak for another."""
-        copies: dict[str, list[tuple[str, Event]]] = {}
+        copies: dict[tuple[str, int, int], list[tuple[str, Event]]] = {}
         for report in reports:
             for event in report.relayed:
-                copies.setdefault(event.id, []).append((report.host, event))
-        if not copies:
-            return []
+                key = event.host, event.incarnation, event.seq
+                copies.setdefault(key, []).append((report.host, event))
         in_touch = (host for host in self._state.known if self.is_current(host, now_s))
-        needed = len(list(islice(in_touch, RELAYS_NEEDED)))
-        return [
-            relays[0][1]
-            for relays in copies.values()
-            if len({host for host, event in relays if event == relays[0][1]}) >= needed
-        ]
+        needed = len(list(islice(in_touch, RELAYS_NEEDED))) if copies else 0
+        agreed = []
+        for (target, _, _), ((first_host, first), *rest) in copies.items():
+            seconds = (host != first_host and event == first for host, event in rest)
+            if not self.is_current(target, now_s) and (needed < RELAYS_NEEDED or any(seconds)):
+                agreed.append(first)
+        return agreed
 
     def _live_faults(self) -> list[Event]:
         live: list[Event] = []
