@@ -65,3 +65,15 @@ With tensor groups of 8, 16 stages and 24 replicas, a rank's step costs 19 event
 test network's own queue included; a regroup costs 87 µs a rank (one run, one core of a shared
 machine). Tensor groups inside one host use a star: 14 messages an all-reduce in place of 56, and
 there is no path between them to break.
+
+## Trees that keep their shape
+
+The first trees were built over the list of members. On loopback that was free. On real machines, with
+24,576 rank processes, TLS and 2 s steps, the step at a rejoin took 3.5 s, and a regroup cost about
+0.9 s extra. The likely cause: dropping one replica shifts every later one's index, so thousands of
+ranks get a new parent, and each shakes hands on the step's path. Now the tree is over all replicas
+and goes round the missing. Losing a leaf needs no new connection, and an inner replica at most 16 for
+each shard. A joiner connects while it waits to be admitted.
+
+The same run took over 3 s for each checkpoint step, as writers waited for their files. The vote
+already says when a checkpoint is complete, so simulated ranks now write in the background.

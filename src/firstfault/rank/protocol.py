@@ -138,7 +138,7 @@ class StepProtocol:
 
     def saved(self, step: int) -> None:
         """This rank's part of a checkpoint is durable."""
-        self._saved = step
+        self._saved = max(step, self._saved)
 
     def finish(self) -> None:
         """The job has run all its steps, which every rank finds at the same boundary."""

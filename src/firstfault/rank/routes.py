@@ -3,6 +3,9 @@
 A group of up to 8 that spans hosts exchanges all-to-all, so every pair's path matters. Any other
 group reduces up a tree and broadcasts down it. The job-wide tree goes through the host, then the
 replica, then the replicas' first ranks, so it has four levels at 24,576 ranks.
+
+A tree over replicas keeps its shape from view to view, and goes round those that are missing.
+So a replica that leaves or joins costs new connections only to its own neighbours.
 """
 
 from bisect import bisect_left
@@ -68,6 +71,24 @@ def _branch(group: Sequence[int], member: int) -> tuple[list[int], list[int]]:
     return [group[(index - 1) // FAN_OUT]] if index else [], list(children)
 
 
+def _branch_round_gaps(view: View, dp: int, replica: int) -> tuple[list[int], list[int]]:
+    """The same over all replicas. The lowest that trains adopts any with no ancestor left."""
+
+    def first_below(node: int) -> list[int]:
+        _, children = _branch(range(dp), node)
+        return [found for c in children for found in ([c] if view.trains(c) else first_below(c))]
+
+    ancestor = replica
+    while ancestor:
+        ancestor = (ancestor - 1) // FAN_OUT
+        if view.trains(ancestor):
+            return [ancestor], first_below(replica)
+    root, *orphans = sorted({replica, *first_below(0)}) if replica else [0]
+    if replica == root:
+        return [], first_below(replica) + orphans
+    return [root], first_below(replica)
+
+
 class Routes:
     """One rank's routes in one view."""
 
@@ -116,7 +137,9 @@ class Routes:
         channel = group_channel("dp", twins)
         if len(self.members) <= MAX_ALL_TO_ALL:
             return self._all_to_all(channel, (twins[replica] for replica in self.members))
-        parent, children = _branch(self.members, self._topology.replica(self._rank))
+        parent, children = _branch_round_gaps(
+            self.view, len(twins), self._topology.replica(self._rank)
+        )
         return self._tree(channel, [twins[r] for r in parent], [twins[r] for r in children])
 
     def _pipe(self, direction: int) -> tuple[Route | None, Route | None]:
@@ -142,7 +165,7 @@ class Routes:
             parent, hosts = _branch(sorted(heads.values()), rank)
             children += hosts
         if not parent:
-            above, below = _branch(self.members, replica)
+            above, below = _branch_round_gaps(self.view, topology.job.dp, replica)
             parent = [topology.rank(other, 0) for other in above]
             children += [topology.rank(other, 0) for other in below]
         return parent, children

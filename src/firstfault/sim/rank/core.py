@@ -138,7 +138,7 @@ class Rank:
     def on_stored(self, reply: Reply, now: Now) -> list[Effect]:
         if isinstance(reply.request, Learn):
             return []
-        self._trainer.stored = reply
+        self._trainer.take(reply)
         return self._resume(now)
 
     def on_reset(self, peer: int, now: Now) -> list[Effect]:

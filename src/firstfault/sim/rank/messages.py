@@ -56,7 +56,7 @@ class Updates(_Message, frozen=True):
 
 
 class Check(_Message, frozen=True):
-    """Tries a path that was blocked, before its sender asks to train again."""
+    """Tries a path both ways, before its sender asks to train again."""
 
     host: str
 

@@ -10,11 +10,13 @@ from collections import deque
 from math import ceil
 from zlib import crc32
 
+from msgspec.structs import replace
+
 from firstfault.evidence.positions import Op
 from firstfault.job.channels import pair_channel
 from firstfault.rank.agreement import NOTHING
 from firstfault.rank.fence import outdated
-from firstfault.rank.routes import Address, address, donor_for
+from firstfault.rank.routes import Address, Routes, address, donor_for
 from firstfault.sim.rank.effects import Post, ResyncBegan
 from firstfault.sim.rank.messages import Check, Follow, Updates
 from firstfault.sim.rank.model import mix
@@ -95,7 +97,16 @@ class Follower:
             if not answered and not patient:
                 process.become("loading", process.allowed_s)  # cut off, so not to be admitted
             elif answered and not protocol.view.trains(protocol.replica):
+                if process.state != "ready":
+                    self._connect_ahead()
                 process.become("ready")
+
+    def _connect_ahead(self) -> None:
+        """Opens the connections that it will train over, so that the job need not wait for them."""
+        process, view = self._process, self._process.protocol.latest
+        others = tuple(replica for replica in view.healing if replica != process.protocol.replica)
+        routes = Routes(process.topology, replace(view, healing=others), process.sender.rank)
+        process.effects.append(Post(routes.peers(), Check(process.sender, process.host)))
 
     def _copy(self) -> Work[None]:
         process, resync_s = self._process, self._process.job.timing.resync_s

@@ -44,7 +44,7 @@ class Trainer:
     def __init__(self, process: Process, device: Device) -> None:
         self._process, self._device = process, device
         self.donor, self.follower = Donor(process), Follower(process)
-        self.stored: Reply | None = None
+        self._stored: Reply | None = None
         self._gradient = 0  # the prepared buffer
         self._members: tuple[int, ...] = ()  # whose gradients it holds
         self._began_s = self._due_s = 0.0
@@ -80,6 +80,11 @@ class Trainer:
             process.become("finished")
             process.exit(0)
         yield from process.idle()
+
+    def take(self, reply: Reply) -> None:
+        self._stored = reply
+        if isinstance(reply.request, Save) and not reply.error:
+            self._process.protocol.saved(reply.request.checkpoint.step)
 
     def _routes(self) -> Routes:
         process, routes = self._process, self._device.routes
@@ -193,18 +198,18 @@ class Trainer:
         due = step % CHECKPOINT_STEPS == 0 or protocol.phase == "closing"
         if due and protocol.writes_checkpoints:
             checkpoint, data = Checkpoint(lineage, step), b"%d" % weights
-            reply = yield from self._use_store(
-                Save(protocol.latest, sender, protocol.replica, checkpoint, process.shard, data)
-            )
-            if not reply.error:
-                protocol.saved(step)
+            save = Save(protocol.latest, sender, protocol.replica, checkpoint, process.shard, data)
+            if protocol.phase == "closing":
+                yield from self._use_store(save)
+            else:  # in the background: a later vote shows it complete
+                process.effects.append(save)
 
     def _use_store(self, request: Save | Load) -> Work[Reply]:
         self._process.effects.append(request)
-        while self.stored is None or self.stored.request != request:
+        while self._stored is None or self._stored.request != request:
             self._process.wake_at = inf
             yield
-        return self.stored
+        return self._stored
 
     def _hold(self, phase: StepPhase) -> Work[None]:
         self._process.effects.append(Reached(self._process.sender.rank, phase))
