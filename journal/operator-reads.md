@@ -27,3 +27,7 @@ I first drew clock order from the verdict's bundle alone. For a fatal record, th
 ## Tokens, not client certificates
 
 Agents use mutual TLS, and operators could have too. But a browser and Prometheus handle a header far more easily than a client certificate, and a browser offers a certificate or a cookie by itself, which is what makes cross-site requests work. A bearer token kept in the tab has no such ambient authority.
+
+## A picture that lied
+
+The chain was first drawn as a row of boxes, one for each `waits` link. A screenshot of a real hang showed the flaw: two ranks that each waited on the root were drawn one behind the other, an edge that the evidence does not have. It is now a tree, built from each link's `on_rank`.

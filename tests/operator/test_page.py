@@ -39,6 +39,10 @@ def test_an_incident_is_told_whole_from_this_server_alone(page, url, ledger):
     page.goto(url)
     expect(page.locator("h1")).to_contain_text("2 of 3 replicas are training")
     expect(page.locator(".node.attributed")).to_contain_text("h2")
+    # Both wait on the root itself, so neither is drawn behind the other.
+    expect(page.locator("div.chain > .branches > .hop > .node")).to_have_text(
+        [re.compile("h0"), re.compile("h3")]
+    )
     expect(page.locator("#order li.root").first).to_contain_text("#6")
     expect(page.locator("#plan")).to_contain_text("restart replica 1, bring in spare[0-1]")
     expect(page.locator("#spent")).to_contain_text("4 ms")

@@ -24,12 +24,14 @@ MAX_CONNECTIONS = 512
 class _Server(uvicorn.Server):
     @contextmanager
     def capture_signals(self) -> Iterator[None]:
-        """Signals are the coordinator's to handle. A server that is cancelled frees its port."""
+        """Signals are the coordinator's to handle. A server that is cancelled frees its sockets."""
         try:
             yield
         finally:
             for listener in self.servers if self.started else ():
                 listener.close()
+            for connection in list(self.server_state.connections):
+                connection.transport.abort()
 
 
 async def serve(config: Config, name: str, local: LocalClient) -> None:

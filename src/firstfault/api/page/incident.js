@@ -3,7 +3,6 @@
 import { count, el, hostLink, hostLinks, number, pill, seconds, svg, time } from "./dom.js";
 
 const MAX_FINDINGS = 6;
-const MAX_HOPS = 4;
 const MAX_STORM_KINDS = 6;
 const ROW_HEIGHT = 22;
 
@@ -13,7 +12,7 @@ const RELATIONS = {
   chain: "waits on the chain",
   waits: "waits, further down",
   later: "a later symptom",
-  unrelated: "not shown to wait",
+  unrelated: "not a root",
 };
 const STAGES = {
   notice: "noticing on the host",
@@ -58,32 +57,33 @@ function finding(one, several, storm) {
       one.check && line({ kind: "check", text: one.check })));
 }
 
-// The root, then each wait that leads away from it, then everyone who waits in the end.
+// The root, then a tree of who waits on whom, then everyone who waits in the end.
 function chain({ hosts, outcome, rule, chain: links, waiting_ranks: waiting, symptoms }, storm) {
   const node = (kind, title, note) =>
     el("div", { class: `node ${kind}` }, el("b", {}, title), el("small", {}, note));
-  const arrow = (label) => el("div", { class: "arrow" }, el("small", {}, label));
+  const hop = (label, ...to) =>
+    el("div", { class: "hop" }, el("div", { class: "arrow" }, el("small", {}, label)), to);
   const waits = links.filter((link) => link.kind === "waits");
-  const hop = ({ op, host, rank }) => [
-    arrow(op ? `${op[2]} #${op[1]}` : "blocks"),
-    node("waiter", hostLink(host), `rank ${rank} waits${op ? ` in ${op[0].split("@")[0]}` : ""}`),
-  ];
-  const logged = Object.values(symptoms).reduce((sum, each) => sum + each, 0);
-  const stored = Object.entries(storm)
-    .filter(([kind]) => kind.startsWith("symptom/"))
-    .reduce((sum, [, each]) => sum + each, 0);
-  const skipped = waits.length - MAX_HOPS;
+  const parent = (link) =>
+    waits.slice(0, waits.indexOf(link)).find((earlier) => earlier.rank === link.on_rank);
+  const branches = (from) =>
+    el("div", { class: "branches" }, waits.filter((link) => parent(link) === from).map((link) => {
+      const { op, host, rank, on_host: on } = link;
+      const via = from || hosts.includes(on) ? "" : `via ${on ?? "others"}: `;
+      const note = `rank ${rank} waits${op ? ` in ${op[0].split("@")[0]}` : ""}`;
+      return hop(via + (op ? `${op[2]} #${op[1]}` : "blocks"),
+        node("waiter", hostLink(host), note), branches(link));
+    }));
+  const total = (counts) => counts.reduce((sum, [, each]) => sum + each, 0);
+  const logged = total(Object.entries(symptoms));
+  const stored = total(Object.entries(storm).filter(([kind]) => kind.startsWith("symptom/")));
   return el("div", { class: "chain" },
     node(outcome, hosts.length ? hostLinks(hosts, 3) : "no host", `rule: ${rule}`),
-    waits.slice(0, MAX_HOPS).map(hop),
-    waiting > 0 && [
-      arrow(skipped > 0 ? count(skipped, "more link") : "blocks"),
-      node("crowd", `${count(waiting, "rank")} in all`, logged ? `${count(logged, "symptom")} in evidence` : "known to wait"),
-    ],
-    stored > logged && [
-      arrow("then"),
-      node("crowd storm", count(stored, "symptom"), "stored in its epoch so far"),
-    ]);
+    branches(undefined),
+    waiting > 0 && hop("in all", node("crowd", `${count(waiting, "rank")} waiting`,
+      logged ? `${count(logged, "symptom")} in evidence` : "as far as is known")),
+    stored > logged &&
+      hop("then", node("crowd storm", count(stored, "symptom"), "stored in its epoch so far")));
 }
 
 function orders({ hosts, sightings }) {
