@@ -28,6 +28,7 @@ def fatal_batch(driver):
 def test_every_line_is_one_event_within_100_ms_and_only_the_first_symptom_is_urgent():
     driver = Driver.training()
     lines = ["loss 0.3", PEER_CLOSED, PEER_CLOSED, METRIC_PREFIX + "step=4"]
+    driver.publish(1, noticed=True)
     driver.do("on_lines", lines, source=(1, 0))
     (urgent,) = driver.events()
     assert urgent.snapshot and urgent.rank == 1
@@ -37,6 +38,13 @@ def test_every_line_is_one_event_within_100_ms_and_only_the_first_symptom_is_urg
     assert [event.role for event in events] == ["benign", "symptom", "symptom", "metric"]
     driver.wait(1)
     assert driver.beat.errors == 2
+
+
+def test_symptoms_of_a_rank_that_noticed_nothing_are_bulk():
+    driver = Driver.training()
+    driver.do("on_lines", [PEER_CLOSED], source=(1, 0))
+    driver.wait(0.1)
+    assert (len(driver.events()), len(driver.events("bulk"))) == (0, 1)
 
 
 def test_lines_of_an_earlier_epoch_keep_it_and_are_bulk():
