@@ -24,7 +24,7 @@ def episode(world: World, rng: random.Random) -> None:
     # would hold its verdict back for minutes, and the run would see few host faults.
     while time.time() - world.awaiting_plan_s > CHURN_S and not world.stuck.is_set():
         time.sleep(0.1)
-    rng.choices((minority, outage, recover), (8, 2, 1))[0](world, rng)
+    rng.choices((minority, outage, rolling, recover), (8, 2, 1, 1))[0](world, rng)
 
 
 def minority(world: World, rng: random.Random) -> None:
@@ -59,6 +59,21 @@ def outage(world: World, rng: random.Random) -> None:
         time.sleep(rng.random() / 2)
     for node in nodes:
         _await_repair(world, node)
+
+
+def rolling(world: World, rng: random.Random) -> None:
+    """A minority misses some events. Then each disk that has them is damaged, a minority at a
+    time, as soon as the product says that the last are repaired."""
+    nodes = rng.sample(world.cluster.coordinators, len(world.cluster.coordinators))
+    few = len(nodes) // 2
+    undos = [_break(world, node, "intact", rng) for node in nodes[:few]]
+    time.sleep(rng.uniform(1, 2))
+    for first in range(few, len(nodes), few):
+        undos += [_break(world, node, "damage", rng) for node in nodes[first : first + few]]
+        while undos:
+            undos.pop()()
+        for node in nodes:
+            _await_repair(world, node)
 
 
 def recover(world: World, rng: random.Random) -> None:
