@@ -22,6 +22,7 @@ from firstfault.agent.contract import (
     Started,
     StartRank,
 )
+from firstfault.agent.pace import Pace
 from firstfault.agent.ports import Ports
 from firstfault.agent.probes import Prober
 from firstfault.agent.process import Process
@@ -65,7 +66,13 @@ class Agent:
         self._prober = Prober(self._pauses, self._out)
         self._recorder = Recorder(settings, incarnation, self._prober.relayed, self._out)
         self._reporter = Reporter(
-            self._roster, self._recorder, self._prober, self._ports, self._pauses, now.mono_s
+            self._roster,
+            self._recorder,
+            self._prober,
+            self._ports,
+            self._pauses,
+            Pace(settings.host),
+            now.mono_s,
         )
         self._triage = Triage(settings.host, classify, self._recorder, self._reporter, self._ports)
         self._orders: Orders | None = None
@@ -243,6 +250,7 @@ class Agent:
         timing = job.timing if job else Timing()
         self._job, self._pulse.period_s = job, timing.heartbeat_s
         self._reporter.set_timing(timing)
+        self._reporter.pace.set_job(job)
         self._triage.hosts = job.hosts if job else ()
 
     def _on_orders(self, orders: Orders, now: Now) -> bool:

@@ -45,6 +45,10 @@ class Prober:
         self.timing = Timing()
         self.wake_at = inf
 
+    @property
+    def any_silent(self) -> bool:
+        return any(target.result == "silent" for target in self._targets.values())
+
     def ask(self, host: str, relay: bool, now_s: float) -> None:
         target = self._targets.get(host)
         if target is None:

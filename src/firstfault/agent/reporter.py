@@ -2,11 +2,13 @@
 
 A report is wanted by a change: in a rank's stillness, a port, a probe, or the age of the view.
 It goes at once, unless another went within the last 30 ms; then changes share the next one.
+In a large job, a host that is only waiting or moving takes its turn (see `pace`).
 Every snapshot is read afresh and is complete, so it answers all wants before it.
 """
 
 from math import inf
 
+from firstfault.agent.pace import Pace
 from firstfault.agent.ports import Ports
 from firstfault.agent.probes import Prober
 from firstfault.agent.recorder import Recorder
@@ -32,6 +34,7 @@ class Reporter:
         prober: Prober,
         ports: Ports,
         pauses: Pauses,
+        pace: Pace,
         now_s: float,
     ) -> None:
         self._roster = roster
@@ -44,7 +47,10 @@ class Reporter:
         self._regroup = -1
         self._regroup_at_s = now_s
         self._settled_at_s = inf  # when the view is old enough for laggards to stand out
+        self.pace = pace
         self._wanted = ""
+        self._turn_at_s = inf  # for a routine report
+        self._asked = False
         self._reported_at_s = -inf
         self._reported_spots: list[object] | None = None
         self._relay_asked_at_s = -inf
@@ -57,7 +63,10 @@ class Reporter:
     @property
     def report_at(self) -> float:
         blocked = not self._wanted or self._recorder.urgent_is_full
-        return inf if blocked else self._reported_at_s + COALESCE_S
+        if blocked:
+            return inf
+        soonest_s = self._reported_at_s + COALESCE_S
+        return max(soonest_s, self._turn_at_s) if self._turn_at_s < inf else soonest_s
 
     def set_timing(self, timing: Timing) -> None:
         self._timing = self._prober.timing = timing
@@ -92,6 +101,7 @@ class Reporter:
         self.look(now_s)
         stale = now_s - self._reported_at_s >= older_than_s
         if stale and self._stillness.spots() != self._reported_spots:
+            self._asked = True
             self.want("stall" if self._stillness.any_stalled else "moving")
 
     def want_for_relay(self, now_s: float) -> None:
@@ -117,6 +127,9 @@ class Reporter:
             self.want("moving")
 
     def send_if_due(self, now: Now) -> None:
+        if self._wanted and self.pace.gap_s > COALESCE_S:
+            turn_s = max(self._reported_at_s + self.pace.gap_s, now.mono_s + self.pace.hold_s)
+            self._turn_at_s = min(self._turn_at_s, turn_s) if self._is_routine() else inf
         if self._wanted and self.report_at <= now.mono_s:
             self.look(now.mono_s)
             kind = self._wanted
@@ -127,9 +140,24 @@ class Reporter:
         self.look(now.mono_s)
         return self._take(now)
 
+    def _is_routine(self) -> bool:
+        """Whether nobody has asked, and waiting cannot end here."""
+        if self._asked or self._ports.down_at_s or self._prober.any_silent:
+            return False
+        return all(
+            not process.stall
+            or (
+                process.state in ("running", "failed", "loading")
+                and process.progress.pending
+                and process.progress.view >= self._regroup
+            )
+            for process in self._roster.current
+        )
+
     def _take(self, now: Now) -> Snapshot:
         now_s = now.mono_s
         self._wanted, self._reported_at_s = "", now_s
+        self._turn_at_s, self._asked = inf, False
         self._reported_spots = self._stillness.spots()
         return Snapshot(
             view=self.view,

@@ -3,13 +3,12 @@
 Urgent: the host's first fatal record until it is released; a port going down or coming up; and
 the first line of each kind in a view, the first symptom with a snapshot. All else is bulk, and
 so are the lines of a fenced rank or an earlier epoch, and the symptoms of an untroubled rank.
-In a large job, first symptoms are spread over up to a second. Only the fatal record is exempt from the
+In a large job, first symptoms are spread out. Only the fatal record is exempt from the
 limit on urgent lines, so no flood can queue ahead of it.
 """
 
 from collections.abc import Callable, Sequence
 from math import inf
-from zlib import crc32
 
 from firstfault.agent.contract import METRIC_PREFIX
 from firstfault.agent.ports import Ports
@@ -22,9 +21,6 @@ from firstfault.evidence.positions import Outage
 from firstfault.logs.classify import Reading
 
 MAX_URGENT_LINES_PER_S = 16
-SPREAD_S_PER_HOST = 0.0003  # about what a report costs a coordinator, three times over
-MAX_SPREAD_S = 1.0
-MIN_HOLD_S = 0.02  # the first few reports go at once, and fill in the evidence chain
 KILL_RECORD_S = 5.0  # how long the kernel's record of a kill may precede the exit
 
 
@@ -146,11 +142,10 @@ class Triage:
         named = str(reading.fields.get("peer", ""))
         peer = next((name for name in (named, named.partition(".")[0]) if name in self.hosts), "")
         # A cascade reaches every host at once, and the verdict must not queue behind it.
-        share = crc32(self._host.encode()) / 2**32 if reading.role == "symptom" else 0.0
-        hold_s = share * min(len(self.hosts) * SPREAD_S_PER_HOST, MAX_SPREAD_S)
+        hold_s = self._reporter.pace.hold_s if reading.role == "symptom" else 0.0
         self._recorder.urgent(
             reading.role, reading.kind, line, now, rank=rank, snapshot=snapshot, peer=peer,
-            hold_s=hold_s if hold_s > MIN_HOLD_S else 0.0,
+            hold_s=hold_s,
         )  # fmt: skip
 
     def _may_hurry(self, now: Now) -> bool:

@@ -36,7 +36,7 @@ REST_FACTOR = 3  # after a run of the rules, they rest this many times as long a
 TURN_S = 0.08  # each coordinator proposes this long after the one before it
 DRAFT_KEEPS_S = 0.4  # the rules rest this long while a draft goes through the ledger
 PRIME_SUSPECTS = 2  # news of so few is worth cutting a rest short for
-MANY_HOSTS = 64
+MANY_HOSTS = 32
 MAX_REQUESTS = 1000
 MAX_EARLY_BATCHES = 1 << 16  # that name a ledger, and come before this one has a first entry
 
@@ -88,6 +88,8 @@ class Decider:
         return self._dispatcher.catch_up(host, beat, now_s) if self.active else []
 
     def on_batch(self, batch: Batch, now: Now) -> Effects:
+        if self._watch.skips(batch):
+            return []
         events = unseal(batch)
         if batch.ledger not in (0, self.state.ledger):
             if not self.state.slot:
@@ -212,7 +214,7 @@ class Decider:
         }
         case = self._case = self._examine(unheard_s, now_s)
         self._suspected = {host for lead in case.leads for host in lead.hosts} if case else set()
-        effects: Effects = [*self._inquiry.ask(case, self._unseen(unheard_s, now_s), now_s)]
+        effects: Effects = [*self._inquiry.ask(case, self._unseen(case, unheard_s, now_s), now_s)]
         if unheard_s and now_s - self._told_peers_at_s >= roster.timing.heartbeat_s / 2:
             effects.append(Broadcast(self._peers, Unheard(unheard_s)))
             self._told_peers_at_s = now_s
@@ -234,17 +236,19 @@ class Decider:
             waits += [max(deadline_s - s, GATHER_S) for s in silences if s < deadline_s]
         return min(waits)
 
-    def _unseen(self, unheard_s: dict[str, float], now_s: float) -> list[str]:
+    def _unseen(self, case: Case | None, unheard_s: dict[str, float], now_s: float) -> list[str]:
         """Hosts whose reports are overdue, longest first."""
-        # A relay makes more reports. When many hosts are late, the cause is more likely this
-        # coordinator's own backlog, which those would feed.
-        lagging = self._watch.lagging_since_s
-        if self._watch.stalled and len(lagging) <= MANY_HOSTS:
+        # A relay makes more reports. When many hosts are late, the cause is more likely a
+        # backlog, which those would feed. So then a majority must have missed them for a while.
+        lagging, patience_s = self._watch.lagging_since_s, self._roster.patience_s
+        if len(unheard_s) > MANY_HOSTS:
+            silences = case.facts.silences if case else {}
+            unheard_s = {host: silence.for_s for host, silence in silences.items()}
+            patience_s = self._roster.timing.stall_limit_s / 2
+        elif self._watch.stalled and len(lagging) <= MANY_HOSTS:
             unheard_s = {host: now_s - at_s for host, at_s in lagging.items()} | unheard_s
-        many = len(unheard_s) > MANY_HOSTS
-        patience_s = self._roster.timing.stall_limit_s / 2 if many else self._roster.patience_s
         late = [
-            host for host, s in unheard_s.items() if s > patience_s and host in self.state.places
+            h for h, late_s in unheard_s.items() if late_s > patience_s and h in self.state.places
         ]
         return sorted(late, key=unheard_s.__getitem__, reverse=True)
 

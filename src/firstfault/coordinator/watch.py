@@ -8,6 +8,7 @@ from itertools import islice
 
 from firstfault.attribution.facts import STOPPED, is_live_fault
 from firstfault.coordinator.roster import Roster
+from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Event
 from firstfault.evidence.positions import Snapshot
 from firstfault.recovery.state import JobState
@@ -31,6 +32,16 @@ class Watch:
     @property
     def quiet(self) -> bool:
         return not (self.stalled or self.cut_off or self._faults)
+
+    def skips(self, batch: Batch) -> bool:
+        """Whether it holds only reports, and a later one is on its way. This clears a backlog."""
+        beat = self._roster.beats.get(batch.host)
+        return (
+            beat is not None
+            and beat.incarnation == batch.incarnation
+            and beat.reported >= batch.first + batch.count
+            and all(kind.startswith("report/") for kind in batch.kinds)
+        )
 
     def add(self, event: Event, now_s: float) -> bool:
         """Returns whether it is a new record of a fault."""
