@@ -15,7 +15,7 @@ from firstfault.attribution import bundle
 from firstfault.cli.main import main
 from firstfault.config.cluster import dump_config, load_config
 from firstfault.coordinator.calls import Status
-from firstfault.coordinator.live import Live
+from firstfault.decider.live import Live
 from firstfault.ledger.status import Standing, describe
 from firstfault.recovery import records
 from firstfault.wire.credentials import write_credentials

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from firstfault.attribution.rules import conclude
 from firstfault.coordinator import incidents
 from firstfault.coordinator.core import CoordinatorCore
-from firstfault.coordinator.decider import Decider
+from firstfault.decider.core import Decider
 from firstfault.effects import Send
 from firstfault.rank.agreement import Ballot
 from firstfault.rank.fence import Fence

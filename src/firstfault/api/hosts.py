@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from firstfault.api import words
 from firstfault.api.history import Course, History
 from firstfault.api.models import Grid, HostRow, Layout, Mention, Standing, Why
-from firstfault.coordinator.live import Live
+from firstfault.decider.live import Live
 from firstfault.job import hostlist
 from firstfault.recovery.state import Incident, JobState
 

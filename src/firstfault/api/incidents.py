@@ -3,7 +3,7 @@
 from firstfault.api import words
 from firstfault.api.history import Course, History
 from firstfault.api.models import IncidentDetail, IncidentRow, Milestone
-from firstfault.coordinator.live import Live
+from firstfault.decider.live import Live
 from firstfault.recovery.state import Incident
 
 # From a fault to the survivors' next step, in order.

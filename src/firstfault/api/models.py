@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from firstfault.attribution.verdict import Outcome, Verdict
-from firstfault.coordinator.live import Suspect
+from firstfault.decider.live import Suspect
 from firstfault.evidence.events import Lane
 from firstfault.job.spec import Job
 from firstfault.ledger.status import Quorum
@@ -170,7 +170,7 @@ class EventPage(Struct, frozen=True):
     events: tuple[EventRow, ...]
     cursor: str  # valid only at the coordinator that gave it
     more: bool  # a page may be short, even empty, while there is more to search
-    missing: int = 0  # events that peers hold and this coordinator is still fetching
+    missing: int = 0  # events that peers hold and this coordinator is still fetching; 1 if unknown
 
 
 class Posted(Struct, frozen=True, forbid_unknown_fields=True):

@@ -21,7 +21,7 @@ from firstfault.api.models import (
     Why,
 )
 from firstfault.coordinator import calls
-from firstfault.coordinator.live import Live
+from firstfault.decider.live import Live
 from firstfault.evidence.events import Event
 from firstfault.job import hostlist
 from firstfault.ledger.status import Quorum
@@ -46,6 +46,18 @@ class Reports:
     def see(self, seen: calls.Status, now_s: float) -> None:
         self.live, self.quorum, self.stores = seen.live, seen.quorum, seen.stores
         self.seen_at_s = now_s
+
+    @property
+    def repaired(self) -> bool:
+        """Whether this disk is sure to hold every acknowledged event. A stopped one is as it is."""
+        return self.quorum is None or self.quorum.name not in status.unrepaired(
+            self.quorum, self.stores
+        )
+
+    @property
+    def missing(self) -> int:
+        """How many events peers hold and this disk lacks. At least 1 while that is unknown."""
+        return max(sum(store.missing_events for store in self.stores), int(not self.repaired))
 
     def status(self) -> Status:
         found = status.status(self.history, self.live, self.quorum, self.stores)
@@ -91,8 +103,9 @@ class Reports:
 
     def events(self, query: EventQuery) -> EventPage:
         """Reads the disk."""
+        missing = self.missing  # first, since what arrives during the search may be passed over
         if query.cursor == "end":
-            return EventPage((), self.reader.end(), more=False)
+            return EventPage((), self.reader.end(), more=False, missing=missing)
         wanted = Query(
             hosts=tuple(hostlist.expand(query.hosts)),
             kinds=(query.kind,) if query.kind else (),
@@ -102,7 +115,6 @@ class Reports:
             text=query.text,
         )
         page = self.reader.page(wanted, query.cursor, query.limit)
-        missing = sum(store.missing_events for store in self.stores)
         return EventPage(tuple(map(_event_row, page.events)), page.cursor, page.more, missing)
 
 

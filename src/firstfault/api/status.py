@@ -6,7 +6,7 @@ from firstfault.api import hosts, incidents, words
 from firstfault.api.history import History
 from firstfault.api.models import Condition, Status
 from firstfault.coordinator.calls import StoreStatus
-from firstfault.coordinator.live import Live
+from firstfault.decider.live import Live
 from firstfault.job import hostlist
 from firstfault.ledger.status import Quorum
 from firstfault.recovery.state import JobState
@@ -28,7 +28,7 @@ def status(
         condition=condition,
         headline=_headline(state, live, condition, training),
         attention=tuple(_attention(state, quorum, stores)),
-        notes=tuple(_notes(state, live, quorum)),
+        notes=tuple(_notes(state, live, quorum, stores)),
         slot=state.slot,
         epoch=view.epoch,
         view=view.number,
@@ -52,6 +52,12 @@ def status(
         last_incident=incidents.row(state.incidents[-1]) if state.incidents else None,
         quorum=quorum,
     )
+
+
+def unrepaired(quorum: Quorum, stores: Sequence[StoreStatus]) -> list[str]:
+    """The coordinators that are not known to have held every acknowledged event since starting."""
+    names = {name for store in stores for name in store.unrepaired}
+    return [m.name for m in quorum.members if m.name in names or m.state == "catching_up"]
 
 
 def _condition(state: JobState, live: Live | None) -> Condition:
@@ -117,7 +123,9 @@ def _attention(state: JobState, quorum: Quorum | None, stores: Sequence[StoreSta
     return found
 
 
-def _notes(state: JobState, live: Live | None, quorum: Quorum | None) -> list[str]:
+def _notes(
+    state: JobState, live: Live | None, quorum: Quorum | None, stores: Sequence[StoreStatus]
+) -> list[str]:
     found = []
     if live and live.waiting_for and not state.paused:
         found.append(f"{live.waiting_for[0].upper()}{live.waiting_for[1:].rstrip('.')}.")
@@ -127,6 +135,11 @@ def _notes(state: JobState, live: Live | None, quorum: Quorum | None) -> list[st
         if member.state != "voting":
             cause = member.trouble or member.state.replace("_", " ")
             found.append(f"Coordinator {member.name} is not voting: {cause}.")
+    if quorum and (names := unrepaired(quorum, stores)):
+        found.append(
+            f"Do not take down another coordinator: {', '.join(names)} may still lack"
+            " acknowledged events."
+        )
     if live and state.running and state.job.spares and not live.ready_spares:
         found.append("No spare is ready: the next broken host cannot be replaced.")
     if state.aside:

@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Raw, Struct
 
-from firstfault.coordinator.live import Live
+from firstfault.decider.live import Live
 from firstfault.ledger.status import Quorum
 from firstfault.recovery.records import Request
 
@@ -16,20 +16,22 @@ class Grant(Struct, frozen=True):
 
     caught_up: bool
     lives: dict[str, int]
+    waived: tuple[str, ...] = ()  # the coordinators that an operator's `recover` did without
 
 
 class StoreStatus(Struct, frozen=True, kw_only=True):
     """The urgent lane, or one gateway. Counts are since the process started."""
 
     folder: str
-    size_bytes: int
-    limit_bytes: int
-    trouble: str  # why nothing is being stored, if so
-    stored_events: int
-    missing_events: int  # known to be at a peer and not yet here, so reads here lack them
-    deferred_batches: int  # left for their agents to send again
-    hosts: int  # connected now
-    refusals: int  # connections ended for a bad frame or a forbidden message
+    size_bytes: int = 0
+    limit_bytes: int = 0
+    trouble: str = ""  # why nothing is being stored, if so
+    stored_events: int = 0
+    missing_events: int = 0  # known to be at a peer and not yet here, so reads here lack them
+    deferred_batches: int = 0  # left for their agents to send again
+    hosts: int = 0  # connected now
+    refusals: int = 0  # connections ended for a bad frame or a forbidden message
+    unrepaired: tuple[str, ...] = ()  # coordinators that may lack acknowledged events of this share
 
 
 class Status(Struct, frozen=True):

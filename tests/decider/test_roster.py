@@ -2,7 +2,7 @@
 
 import pytest
 
-from firstfault.coordinator.roster import Roster
+from firstfault.decider.roster import Roster
 from firstfault.evidence.positions import Probe
 from firstfault.wire.messages import Heartbeat
 

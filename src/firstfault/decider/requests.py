@@ -4,8 +4,8 @@ from collections.abc import Iterable
 from typing import TypeVar
 
 from firstfault.attribution.verdict import Verdict
-from firstfault.coordinator.roster import Roster
-from firstfault.coordinator.upkeep import Upkeep
+from firstfault.decider.roster import Roster
+from firstfault.decider.upkeep import Upkeep
 from firstfault.job.hostlist import brief
 from firstfault.recovery import records
 from firstfault.recovery.planner import Hold, Planner

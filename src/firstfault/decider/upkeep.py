@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Collection
 
-from firstfault.coordinator.roster import Roster
+from firstfault.decider.roster import Roster
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records

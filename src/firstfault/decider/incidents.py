@@ -8,7 +8,7 @@ from firstfault.attribution import bundle as bundles
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import conclude
 from firstfault.attribution.verdict import Verdict
-from firstfault.coordinator.roster import Roster
+from firstfault.decider.roster import Roster
 from firstfault.recovery import records
 from firstfault.recovery.planner import Hold, Planner
 from firstfault.recovery.records import Plan, Record

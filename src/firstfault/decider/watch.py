@@ -7,7 +7,7 @@ late report must read as missing, never as a host that still holds still.
 from itertools import islice
 
 from firstfault.attribution.facts import STOPPED, is_live_fault
-from firstfault.coordinator.roster import Roster
+from firstfault.decider.roster import Roster
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Event
 from firstfault.evidence.positions import Snapshot

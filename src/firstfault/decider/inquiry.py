@@ -5,7 +5,7 @@ from functools import cache
 from zlib import crc32
 
 from firstfault.attribution.case import Case
-from firstfault.coordinator.watch import Watch
+from firstfault.decider.watch import Watch
 from firstfault.effects import Send
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Ask

@@ -12,15 +12,15 @@ from msgspec.structs import replace
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import examine
-from firstfault.coordinator.incidents import Incidents
-from firstfault.coordinator.inquiry import FEW_HOSTS, REPORT_EVERY_S, Inquiry
-from firstfault.coordinator.live import Live, Suspect
-from firstfault.coordinator.orders import Dispatcher
-from firstfault.coordinator.requests import Refused, resolve
-from firstfault.coordinator.roster import Roster
-from firstfault.coordinator.stopwatch import Stopwatch
-from firstfault.coordinator.upkeep import Upkeep
-from firstfault.coordinator.watch import Watch
+from firstfault.decider.incidents import Incidents
+from firstfault.decider.inquiry import FEW_HOSTS, REPORT_EVERY_S, Inquiry
+from firstfault.decider.live import Live, Suspect
+from firstfault.decider.orders import Dispatcher
+from firstfault.decider.requests import Refused, resolve
+from firstfault.decider.roster import Roster
+from firstfault.decider.stopwatch import Stopwatch
+from firstfault.decider.upkeep import Upkeep
+from firstfault.decider.watch import Watch
 from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import Batch, unseal
 from firstfault.job.spec import Job
