@@ -1,0 +1,18 @@
+# Knowing how a rank ended, after the agent's restart
+
+Only a parent learns a process's exit status. At first a restarted agent judged an adopted rank by
+its last position and its log, and took a silent exit for a kill. The simulators never showed the
+flaw. The outside audit did, with real PyTorch ranks: restart an agent, stop the job, and a rank
+that had checkpointed and exited 0 was blamed. A rolling upgrade would have struck every host.
+
+| Option | Outcome |
+|---|---|
+| Have the library publish `finished` before it exits | Rejected. It says nothing of SIGTERM, of a failure during shutdown, or of a program that does not use the library |
+| Take a silent exit for a clean one | Rejected. A rank killed by SIGKILL is silent too |
+| Wrap each rank in `sh` | Rejected. A shell gives the same status for exit 137 and for SIGKILL |
+| One waiter for the host | Rejected. It must start ranks on request, so it is a second daemon, with a protocol and upgrades of its own |
+| One waiter for each rank | Chosen. It is a bare interpreter asleep in `waitid`; its memory is in [the agent's costs](../docs/agent.md#cost) |
+
+The waiter does not start the rank. The agent's child forks between its own fork and exec; one
+half becomes the rank and the other the waiter. So the rank's start waits for no interpreter, the
+agent has its pid at once, and a command that cannot run is still an error with a cause.
