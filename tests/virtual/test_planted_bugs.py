@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from firstfault.attribution.rules import conclude
-from firstfault.coordinator import incidents
 from firstfault.coordinator.core import CoordinatorCore
+from firstfault.decider import incidents
 from firstfault.decider.core import Decider
 from firstfault.effects import Send
 from firstfault.rank.agreement import Ballot
