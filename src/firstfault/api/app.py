@@ -173,8 +173,10 @@ def _machine_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
 
     @app.get("/healthz", **schemas.route("text/plain"))
     async def health() -> Response:
-        """200 while this coordinator is caught up and part of a quorum."""
+        """200 while this coordinator is part of a quorum, and has been repaired since its start."""
         fresh, quorum = await service.look(), service.reports.quorum
         if not (fresh and quorum and quorum.has_quorum and quorum.caught_up):
             raise NoQuorum("this coordinator is not part of a quorum")
+        if not service.reports.repaired:
+            raise NoQuorum("this coordinator votes, but is still copying events from its peers")
         return Response("ok\n", media_type="text/plain")

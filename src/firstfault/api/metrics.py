@@ -48,11 +48,7 @@ def _gauges(reports: Reports) -> Iterator[Metric]:
         ("incidents_held", "Verdicts whose plan waits.", len(state.held())),
         ("stores_failing", "Stores here that cannot write.", sum(bool(s.trouble) for s in stores)),
         ("store_bytes", "Evidence on this disk.", sum(s.size_bytes for s in stores)),
-        (
-            "events_missing",
-            "Held by peers and not yet here.",
-            sum(s.missing_events for s in stores),
-        ),
+        ("events_missing", "Held by peers and not yet here; 1 if unknown.", reports.missing),
         ("spares", "Hosts in the spare pool.", len(status.spares)),
         ("spares_ready", "Spares that are heard and healthy.", len(status.ready_spares)),
         ("hosts_stalled", "Hosts with a rank that holds still.", status.stalled_hosts),

@@ -189,7 +189,7 @@ def events(
         if not page.more:
             if not follow:
                 if page.missing:
-                    click.echo(f"{page.missing:,} events are still on their way here.", err=True)
+                    click.echo("More events may still be on their way here.", err=True)
                 return
             time.sleep(FOLLOW_EVERY_S)
 

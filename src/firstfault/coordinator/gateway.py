@@ -10,6 +10,8 @@ import socket
 import time
 from collections.abc import Callable, Sequence
 
+from msgspec.structs import replace
+
 from firstfault.config.cluster import Config
 from firstfault.coordinator.calls import Grant
 from firstfault.coordinator.machine import Alarm, Machine
@@ -20,6 +22,7 @@ from firstfault.evidence.batch import Batch
 from firstfault.store.core import Effect, EvidenceStore
 from firstfault.store.holdings import Holdings
 from firstfault.store.messages import Load, Store, StoreMessage
+from firstfault.store.repair import Repair, RepairMessage
 from firstfault.store.segments import BULK_SEGMENT_BYTES, Segments, bulk_folder
 from firstfault.wire.frames import frame
 from firstfault.wire.network import Network
@@ -51,6 +54,7 @@ class Gateway:
             machine.disk,
         )
         self._store = EvidenceStore("bulk", tuple(self._peers), Holdings.of(segments.recover()))
+        self._repair = Repair(name, tuple(self._peers), self._store)
         self._shelf = Shelf(segments, self._store, self._on_stored, self._on_loaded)
         network = Network(Peer("coordinator", name), config.credentials, machine.gate)
         self._station = Station(network, self._on_host, self._on_post, self._on_peer)
@@ -59,17 +63,19 @@ class Gateway:
         self._next_commit_s = 0.0
 
     async def run(self, sock: socket.socket, parent: socket.socket) -> None:
-        await self._station.open(sock, self._peers, Batch, StoreMessage)
+        await self._station.open(sock, self._peers, Batch, StoreMessage | RepairMessage)
         await self._parent.open(parent)
         self._tick()
         while True:
+            self._carry_out(self._repair.tick())
             station = self._station
             status = self._shelf.status(len(station.hosts), station.network.refusals)
-            self._parent.send(frame(status))
+            self._parent.send(frame(replace(status, unrepaired=self._repair.unrepaired())))
             await asyncio.sleep(REPORT_GAP_S)
 
     def _on_grant(self, grant: Grant) -> None:
         self._store.lives = grant.lives
+        self._repair.on_grant(grant.lives, grant.caught_up, grant.waived)
         self._carry_out(self._store.set_serving(grant.caught_up))
 
     def _on_host(self, host: str, batch: Batch) -> None:
@@ -84,8 +90,12 @@ class Gateway:
         if effects := self._store.on_batch(sender, batch):
             self._carry_out(effects)
 
-    def _on_peer(self, peer: str, message: StoreMessage) -> None:
-        self._carry_out(self._store.on_message(peer, message, self._machine.now()))
+    def _on_peer(self, peer: str, message: StoreMessage | RepairMessage) -> None:
+        now = self._machine.now()
+        if isinstance(message, RepairMessage):
+            self._carry_out(self._repair.on_message(peer, message, now))
+        else:
+            self._carry_out(self._store.on_message(peer, message, now))
 
     def _on_stored(self, effect: Store, ok: bool) -> None:
         self._carry_out(self._store.on_stored(ok))

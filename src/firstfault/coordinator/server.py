@@ -26,7 +26,7 @@ from firstfault.evidence.batch import Batch
 from firstfault.ledger.messages import Write
 from firstfault.store.logfile import LogFile
 from firstfault.store.messages import Load, Store
-from firstfault.store.segments import URGENT_FOLDER, URGENT_SEGMENT_BYTES, Segments
+from firstfault.store.segments import URGENT_FOLDER, URGENT_SEGMENT_BYTES, Segments, bulk_folder
 from firstfault.wire.frames import frame
 from firstfault.wire.messages import Ack
 from firstfault.wire.network import Network
@@ -71,7 +71,11 @@ class Server:
         self._station = Station(network, self._on_host, self._on_post, self._on_peer)
         self._alarm = Alarm(self._tick)
         self._grant = Grant(False, {})
-        self._reports: dict[str, StoreStatus] = {}
+        # A gateway says nothing until it has read its files, and is not repaired meanwhile.
+        self._reports = {
+            folder: StoreStatus(folder=folder, unrepaired=config.names)
+            for folder in map(bulk_folder, range(len(me.bulk_ports)))
+        }
         self._gateways = [
             Pipe(StoreStatus, self._on_report, partial(on_lost, f"gateway {shard}"))
             for shard in range(len(me.bulk_ports))
@@ -133,14 +137,16 @@ class Server:
 
     def _stores(self) -> tuple[StoreStatus, ...]:
         urgent = self._shelf.status(len(self._station.hosts), self._station.network.refusals)
-        return (urgent, *(self._reports[folder] for folder in sorted(self._reports)))
+        return (urgent, *self._reports.values())
 
     def _carry_out(self, effects: Sequence[Effect]) -> None:
         core = self._core
         if core.caught_up != self._grant.caught_up or core.lives is not self._grant.lives:
             if core.caught_up != self._grant.caught_up:
                 _log.info("caught up" if core.caught_up else "catching up", slot=len(core.entries))
-            self._grant = Grant(core.caught_up, core.lives)
+            present = core.ledger.member.waiver or core.peers
+            waived = tuple(peer for peer in core.peers if peer not in present)
+            self._grant = Grant(core.caught_up, core.lives, waived)
             for gateway in self._gateways:
                 gateway.send(frame(self._grant))
         self._perform(effects)

@@ -45,6 +45,10 @@ class GapFiller:
         self._offer_at_s = self.wake_at
         self._turn = 0
 
+    @property
+    def busy(self) -> bool:
+        return bool(self._passes)
+
     def lacking(self, inventory: Inventory) -> Holdings:
         wanted = Holdings(inventory)
         wanted.discard(self._held)

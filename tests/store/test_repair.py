@@ -1,0 +1,78 @@
+from firstfault.effects import Send
+from firstfault.store.repair import Repair, RepairMessage, Survey
+from tests.store.test_core import BATCHES, Group
+
+
+class Gateways(Group):
+    """Every coordinator has just started, and its ledger has caught up."""
+
+    def __init__(self, disks, seed=0, trouble=0.0):
+        super().__init__(disks, seed, trouble)
+        self.lives, self.absent, self.repairs = {}, set(), {}
+        self.start(*disks)
+
+    def start(self, *names, waived=()):
+        self.lives = self.lives | {name: self.lives.get(name, 0) + 1 for name in names}
+        for store in self.stores.values():
+            store.lives = self.lives
+        for name in names:
+            store = self.stores[name] = Group(self.disks).stores[name]
+            store.lives = self.lives
+            peers = tuple(peer for peer in self.disks if peer != name)
+            self.repairs[name] = Repair(name, peers, store)
+            self.repairs[name].on_grant(self.lives, True, waived)
+
+    def settle(self, check=lambda: None):
+        for _ in range(120):
+            for name, repair in self.repairs.items():
+                self.do(name, repair.tick())
+            self.run(0.5, check)
+
+    def _carry_out(self, name, effect):
+        if isinstance(effect, Send) and self.absent & {name, effect.to}:
+            return
+        if isinstance(effect, Send) and isinstance(effect.message, RepairMessage):
+            self.do(effect.to, self.repairs[effect.to].on_message(name, effect.message, self.now))
+        else:
+            super()._carry_out(name, effect)
+
+
+def test_nobody_is_called_repaired_before_it_holds_what_only_one_peer_had():
+    for seed in range(10):
+        group = Gateways({"c0": [], "c1": [], "c2": [*BATCHES]}, seed, trouble=0.15)
+
+        def check(group=group):
+            for repair in group.repairs.values():
+                for name in set(group.disks) - set(repair.unrepaired()):
+                    assert len(group.disks[name]) == len(BATCHES)
+
+        group.settle(check)
+        assert [repair.unrepaired() for repair in group.repairs.values()] == [(), (), ()]
+
+
+def test_an_absent_peer_is_waited_for_unless_an_operator_waived_it():
+    group = Gateways({"c0": [], "c1": [], "c2": [*BATCHES]})
+    group.absent = {"c2"}
+    group.settle()
+    assert group.repairs["c0"].unrepaired() == ("c0", "c1", "c2")
+    group.start("c0", "c1", waived=("c2",))
+    group.settle()
+    assert group.repairs["c0"].unrepaired() == ("c2",)
+
+
+def test_a_majority_of_repaired_peers_is_enough_and_each_start_begins_again():
+    group = Gateways({f"c{index}": [] for index in range(5)})
+    group.settle()
+    group.absent = {"c4"}
+    group.start("c0")
+    assert group.repairs["c1"].unrepaired() == ("c0",)
+    group.settle()
+    assert group.repairs["c1"].unrepaired() == ()
+    group.start("c0", "c1")
+    group.settle()
+    assert group.repairs["c2"].unrepaired() == ("c0", "c1")
+
+
+def test_no_inventory_is_given_to_a_life_that_acks_do_not_yet_carry():
+    group = Gateways({"c0": [], "c1": []})
+    assert group.repairs["c1"].on_message("c0", Survey(2, False), group.now) == []
