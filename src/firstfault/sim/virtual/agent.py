@@ -19,7 +19,7 @@ class AgentProcess(Process):
         self._host = host
         self._world = world = host.world
         self._regroup = 0
-        # Those that have left a trace since the boot. It is not their parent, so gets no status.
+        # Those that have left a trace since the boot.
         remembered = host.memory.started if host.memory else ()
         keys = ((started.rank, started.generation) for started in remembered)
         self.adopted = {key: host.started[key] for key in keys if key in host.started}

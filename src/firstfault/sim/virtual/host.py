@@ -55,6 +55,7 @@ class Host(Machine):
         self.agent: AgentProcess | None = None
         self.ranks: dict[int, RankProcess] = {}  # that are alive
         self.started: dict[tuple[int, int], RankProcess] = {}  # by the agent, since the boot
+        self._codes: dict[tuple[int, int], int] = {}  # of those, as their waiters record them
         self.latest: dict[int, RankProcess] = {}  # the last that it started as each rank
         self.first_ranks: list[RankProcess] = []  # of its first epoch
         self.view = View()  # the latest that the agent announced
@@ -75,7 +76,7 @@ class Host(Machine):
                 read()
             for key, process in self.agent.adopted.items():
                 if not process.alive:
-                    self._reap(*key, None)
+                    self._reap(*key)
             self.agent.soon(self.agent.tick)
             self.kernel.soon(self.kernel.tick)
 
@@ -101,6 +102,7 @@ class Host(Machine):
         self.booted_s = self.scheduler.now_s
         self.kernel = Kernel(self)
         self.started.clear()
+        self._codes.clear()
         while self.noise.due(self.scheduler.now_s):
             pass  # what it would have printed while it was off
         self.start_agent()
@@ -148,7 +150,7 @@ class Host(Machine):
         if process and process.alive:
             process.kill()
         else:
-            self.kernel.soon(self._reap, rank, generation, None)
+            self.kernel.soon(self._reap, rank, generation)
 
     def progress(self, rank: int, generation: int) -> Progress | None:
         process = self.started.get((rank, generation))
@@ -203,16 +205,18 @@ class Host(Machine):
             self.agent.soon(self._look, self.agent)
 
     def exited(self, process: RankProcess, code: int) -> None:
-        if self._bury(process) and self.agent:
-            self.agent.soon(self._reap, process.rank, process.generation, code)
+        if self._bury(process):
+            self._codes[process.rank, process.generation] = code
+            if self.agent:
+                self.agent.soon(self._reap, process.rank, process.generation)
 
     def _look(self, agent: AgentProcess) -> None:
         self._nudged = None
         agent.look()
 
-    def _reap(self, rank: int, generation: int, code: int | None) -> None:
+    def _reap(self, rank: int, generation: int) -> None:
         if agent := self.agent:
-            code = None if (rank, generation) in agent.adopted else code
+            code = self._codes.get((rank, generation))
             agent.carry_out(agent.core.on_exit(rank, generation, code, self.now()))
 
     def _bury(self, process: RankProcess) -> bool:
