@@ -5,6 +5,7 @@ from firstfault.attribution.twins import compare_with_twins
 from firstfault.attribution.verdict import Link
 from firstfault.evidence.positions import Position
 
+MIN_CROWD_HOSTS = 4  # and over a quarter of the job: so many never hang alike by chance
 _OUTAGE = {"paused": "was paused", "port_down": "had a port down", "hang": "had a rank hang"}
 
 
@@ -87,6 +88,8 @@ def _judge_idle(case: Case, ranks: list[Position]) -> None:
         if position.state != "finished" or position.rank in case.graph.blocking:
             by_host.setdefault(facts.host(position.rank), []).append(position)
         by_point.setdefault(_point(position), set()).add(position.rank)
+    crowd = max(MIN_CROWD_HOSTS, len(facts.places) // 4 + 1)
+    widespread = {point for point, same in by_point.items() if len(facts.hosts(same)) >= crowd}
     faulted = {event.host for event in facts.faults}
     alike: list[Position] = []
     for host, idle in by_host.items():
@@ -99,7 +102,7 @@ def _judge_idle(case: Case, ranks: list[Position]) -> None:
         twins = compare_with_twins(case, first.rank, first, by_point[_point(first)])
         left_behind = first.view < facts.view.regroup and facts.is_healing(host)
         exited = first.state in ("terminated", "finished")
-        if twins.mostly_alike:
+        if twins.mostly_alike or _point(first) in widespread:
             alike.append(first)
         elif not (twins.ahead or left_behind or (twins.all_held and exited)):
             if twins.all_held:
