@@ -140,6 +140,34 @@ def test_an_emptied_disk_gets_back_both_lanes_and_the_urgent_one_first(cluster):
     uvloop.run(scenario())
 
 
+def test_a_full_urgent_lane_refuses_agents_and_still_catches_up(tmp_path):
+    limit_bytes = 8000
+    tables = JOB | {"retention": {"urgent_gib": limit_bytes / 2**30}}
+
+    def size(name):
+        return sum(p.stat().st_size for p in (tmp_path / "data" / name / "urgent").iterdir())
+
+    async def scenario():
+        host, first = Host(cluster, "h0"), 1
+        await host.deliver(batch(lane="urgent"))
+        while size("c2") < limit_bytes - 600:
+            await host.deliver(batch(first := first + 1, lane="urgent"))
+        cluster.kill("c2")
+        await host.deliver(missed := batch(first + 1, 150, lane="urgent"), ["c0", "c1"])
+        assert size("c2") + len(missed.payload) > limit_bytes
+        cluster.start("c2")
+        await host.deliver(missed, ["c2"])
+        refused = batch(first + 151, lane="urgent")
+        host.send(refused, "urgent", ["c2"])
+        host.heard.clear()
+        await host.deliver(missed, ["c2"])
+        assert stored(cluster, "c2")[-1] == missed and not host.holders(refused)
+
+    with LocalCluster(tmp_path, 3, 1, HOSTS, tables) as cluster:
+        cluster.start()
+        uvloop.run(scenario())
+
+
 def test_a_host_that_breaks_a_rule_loses_only_its_own_connection(cluster):
     async def scenario():
         good, bad = Host(cluster, "h0"), Host(cluster, "h1")

@@ -39,6 +39,7 @@ def test_a_full_folder_refuses_writes_and_deletes_nothing_early(tmp_path):
     with pytest.raises(OSError, match="retention limit"):
         for first in range(4, 100):
             segments.append([batch(first)])
+    assert segments.full
     assert segments.expire(time.monotonic() + 0.9 * KEEP_S) is None
     assert list(segments.recover()) == [batch(seq) for seq in range(1, first)]
     assert segments.size_bytes == sum(path.stat().st_size for path in tmp_path.iterdir())

@@ -35,6 +35,7 @@ class Shelf:
         self._loading: set[str] = set()  # peers; each has at most one read queued
         self._writing_since_s: float | None = None
         self._trouble = ""
+        self._note_size()
         self._expire()
 
     def store(self, effect: Store) -> None:
@@ -51,11 +52,12 @@ class Shelf:
     def status(self, hosts: int, refusals: int) -> StoreStatus:
         waited_s = time.monotonic() - (self._writing_since_s or time.monotonic())
         slow = f"a write has taken {waited_s:.0f} s so far" if waited_s > SLOW_WRITE_S else ""
+        full = "the retention limit is reached" if self._store.full else ""
         return StoreStatus(
             folder=self._segments.folder.name,
             size_bytes=self._segments.size_bytes,
             limit_bytes=self._segments.limit_bytes,
-            trouble=slow or self._trouble,
+            trouble=slow or self._trouble or full,
             stored_events=self._store.stored_events,
             missing_events=self._store.gaps.missing,
             deferred_batches=self._store.deferred_batches,
@@ -68,7 +70,13 @@ class Shelf:
         if trouble != self._trouble:
             _log.warning(trouble or "writes succeed again", folder=str(self._segments.folder))
         self._trouble, self._writing_since_s = trouble, None
+        self._note_size()
         self._on_stored(effect, error is None)
+
+    def _note_size(self) -> None:
+        if (full := self._segments.full) and not self._store.full:
+            _log.warning("the retention limit is reached", folder=str(self._segments.folder))
+        self._store.full = full
 
     def _loaded(self, effect: Load, page: tuple[list[Batch], int | None] | OSError) -> None:
         self._loading.remove(effect.peer)
@@ -83,6 +91,7 @@ class Shelf:
     def _expired(self, held: Holdings | OSError | None) -> None:
         if isinstance(held, Holdings):
             self._store.forget(held)
+            self._note_size()
             self._expire()
             return
         if held is not None:

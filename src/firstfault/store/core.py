@@ -37,6 +37,7 @@ class EvidenceStore:
         self.held = held  # synced
         self.lives: dict[str, int] = {}
         self.serving = False
+        self.full = False  # agents' new batches are refused; what peers hold is still fetched
         self.stored_events = 0  # since this start
         self.deferred_batches = 0  # dropped unacknowledged
         self.gaps = GapFiller(lane, peers, held)
@@ -72,7 +73,7 @@ class EvidenceStore:
         key = (batch.host, batch.incarnation, batch.first)
         if key in self._senders:
             self._senders[key] = sender
-        elif self._queued_bytes < MAX_QUEUED_BYTES:
+        elif not self.full and self._queued_bytes < MAX_QUEUED_BYTES:
             self._enqueue(key, sender, batch)
         else:
             self.deferred_batches += 1

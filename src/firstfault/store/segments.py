@@ -1,8 +1,8 @@
 """A folder of numbered log files that holds one lane's batches, or one gateway's share of them.
 
 A record is one group commit. A segment is the unit of retention, and a page of gap filling.
-It is deleted only when its last write is older than the retention time. When the folder is at
-its limit, writes fail instead, which holds back acknowledgements.
+It is deleted only when its last write is older than the retention time. A folder at its limit is
+`full`, and is then given only what peers hold. Past the headroom for that, writes fail.
 """
 
 import errno
@@ -23,6 +23,7 @@ KIND = "evidence"
 URGENT_FOLDER = "urgent"
 URGENT_SEGMENT_BYTES = 1 << 20  # small, since the process that decides reads these for peers
 BULK_SEGMENT_BYTES = 4 << 20
+HEADROOM = 0.25  # of the limit; without it a full store could never catch up
 SEGMENTS_PER_RETENTION = 24  # at least, so that a quiet lane's events expire on time too
 
 decode_group = msgspec.msgpack.Decoder(list[Batch]).decode
@@ -74,6 +75,10 @@ class Segments:
         self.size_bytes = sum(segment.size_bytes for segment in self._segments.values())
         self._open(max(self._segments, default=0))
 
+    @property
+    def full(self) -> bool:
+        return self.size_bytes >= self.limit_bytes
+
     def recover(self) -> Iterator[Batch]:
         """Every batch that is intact, oldest first. Peers will supply any that is not."""
         for number in list(self._segments):
@@ -84,12 +89,11 @@ class Segments:
                 yield from decode_group(record.body)
 
     def append(self, batches: Sequence[Batch]) -> None:
-        body = msgspec.msgpack.encode(batches)
-        if self.size_bytes + len(body) > self.limit_bytes:
+        if self.size_bytes >= self.limit_bytes * (1 + HEADROOM):
             raise OSError(errno.ENOSPC, "the retention limit is reached")
         if self._file.size_bytes >= self._segment_bytes:
             self._open(self._number + 1)
-        self._file.append([body])
+        self._file.append([msgspec.msgpack.encode(batches)])
         segment = self._segments[self._number]
         self.size_bytes += self._file.size_bytes - segment.size_bytes
         segment.size_bytes, segment.written_s = self._file.size_bytes, time.monotonic()
