@@ -33,12 +33,12 @@ from firstfault.agent.outbox import MAX_BACKOFF, MAX_IN_FLIGHT, Outbox
 from firstfault.agent.recorder import BULK_RESEND_S
 from firstfault.bench.cluster import LocalCluster
 from firstfault.bench.traffic import Traffic
-from firstfault.cli.bench import _storm_lines
 from firstfault.config.cluster import load_config
 from firstfault.coordinator.process import allow_many_files
 from firstfault.effects import Broadcast
 from firstfault.evidence.batch import Batch, seal
 from firstfault.evidence.events import Event
+from firstfault.sim.sample import storm_lines
 from firstfault.wire.frames import frame
 from firstfault.wire.messages import Ack
 from firstfault.wire.network import Network
@@ -251,7 +251,7 @@ async def run(
 
 
 async def throughput(kinds: dict[str, type | None]) -> None:
-    traffic = Traffic(1, 3072, 0, 1e6, 5.0, _storm_lines(1))
+    traffic = Traffic(1, 3072, 0, 1e6, 5.0, storm_lines(1))
     for title, kind in kinds.items():
         acks, servers_s, drivers_s = await run(kind, traffic, drivers=12, kill=False)
         events, took_s = sum(ack[2] for ack in acks), acks[-1][0]
@@ -264,7 +264,7 @@ async def throughput(kinds: dict[str, type | None]) -> None:
 
 
 async def pause(kinds: dict[str, type | None], trials: int = 5) -> None:
-    traffic = Traffic(1, 256, 0, 40_000, 4.0, _storm_lines(1))
+    traffic = Traffic(1, 256, 0, 40_000, 4.0, storm_lines(1))
     for title, kind in kinds.items():
         gaps_ms, slowest_ms = [], []
         for _ in range(trials):

@@ -1,7 +1,6 @@
 """`firstfault bench`."""
 
 import os
-import random
 import secrets
 import tempfile
 from pathlib import Path
@@ -11,14 +10,12 @@ import click
 
 from firstfault.bench import ingest as ingest_bench
 from firstfault.bench.spread import spread_ms
-from firstfault.bench.traffic import Line, Traffic
+from firstfault.bench.traffic import Traffic
 from firstfault.cli.bench_job import job
 from firstfault.cli.bench_rules import rules
 from firstfault.config.cluster import DEFAULT_GATEWAYS, MAX_GATEWAYS
-from firstfault.logs.classify import classify
-from firstfault.sim import lines
+from firstfault.sim.sample import storm_lines
 
-DISTINCT_LINES = 20_000
 HOSTS_PER_DRIVER = 1500  # at ten connections each, well inside the usual limit on open files
 
 _DELAYS = {
@@ -91,7 +88,7 @@ def ingest(
     seed = secrets.randbits(32) if seed is None else seed
     cores = len(os.sched_getaffinity(0))
     drivers = drivers or 1 + max(min(cores * 5 // 8, hosts // 150), hosts // HOSTS_PER_DRIVER + 1)
-    traffic = Traffic(seed, hosts, storms, rate, seconds, _storm_lines(seed))
+    traffic = Traffic(seed, hosts, storms, rate, seconds, storm_lines(seed))
     connections = 2 * int(coordinators) * (hosts + len(traffic.job.spares))
     click.echo(
         f"{hosts:,} hosts as {connections:,} TLS connections from {drivers} processes; "
@@ -129,13 +126,3 @@ def _show(result: ingest_bench.Result) -> None:
     }
     for label, text in rows.items():
         click.echo(f"  {label:<36}{text}")
-
-
-def _storm_lines(seed: int) -> tuple[Line, ...]:
-    draw, made = random.Random(seed), []
-    for _ in range(DISTINCT_LINES):
-        gpu, pid, serial = draw.randrange(8), draw.randrange(1 << 17), draw.randrange(10**9)
-        text = lines.render(draw.choice(lines.STORM), "host", 0.0, gpu, pid, gpu, serial)
-        reading = classify(text)
-        made.append((reading.role, reading.kind, text))
-    return tuple(made)
