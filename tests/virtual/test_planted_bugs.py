@@ -49,7 +49,10 @@ def plant_in_rules(monkeypatch):
 
 
 def test_ordering_by_timestamp(plant_in_rules):
-    scenario = passing(fault("gpu_hang", "h3"), clock={"pin": {"h6": -900}})
+    # Only while the whole job waits does the host with the slow clock report at all.
+    scenario = passing(
+        fault("gpu_hang", "h3"), clock={"pin": {"h6": -900}}, policy={"sit_out": False}
+    )
     plant_in_rules(
         lambda finding, events: replace(finding, hosts=(min(events, key=lambda e: e.wall_ns).host,))
     )
