@@ -1,0 +1,44 @@
+# A coordinator that falls behind must be asked for less
+
+## The problem
+
+Everything passed in virtual time at 24,576 ranks, where a coordinator's work takes no time. It
+passed packed on one machine without TLS. Then it ran as 24,576 processes on 45 machines, and the
+deciding processes went to 100% of a core and stayed there. Three different loops did it, each
+found only after the one before was fixed. The job itself trained on through all of them.
+
+| Run | What we saw | The loop |
+|---|---|---|
+| 1 | No quorum, "a write has taken 23 s", 1.3 GB resident. Only 2,000 urgent events stored | Every unacknowledged report was resent every 0.25 to 2 s, up to 32 a host. Reading the repeats starved the acks that would have stopped them |
+| 2 | No decision for 90 s. The rules took 58% of the process, 17% in comparing relayed events | While the rules ran, heartbeats went unread. Hosts looked silent, so they were probed, and the relayed answers made the rules slower |
+| 3 | The first step took 80 s. 18,707 probe reports and 26,408 stall reports, each in ten seconds | At the start, five coordinators still busy with TLS handshakes each probed a different few hundred hosts. In a stall, each host reported eight times, as its ranks crossed thresholds one by one |
+
+## What we changed
+
+| Change | Why it is safe |
+|---|---|
+| Only the oldest batch, and any fault, is resent on a timer | The rest follow as soon as that one is acknowledged |
+| A bulk batch stays open while an earlier one is unacknowledged, for up to 1 s | Bulk decides nothing |
+| The rules rest three times as long as they last took | A new fault record, or news of the one suspect, cuts the rest short |
+| With over 32 hosts unheard, only those that a majority has missed are probed, 128 at a time | Fewer are probed at once, as before |
+| A host that only waits takes a turn within 0.5 ms times the number of hosts | At most half the settle time, so a stale report is still exposed before it can mislead. A host where waiting can end reports at once |
+| A symptom from a rank that noticed nothing is bulk | The rules would not have used it |
+| A report that a heartbeat shows to be superseded is stored, but not decoded | Only a host's latest counts |
+
+With the first change alone, one fault ran through: its commit took 0.75 s, behind 3,072 first
+symptoms. [docs/performance.md](../docs/performance.md) has the figures with all of them.
+
+## Wrong guesses
+
+- We first put run 2's loop down to a quadratic search for witnesses. That was real and was fixed,
+  but the loop came back, because any cost that grows with lateness will do.
+- The rules' rest was at first a formula in the number of reports, to keep the core free of clocks.
+  It was wrong by a factor of three on a slower machine. The shell now measures the time and passes
+  it in.
+- A second, faster decider was the obvious next step, and was not needed. The steady load is about
+  30% of a core; every overload was of our own making.
+
+## What is left
+
+A TLS handshake costs the deciding process 1 to 3 ms, so a coordinator that starts spends 10 to
+20 s greeting 3,072 hosts. A majority that restarts together decides slowly for that long.
