@@ -10,18 +10,19 @@ import msgspec
 
 from firstfault.analyze import report
 from firstfault.analyze.layout import BadJobFile
+from firstfault.api import words
 from firstfault.cli import render
+from firstfault.cli.options import EXISTING_FILE, EXISTING_FOLDER
 from firstfault.logs import patterns
 from firstfault.logs.classify import Classifier
 
 MAX_SKIPPED_SHOWN = 10
 MAX_LINE_CHARS = 1 << 20  # the rest of a longer line is read past
 
-_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _patterns_option = click.option(
     "--patterns",
     "pattern_files",
-    type=_FILE,
+    type=EXISTING_FILE,
     multiple=True,
     envvar="FIRSTFAULT_PATTERNS",
     help="A site's pattern file, tried before the built-in ones. May be repeated.",
@@ -29,8 +30,10 @@ _patterns_option = click.option(
 
 
 @click.command()
-@click.argument("folder", type=click.Path(exists=True, file_okay=False, path_type=Path))
-@click.option("--job", "job_file", type=_FILE, help="The job file.  [default: FOLDER/job.json]")
+@click.argument("folder", type=EXISTING_FOLDER)
+@click.option(
+    "--job", "job_file", type=EXISTING_FILE, help="The job file.  [default: FOLDER/job.json]"
+)
 @_patterns_option
 @click.option("--full", is_flag=True, help="Show every finding, link and skipped file.")
 @click.option("--json", "as_json", is_flag=True, help="Print the verdict as JSON.")
@@ -102,12 +105,12 @@ def _read_patterns(paths: tuple[Path, ...]) -> list[str]:
 
 
 def _account(found: report.Report, full: bool) -> list[str]:
-    logs = f"{render.count(found.logs, 'log')} ({render.count(found.lines, 'line')})"
-    lines = [f"Read {logs} and {render.count(found.dumps, 'dump')}"]
+    logs = f"{words.count(found.logs, 'log')} ({words.count(found.lines, 'line')})"
+    lines = [f"Read {logs} and {words.count(found.dumps, 'dump')}"]
     if found.ranks_without_files:
-        lines.append(f"  nothing from ranks {render.numbers(found.ranks_without_files)}")
+        lines.append(f"  nothing from ranks {words.numbers(found.ranks_without_files)}")
     shown = found.skipped if full else found.skipped[:MAX_SKIPPED_SHOWN]
     lines += [render.inert(f"  skipped {each.path}: {each.why}") for each in shown]
     if hidden := len(found.skipped) - len(shown):
-        lines.append(f"  ... and {render.count(hidden, 'more file')}; --full lists them")
+        lines.append(f"  ... and {words.count(hidden, 'more file')}; --full lists them")
     return lines

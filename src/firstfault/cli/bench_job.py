@@ -8,17 +8,15 @@ from typing import get_args
 import click
 
 from firstfault.bench.spread import spread_ms
+from firstfault.cli.options import EXISTING_FILE, FOLDER, plain_errors
 from firstfault.cli.render import inert
-from firstfault.cli.sim import plain_errors
 from firstfault.config.cluster import dump_config
 from firstfault.config.loading import read_toml, validate
 from firstfault.sim import benchmark as bench
 from firstfault.sim import history, outcome
 from firstfault.sim.processes import layout, run
+from firstfault.sim.processes.director import RunFailed
 from firstfault.sim.scenario import Scenario
-
-_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
-_FOLDER = click.Path(file_okay=False, path_type=Path)
 
 
 @click.command()
@@ -29,7 +27,9 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
     show_default=True,
     help="64, 1,024 or 24,576 ranks.",
 )
-@click.option("--like", type=_FILE, help="Take the job, timing and storm from this scenario.")
+@click.option(
+    "--like", type=EXISTING_FILE, help="Take the job, timing and storm from this scenario."
+)
 @click.option(
     "--kind",
     "kinds",
@@ -53,13 +53,15 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
 )
 @click.option("--seed", type=int, help="Fresh by default.")
 @click.option("--packs", type=click.IntRange(0, 4096), help="As for `sim run`.")
-@click.option("--out", type=_FOLDER, help="Keep the run here. [default: nothing is kept]")
+@click.option("--out", type=FOLDER, help="Keep the run here. [default: nothing is kept]")
 @click.option(
     "--write",
     type=click.Path(dir_okay=False, path_type=Path),
     help="Only write the scenario to this file, to run it on several machines.",
 )
-@click.option("--report", type=_FILE, help="Only report on a run of this scenario, found in --out.")
+@click.option(
+    "--report", type=EXISTING_FILE, help="Only report on a run of this scenario, found in --out."
+)
 def job(
     size: str,
     like: Path | None,
@@ -75,7 +77,7 @@ def job(
     """Break a running job again and again, over TLS, and time each recovery."""
     if report and not out:
         raise click.UsageError("--report needs --out, the folder of the finished run.")
-    with plain_errors():
+    with plain_errors(RunFailed):
         if report and out:
             scenario = validate(read_toml(report), Scenario, str(report))
             _show(scenario, history.History.load(out / history.FILE_NAME))

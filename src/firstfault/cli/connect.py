@@ -17,6 +17,7 @@ import click
 import msgspec
 
 from firstfault.api.errors import Rejected, Unreachable
+from firstfault.cli.options import CONFIG_VARIABLE, DEFAULT_CONFIG, EXISTING_FOLDER
 from firstfault.cli.render import inert
 from firstfault.job import hostlist
 
@@ -24,7 +25,6 @@ if TYPE_CHECKING:
     from firstfault.api.archive import Archive
     from firstfault.api.client import Client
 
-DEFAULT_CONFIG = Path("firstfault.toml")
 
 # 0 is success, and 2 is click's own code for a command line that makes no sense.
 EXIT_REFUSED = 1
@@ -33,10 +33,9 @@ EXIT_ATTENTION = 4
 EXIT_TIMED_OUT = 5
 
 _Command = Callable[..., int | None]  # it may return an exit code
-_FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)
 
 config_option = click.option(
-    "--config", "-c", type=click.Path(path_type=Path), envvar="FIRSTFAULT_CONFIG",
+    "--config", "-c", type=click.Path(path_type=Path), envvar=CONFIG_VARIABLE,
     help=f"The cluster's file [$FIRSTFAULT_CONFIG, else ./{DEFAULT_CONFIG}].",
 )  # fmt: skip
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, for scripts.")
@@ -47,7 +46,7 @@ _LIVE_OPTIONS = (
         metavar="HOST:PORT", help="A coordinator's API, in place of the file's. Repeatable.",
     ),
     click.option(
-        "--credentials", type=_FOLDER, envvar="FIRSTFAULT_CREDENTIALS",
+        "--credentials", type=EXISTING_FOLDER, envvar="FIRSTFAULT_CREDENTIALS",
         help="The folder with ca.pem and tokens/, in place of the file's.",
     ),
     json_option,
@@ -91,7 +90,7 @@ def with_client(command: _Command) -> _Command:
 def with_source(command: _Command) -> _Command:
     """The same, for a read that a stopped coordinator's data directory can answer too."""
     about = "Read a coordinator's data directory, with no cluster."
-    return click.option("--data-dir", "-d", type=_FOLDER, help=about)(with_client(command))
+    return click.option("--data-dir", "-d", type=EXISTING_FOLDER, help=about)(with_client(command))
 
 
 def _archive(data_dir: Path) -> Archive:

@@ -3,6 +3,7 @@
 import click
 
 from firstfault.agent.contract import METRIC_PREFIX
+from firstfault.api import words
 from firstfault.cli import render
 from firstfault.recovery import records
 from firstfault.run.printer import Printer
@@ -33,7 +34,7 @@ class Console:
             if record.held:
                 self.say(f"The plan waits: {record.held}")
         if plan := records.plan_of(record):
-            self.say(f"Plan: {render.plan_line(plan)}")
+            self.say(f"Plan: {words.plan_line(plan)}")
         if isinstance(record, records.End):
             self.say(f"the job has {record.reason}")
 

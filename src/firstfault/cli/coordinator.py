@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from firstfault.cli.logfmt import log_to_stderr
+from firstfault.cli.options import cluster_file_option
 from firstfault.config.cluster import load_config
 from firstfault.config.loading import ConfigError
 from firstfault.coordinator.process import CoordinatorError, run_coordinator
@@ -13,15 +14,7 @@ from firstfault.wire.tls import CredentialsError
 
 
 @click.command()
-@click.option(
-    "--config",
-    "path",
-    type=click.Path(path_type=Path),
-    default="firstfault.toml",
-    envvar="FIRSTFAULT_CONFIG",
-    show_default=True,
-    help="The cluster's configuration file.",
-)
+@cluster_file_option
 @click.option("--name", help="Which of its coordinators this is. Not needed if it has only one.")
 def coordinator(path: Path, name: str | None) -> None:
     """Run one coordinator, until SIGTERM or Ctrl-C.

@@ -8,12 +8,13 @@ import click
 from firstfault.api import words
 from firstfault.cli import render
 from firstfault.cli.narrator import Narrator, heading
-from firstfault.cli.sim import plain_errors
+from firstfault.cli.options import FOLDER, plain_errors
 from firstfault.config.loading import validate
 from firstfault.evidence.batch import unseal
 from firstfault.evidence.events import Event
 from firstfault.sim import outcome
 from firstfault.sim.processes import layout, run
+from firstfault.sim.processes.director import RunFailed
 from firstfault.sim.scenario import Scenario
 from firstfault.store.reader import EvidenceReader
 
@@ -47,12 +48,12 @@ DEMO = {
 @click.command()
 @click.option(
     "--out",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=FOLDER,
     help="Keep the run's evidence, logs and outcome.json here.",
 )
 def demo(out: Path | None) -> None:
     """Break a small simulated job and watch it recover."""
-    with plain_errors(), tempfile.TemporaryDirectory(prefix="firstfault-demo-") as scratch:
+    with plain_errors(RunFailed), tempfile.TemporaryDirectory(prefix="firstfault-demo-") as scratch:
         scenario, folder = validate(DEMO, Scenario), out or Path(scratch)
         narrator = Narrator(scenario, every_step=True)
         narrator.introduce()

@@ -19,13 +19,13 @@ from firstfault.api.models import Status
 from firstfault.api.words import count
 from firstfault.cli import render
 from firstfault.cli.connect import (
-    DEFAULT_CONFIG,
     EXIT_REFUSED,
     config_option,
     connect,
     json_option,
     print_json,
 )
+from firstfault.cli.options import DEFAULT_CONFIG
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.wire import tls

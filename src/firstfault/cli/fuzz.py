@@ -14,6 +14,7 @@ from rich.console import Console
 from rich.progress import MofNCompleteColumn, Progress
 from rich.table import Table
 
+from firstfault.cli.options import FOLDER
 from firstfault.config.cluster import dump_config
 from firstfault.sim.fuzz import modes, report
 from firstfault.sim.fuzz.draft import Tables
@@ -35,7 +36,7 @@ TABLE_WIDTH = 160
 @click.option("--seed", type=click.IntRange(0), default=0, show_default=True, help="The first.")
 @click.option("--jobs", type=click.IntRange(1, 4096), help="Processes.  [default: every core]")
 @click.option(
-    "--out", type=click.Path(file_okay=False, path_type=Path),
+    "--out", type=FOLDER,
     help="Save each failing seed here, as a small scenario file.",
 )  # fmt: skip
 def fuzz(mode: str, runs: int, seed: int, jobs: int | None, out: Path | None) -> None:

@@ -10,7 +10,8 @@ import click
 from click.core import ParameterSource
 
 from firstfault.api.words import count
-from firstfault.cli.connect import DEFAULT_CONFIG, Failure, read_hosts
+from firstfault.cli.connect import Failure, read_hosts
+from firstfault.cli.options import DEFAULT_CONFIG, FOLDER
 from firstfault.job import hostlist
 from firstfault.job.spec import Layout
 
@@ -23,7 +24,7 @@ _POSITIVE = click.IntRange(min=1)
 
 
 @click.command(context_settings={"show_default": True})
-@click.option("--out", "-o", type=click.Path(file_okay=False, path_type=Path), default=".")
+@click.option("--out", "-o", type=FOLDER, default=".")
 @click.option("--hosts", multiple=True, metavar="HOSTLIST", help="The job's hosts, in rank order.")
 @click.option("--spares", multiple=True, metavar="HOSTLIST")
 @click.option(

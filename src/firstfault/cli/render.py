@@ -6,10 +6,7 @@ text with no control characters, so a log line cannot move the cursor or forge a
 
 from collections.abc import Iterable, Mapping
 
-from firstfault.api.words import count as count
-from firstfault.api.words import numbers as numbers
-from firstfault.api.words import plan_line as plan_line
-from firstfault.api.words import seconds as seconds
+from firstfault.api.words import count
 from firstfault.attribution.verdict import Finding, Link, Verdict
 from firstfault.job import hostlist
 

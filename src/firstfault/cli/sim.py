@@ -1,7 +1,6 @@
 """`firstfault sim`: run a scenario, and say whether every promise and expectation held."""
 
-import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 import click
@@ -10,6 +9,7 @@ from firstfault.api import words
 from firstfault.cli import render
 from firstfault.cli.connect import read_hosts
 from firstfault.cli.fuzz import fuzz
+from firstfault.cli.options import EXISTING_FILE, FOLDER, plain_errors
 from firstfault.sim import outcome
 from firstfault.sim import scenario as scenarios
 from firstfault.sim.history import History
@@ -19,9 +19,6 @@ from firstfault.sim.processes.director import RunFailed
 from firstfault.sim.processes.keys import write_keys
 from firstfault.sim.virtual import run as virtual
 from firstfault.wire.peers import Address
-
-_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
-_FOLDER = click.Path(file_okay=False, path_type=Path)
 
 
 @click.group()
@@ -33,8 +30,8 @@ sim.add_command(fuzz)
 
 
 @sim.command()
-@click.argument("path", metavar="SCENARIO", type=_FILE)
-@click.option("--out", type=_FOLDER, required=True, help="For outcome.json and the history.")
+@click.argument("path", metavar="SCENARIO", type=EXISTING_FILE)
+@click.option("--out", type=FOLDER, required=True, help="For outcome.json and the history.")
 @click.option("--virtual", "in_virtual_time", is_flag=True, help="One process, in virtual time.")
 @click.option(
     "--packs",
@@ -44,7 +41,7 @@ sim.add_command(fuzz)
 @click.option("--tls", is_flag=True, help="Encrypt every connection, as a real cluster does.")
 def run(path: Path, out: Path, in_virtual_time: bool, packs: int | None, tls: bool) -> None:
     """Run SCENARIO. Exits 0 only if every promise and expectation held."""
-    with plain_errors():
+    with plain_errors(RunFailed):
         scenario = scenarios.load(path)
         out.mkdir(parents=True, exist_ok=True)
         (out / outcome.FILE_NAME).unlink(missing_ok=True)  # a failed run must not look passed
@@ -62,7 +59,7 @@ def _spanning(command: Callable[..., None]) -> Callable[..., None]:
     """The arguments that every machine of a run must be given alike."""
     machines = "A hostlist such as node[0-9], or @FILE. The first machine directs."
     command = click.option("--machines", required=True, help=machines)(command)
-    return click.argument("path", metavar="SCENARIO", type=_FILE)(command)
+    return click.argument("path", metavar="SCENARIO", type=EXISTING_FILE)(command)
 
 
 def _span(
@@ -81,19 +78,19 @@ def _check_machine(spanned: layout.Layout, number: int, option: str) -> None:
 
 @sim.command()
 @_spanning
-@click.option("--credentials", type=_FOLDER, required=True, help="Copy it to every machine.")
+@click.option("--credentials", type=FOLDER, required=True, help="Copy it to every machine.")
 def keys(path: Path, machines: str, credentials: Path) -> None:
     """Write the credentials for a run that spans machines."""
-    with plain_errors():
+    with plain_errors(RunFailed):
         write_keys(_span(path, machines), credentials)
 
 
 @sim.command()
 @_spanning
 @click.option("--machine", type=click.IntRange(0), required=True, help="This one's index, from 0.")
-@click.option("--credentials", type=_FOLDER, required=True, help="As `sim keys` wrote them.")
-@click.option("--out", type=_FOLDER, required=True, help="For this machine's history.")
-@click.option("--data", type=_FOLDER, help="For its disks and logs. [default: --out]")
+@click.option("--credentials", type=FOLDER, required=True, help="As `sim keys` wrote them.")
+@click.option("--out", type=FOLDER, required=True, help="For this machine's history.")
+@click.option("--data", type=FOLDER, help="For its disks and logs. [default: --out]")
 @click.option("--packs", type=click.IntRange(0, 4096), default=0, help="As for `sim run`, each.")
 @click.option(
     "--first-port", type=click.IntRange(1024, 65_000), default=layout.FIRST_PORT, show_default=True
@@ -111,7 +108,7 @@ def share(
     resume: bool,
 ) -> None:
     """Run one machine's share of SCENARIO. Start one on each, in any order."""
-    with plain_errors():
+    with plain_errors(RunFailed):
         spanned = _span(path, machines, first_port, packs)
         _check_machine(spanned, machine, "--machine")
         span.run_share(spanned, machine, out, data or out, credentials, resume)
@@ -120,7 +117,7 @@ def share(
 @sim.command()
 @_spanning
 @click.argument("folders", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path))
-@click.option("--out", type=_FOLDER, required=True, help="For outcome.json and the whole history.")
+@click.option("--out", type=FOLDER, required=True, help="For outcome.json and the whole history.")
 @click.option(
     "--disturbed",
     type=click.IntRange(0),
@@ -131,7 +128,7 @@ def merge(
     path: Path, machines: str, folders: tuple[Path, ...], out: Path, disturbed: tuple[int, ...]
 ) -> None:
     """Merge the shares' histories, found under FOLDERS, and judge them as `sim run` does."""
-    with plain_errors():
+    with plain_errors(RunFailed):
         spanned = _span(path, machines)
         _check_machine(spanned, max(disturbed, default=0), "--disturbed")
         if any(out.resolve().is_relative_to(folder.resolve()) for folder in folders):
@@ -157,12 +154,3 @@ def judge(scenario: scenarios.Scenario, history: History, out: Path) -> None:
     click.echo(result.headline())
     if result.violations:
         raise SystemExit(1)
-
-
-@contextlib.contextmanager
-def plain_errors() -> Iterator[None]:
-    """A bad file or a run that cannot start is a message, with no traceback."""
-    try:
-        yield
-    except (ValueError, OSError, RunFailed) as error:
-        raise click.ClickException(str(error)) from error

@@ -6,11 +6,12 @@ from pathlib import Path
 import click
 
 from firstfault.cli.narrator import Narrator, heading
-from firstfault.cli.sim import plain_errors
+from firstfault.cli.options import EXISTING_FILE, FOLDER, plain_errors
 from firstfault.config.loading import validate
 from firstfault.sim import lines
 from firstfault.sim import scenario as scenarios
 from firstfault.sim.processes import run
+from firstfault.sim.processes.director import RunFailed
 from firstfault.sim.processes.layout import Layout, packs_needed
 from firstfault.sim.processes.share import CONFIG_NAME
 from firstfault.wire.peers import Address
@@ -22,13 +23,13 @@ DEFAULT = {"name": "local", "job": {"spares": 6}, "timing": {"resync_s": 3.0}}
 @click.argument(
     "path",
     metavar="[SCENARIO]",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    type=EXISTING_FILE,
     required=False,
 )
 @click.option(
     "--dir",
     "folder",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=FOLDER,
     default="firstfault-local",
     show_default=True,
     help="For its configuration, disks and logs. An earlier cluster's are replaced.",
@@ -45,7 +46,7 @@ def up(path: Path | None, folder: Path, port: int) -> None:
 
     SCENARIO gives the job's shape, and any faults to fire. Its duration is ignored.
     """
-    with plain_errors():
+    with plain_errors(RunFailed):
         scenario = scenarios.load(path) if path else validate(DEFAULT, scenarios.Scenario)
         layout = Layout(scenario, [Address("127.0.0.1", port)], packs_needed(scenario))
         if not layout.ports_are_free():
