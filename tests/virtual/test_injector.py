@@ -1,9 +1,10 @@
 from firstfault.attribution.verdict import Verdict
 from firstfault.logs.classify import classify
 from firstfault.recovery.records import Plan
-from firstfault.sim import lines, storm
-from firstfault.sim.injector import Change, Injector
-from firstfault.sim.physics import Physics
+from firstfault.sim import lines
+from firstfault.sim.physical import storm
+from firstfault.sim.physical.injector import Change, Injector
+from firstfault.sim.physical.physics import Physics
 from tests.virtual.scenes import fault, scene
 
 PLAN = Plan(

@@ -29,7 +29,7 @@ cluster_file_option = click.option(
 @contextmanager
 def plain_errors(*others: type[Exception]) -> Iterator[None]:
     """What is wrong with the files or the machine is told in a line, not a traceback."""
-    expected = (OSError, ValueError, *others)
+    expected: tuple[type[Exception], ...] = (OSError, ValueError, *others)
     try:
         yield
     except expected as error:

@@ -1,6 +1,6 @@
 """The `[[fault]]` tables of a scenario: one class for each kind, holding its parameters.
 
-What a kind does to the world is in firstfault.sim.physics, and when in firstfault.sim.injector.
+What a kind does to the world, and when, is in firstfault.sim.physical.
 """
 
 from collections.abc import Iterator

@@ -1,6 +1,11 @@
 """Runs a scenario as real processes, on real sockets and disks.
 
-director   decides when faults fire, and reads the ledger as any client would
-share      one machine's part: it plays the kernel of its hosts, and keeps the history
-pack       a process that holds one agent or one rank, or many of either if the job is too big
+run, span, layout, keys    a run on one machine or across several, and what goes where
+director                   decides when faults fire, and reads the ledger as any client would
+share, kernel, nursery     one machine's part: it plays its hosts' kernel, and keeps the history
+pack, setting              a process that holds one agent or one rank, or many if the job is big
+agent, rank, zombie        what a pack holds
+coordinators               real coordinators, on machines that misbehave
+fabric, storage            the training network, and the checkpoint store
+control, recorder          faults going down, and observations coming up
 """

@@ -16,10 +16,10 @@ from firstfault.agent.setup import Seams
 from firstfault.coordinator.machine import Alarm
 from firstfault.evidence.batch import Batch
 from firstfault.sim import history as seen
+from firstfault.sim.physical.storm import Noise
 from firstfault.sim.processes import control
 from firstfault.sim.processes.setting import Surroundings, WallClock
 from firstfault.sim.scenario import STORM_S
-from firstfault.sim.storm import Noise
 from firstfault.wire.peers import Peer
 
 NOISE_GAP_S = 0.1  # noise is printed in lumps at most this often

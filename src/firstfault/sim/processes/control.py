@@ -13,8 +13,8 @@ from msgspec import Struct
 from firstfault.agent.seat import Seat
 from firstfault.job.view import View
 from firstfault.sim.history import Observation
-from firstfault.sim.injector import Arrival, Change
-from firstfault.sim.stale import Life
+from firstfault.sim.physical.injector import Arrival, Change
+from firstfault.sim.physical.stale import Life
 from firstfault.wire.frames import LENGTH, decoder, frame
 
 STEPS_UNSEEN = 2  # ranks may have begun a step beyond the last that the director has heard of

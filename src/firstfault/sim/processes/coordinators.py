@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from firstfault.coordinator.machine import Machine
-from firstfault.sim.physics import Physics
+from firstfault.sim.physical.physics import Physics
 from firstfault.store.disk import Disk
 from firstfault.wire.peers import Peer
 

@@ -18,7 +18,7 @@ from firstfault.recovery import records
 from firstfault.recovery.state import JobState
 from firstfault.sim import faults
 from firstfault.sim import history as seen
-from firstfault.sim.injector import Arrival, Change, Injector
+from firstfault.sim.physical.injector import Arrival, Change, Injector
 from firstfault.sim.processes import control
 from firstfault.sim.scenario import Scenario
 from firstfault.wire import tls

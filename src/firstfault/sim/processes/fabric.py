@@ -12,7 +12,7 @@ from functools import partial
 from msgspec import Struct
 
 from firstfault.rank.routes import Address as Seat
-from firstfault.sim.physics import Physics
+from firstfault.sim.physical.physics import Physics
 from firstfault.sim.processes.layout import Layout
 from firstfault.sim.rank.messages import Message, Part, Reset
 from firstfault.wire.frames import frame

@@ -18,12 +18,12 @@ from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.sim import history as seen
 from firstfault.sim import lines
-from firstfault.sim.physics import EVERY_GPU, Act
+from firstfault.sim.physical.physics import EVERY_GPU, Act
+from firstfault.sim.physical.stale import Life
 from firstfault.sim.processes import control
 from firstfault.sim.processes.nursery import Nursery
 from firstfault.sim.processes.recorder import Recorder
 from firstfault.sim.processes.setting import Setting
-from firstfault.sim.stale import Life
 
 PACK = "pack"  # the fork server's role for a process that holds agents or ranks
 _SIGNALS = {"stop": signal.SIGSTOP, "continue": signal.SIGCONT, "kill": signal.SIGKILL}

@@ -19,7 +19,7 @@ from typing import Any
 import uvloop
 
 from firstfault.sim import history as seen
-from firstfault.sim.physics import Act
+from firstfault.sim.physical.physics import Act
 from firstfault.sim.processes import control
 from firstfault.sim.processes.agent import SimulatedAgent
 from firstfault.sim.processes.fabric import Fabric

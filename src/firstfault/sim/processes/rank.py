@@ -15,9 +15,9 @@ from firstfault.logs.classify import classify
 from firstfault.rank.checkpoints import Learn, Load, Save
 from firstfault.sim import faults
 from firstfault.sim import history as seen
-from firstfault.sim.ailments import afflict
-from firstfault.sim.injector import Change
-from firstfault.sim.physics import Act
+from firstfault.sim.physical.ailments import afflict
+from firstfault.sim.physical.injector import Change
+from firstfault.sim.physical.physics import Act
 from firstfault.sim.processes import control
 from firstfault.sim.processes.fabric import Fabric
 from firstfault.sim.processes.setting import Surroundings, WallClock

@@ -9,8 +9,8 @@ from pathlib import Path
 from firstfault.agent.setup import Paths
 from firstfault.config.cluster import Config
 from firstfault.effects import Now
-from firstfault.sim import storm
-from firstfault.sim.physics import Physics
+from firstfault.sim.physical import storm
+from firstfault.sim.physical.physics import Physics
 from firstfault.sim.processes import control
 from firstfault.sim.processes.layout import Layout
 from firstfault.sim.processes.recorder import Cues, Recorder

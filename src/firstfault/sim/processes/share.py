@@ -22,8 +22,8 @@ from firstfault.coordinator.process import allow_many_files, run_coordinator
 from firstfault.logs.classify import classify
 from firstfault.sim import faults, lines
 from firstfault.sim import history as seen
-from firstfault.sim.injector import Arrival, Change
-from firstfault.sim.physics import Act, Physics
+from firstfault.sim.physical.injector import Arrival, Change
+from firstfault.sim.physical.physics import Act, Physics
 from firstfault.sim.processes import control, storage
 from firstfault.sim.processes.coordinators import SimulatedMachine
 from firstfault.sim.processes.kernel import PACK, Kernel

@@ -6,8 +6,9 @@ import time
 
 from firstfault.rank.checkpoints import Reply, Save
 from firstfault.rank.fence import Sender
-from firstfault.sim import faults, stale
+from firstfault.sim import faults
 from firstfault.sim import history as seen
+from firstfault.sim.physical import stale
 from firstfault.sim.processes import control
 from firstfault.sim.processes.fabric import Fabric
 from firstfault.sim.processes.setting import Surroundings, WallClock

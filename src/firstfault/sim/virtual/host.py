@@ -14,9 +14,9 @@ from firstfault.evidence.batch import Batch
 from firstfault.job.view import View
 from firstfault.sim import history as seen
 from firstfault.sim import lines
-from firstfault.sim.physics import EVERY_GPU, Act
+from firstfault.sim.physical.physics import EVERY_GPU, Act
+from firstfault.sim.physical.storm import Noise
 from firstfault.sim.rank.messages import Message
-from firstfault.sim.storm import Noise
 from firstfault.sim.virtual.agent import AgentProcess
 from firstfault.sim.virtual.rank import RankProcess
 from firstfault.sim.virtual.scheduler import Machine, Process

@@ -6,10 +6,11 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 from firstfault.rank import checkpoints
-from firstfault.sim import faults, stale
+from firstfault.sim import faults
 from firstfault.sim import history as seen
-from firstfault.sim.injector import Arrival, Change
-from firstfault.sim.physics import Act
+from firstfault.sim.physical import stale
+from firstfault.sim.physical.injector import Arrival, Change
+from firstfault.sim.physical.physics import Act
 from firstfault.sim.rank import effects, zombie
 from firstfault.sim.virtual.scheduler import Machine, Process
 

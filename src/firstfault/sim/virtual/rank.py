@@ -10,8 +10,8 @@ from firstfault.job.view import View
 from firstfault.logs.classify import classify
 from firstfault.rank import checkpoints
 from firstfault.sim import history as seen
-from firstfault.sim.ailments import afflict
-from firstfault.sim.physics import Act
+from firstfault.sim.physical.ailments import afflict
+from firstfault.sim.physical.physics import Act
 from firstfault.sim.rank import effects
 from firstfault.sim.rank.messages import Message
 from firstfault.sim.virtual.scheduler import Process

@@ -10,10 +10,10 @@ from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.rank.checkpoints import MemoryStore, Reply, Request
 from firstfault.recovery.state import JobState
-from firstfault.sim import storm
-from firstfault.sim.injector import Injector
 from firstfault.sim.oracle.trace import Trace, Truth
-from firstfault.sim.physics import Physics
+from firstfault.sim.physical import storm
+from firstfault.sim.physical.injector import Injector
+from firstfault.sim.physical.physics import Physics
 from firstfault.sim.rank.core import Rank
 from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.agent import AgentProcess

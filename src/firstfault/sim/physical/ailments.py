@@ -1,7 +1,7 @@
 """Turns the physical model's acts into calls on a simulated rank's fault seams."""
 
 from firstfault.effects import Now
-from firstfault.sim.physics import Act
+from firstfault.sim.physical.physics import Act
 from firstfault.sim.rank.core import Rank
 from firstfault.sim.rank.effects import Effect
 

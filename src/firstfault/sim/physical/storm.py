@@ -12,7 +12,7 @@ from functools import partial
 from msgspec import Struct
 
 from firstfault.sim import faults, lines, targets
-from firstfault.sim.injector import Change
+from firstfault.sim.physical.injector import Change
 from firstfault.sim.scenario import STORM_S, Scenario, StormTable
 
 MAX_LINES_AT_ONCE = 20_000  # from one source; the rest stay due

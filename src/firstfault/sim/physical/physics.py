@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from firstfault.sim import faults
 from firstfault.sim.faults import Fault
-from firstfault.sim.injector import Change
+from firstfault.sim.physical.injector import Change
 from firstfault.sim.scenario import Scenario
 
 Deed = Literal[
