@@ -1,1 +1,21 @@
-"""A host's agent: a pure core (`core` and its parts), and the shell around it (`host`)."""
+"""A host's agent: a pure core, the shell around it, and the files where it meets its ranks.
+
+The core, in the order that a log line passes through it:
+
+    contract, core             what goes in and comes out, and how the parts are composed
+    triage, ports              reads the line, and chooses its lane
+    reporter, stillness, pace  where the ranks are, and when to say so
+    recorder, outbox           events, batches, and their way to a majority
+    pulse, probes              heartbeats, and probes of other hosts
+    crew, process              the ranks that the orders put here, and why each one ended
+
+The shell:
+
+    service, setup, host       the process, its settings, and its event loop
+    follow, inotify, health    what it reads of the host
+    spool, links, datagrams    its disk and its sockets
+    seats, launch              its hold on each rank
+    spawn, waiter              rank processes that outlive it
+
+What a rank imports: `client`, which finds its `seat` and publishes to its `board`.
+"""

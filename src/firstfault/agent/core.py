@@ -1,7 +1,7 @@
 """The agent's core: inputs and a time in, effects out.
 
 It composes the parts of this package. `triage` reads lines, `reporter` takes snapshots,
-`recorder` turns both into batches, `roster` carries out the orders, and `pulse` sends
+`recorder` turns both into batches, `crew` carries out the orders, and `pulse` sends
 heartbeats. The core itself notices its own pauses, and records the faults behind exits.
 """
 
@@ -22,6 +22,7 @@ from firstfault.agent.contract import (
     Started,
     StartRank,
 )
+from firstfault.agent.crew import Crew
 from firstfault.agent.pace import Pace
 from firstfault.agent.ports import Ports
 from firstfault.agent.probes import Prober
@@ -29,7 +30,6 @@ from firstfault.agent.process import Process
 from firstfault.agent.pulse import Pulse
 from firstfault.agent.recorder import Recorder
 from firstfault.agent.reporter import Reporter
-from firstfault.agent.roster import Roster
 from firstfault.agent.stillness import Pauses
 from firstfault.agent.triage import Triage
 from firstfault.effects import Now
@@ -61,12 +61,12 @@ class Agent:
         self._settings = settings
         self._out: list[Effect] = []
         self._pauses = Pauses()
-        self._roster = Roster(settings.host, board)
+        self._crew = Crew(settings.host, board)
         self._ports = Ports(memory.ports_down_at_s, now.mono_s)
         self._prober = Prober(self._pauses, self._out)
         self._recorder = Recorder(settings, incarnation, self._prober.relayed, self._out)
         self._reporter = Reporter(
-            self._roster,
+            self._crew,
             self._recorder,
             self._prober,
             self._ports,
@@ -80,20 +80,20 @@ class Agent:
         self._fatal_slot = memory.fatal_slot
         self._triage.fatal = memory.fatal_slot is not None
         self._passed_check = not settings.checks_health
-        self._pulse = Pulse(settings, self._roster, self._recorder, now.mono_s)
+        self._pulse = Pulse(settings, self._crew, self._recorder, now.mono_s)
         self._pulse.ledger = memory.ledger
         self.wake_at = now.mono_s
         self._set_job(memory.job)
         self._recorder.slot = memory.slot
         self._recorder.inherit(spooled, now)
-        self._out.extend(self._roster.adopt(memory, alive, now.mono_s))
+        self._out.extend(self._crew.adopt(memory, alive, now.mono_s))
         if memory.job:
             self._reporter.learn(memory.view, now.mono_s)
 
     @property
     def idle(self) -> bool:
         """No rank process is left on this host."""
-        return all(p.ended or p.missing for p in self._roster.processes.values())
+        return all(p.ended or p.missing for p in self._crew.processes.values())
 
     @property
     def ledger(self) -> int:
@@ -102,7 +102,7 @@ class Agent:
 
     def legacy(self, ledger: int) -> Memory:
         """All that holds under another ledger: the ports, and ranks that have yet to be stopped."""
-        held = self._roster.processes.values()
+        held = self._crew.processes.values()
         running = (process for process in held if not process.ended and not process.missing)
         return Memory(
             job=self._job,
@@ -168,11 +168,11 @@ class Agent:
     ) -> list[Effect]:
         """`source` is a (rank, generation), or None for the host's own logs."""
         self._enter(now)
-        process = self._roster.processes.get(source) if source else None
+        process = self._crew.processes.get(source) if source else None
         untroubled = False
         if process and not process.ended:
             # Not stored: the look that finds a move must be the one that reports it.
-            published = self._roster.peek(process)
+            published = self._crew.peek(process)
             epoch = published.epoch if epoch is None else epoch
             untroubled = not published.noticed
             if published.view > self._reporter.view:
@@ -192,10 +192,10 @@ class Agent:
     def on_exit(self, rank: int, generation: int, code: int | None, now: Now) -> list[Effect]:
         """`code` is negative for a signal, and None if unknown. Pass on the last lines first."""
         self._enter(now)
-        process = self._roster.processes.get((rank, generation))
+        process = self._crew.processes.get((rank, generation))
         if process and not process.ended:
             if process.stopping:
-                self._roster.forget(process)
+                self._crew.forget(process)
             else:
                 self._judge(process, code, now)
             self._obey(now)
@@ -229,7 +229,7 @@ class Agent:
             reporter.look(now_s)
         reporter.send_if_due(now)
         self._recorder.tick(now_s)
-        if self._roster.changed or self._ports.changed:
+        if self._crew.changed or self._ports.changed:
             self._remember(sync=False)
         if look:
             sound = self._fatal_slot is None and not self._ports.down_at_s
@@ -282,7 +282,7 @@ class Agent:
         if not self._job or not self._orders:
             return
         may_start = self._job.code in ("", self._settings.code)
-        effects, lost = self._roster.obey(self._job, self._orders, may_start, now.mono_s)
+        effects, lost = self._crew.obey(self._job, self._orders, may_start, now.mono_s)
         if lost:
             ranks = tuple(process.rank for process in lost)
             text = f"ranks {', '.join(map(str, ranks))} are gone, and no exit was seen"
@@ -299,7 +299,7 @@ class Agent:
         self._reporter.look(now.mono_s)
         elastic = bool(self._job and self._job.elastic)
         ending = process.judge(code, self._triage.recent_kill(now.mono_s), elastic)
-        process.ended, self._roster.changed = ending.state, True
+        process.ended, self._crew.changed = ending.state, True
         # A dead device takes its rank with it. That is one fault, and it is on record.
         if ending.cause and self._triage.fatal_epoch != self._recorder.epoch:
             fault = Fault(ending.cause, (process.rank,), ending.signature)
@@ -318,12 +318,12 @@ class Agent:
         return tuple(replace(event, relayed=()) for event in events)
 
     def _remember(self, sync: bool) -> None:
-        self._roster.changed = self._ports.changed = False
+        self._crew.changed = self._ports.changed = False
         memory = Memory(
             slot=self._recorder.slot,
             job=self._job,
             view=self._view,
-            started=self._roster.started(),
+            started=self._crew.started(),
             fatal_slot=self._fatal_slot,
             ports_down_at_s=dict(self._ports.down_at_s),
             ledger=self.ledger,

@@ -1,32 +1,30 @@
 """Heartbeats: one each period, and one at once for news that a decision may be waiting on."""
 
 from firstfault.agent.contract import Effect, Settings
+from firstfault.agent.crew import Crew
 from firstfault.agent.recorder import Recorder
-from firstfault.agent.roster import Roster
 from firstfault.effects import Broadcast
 from firstfault.job.spec import Timing
 from firstfault.wire.messages import Heartbeat, Orders
 
 
 class Pulse:
-    def __init__(
-        self, settings: Settings, roster: Roster, recorder: Recorder, now_s: float
-    ) -> None:
-        self._settings, self._roster, self._recorder = settings, roster, recorder
+    def __init__(self, settings: Settings, crew: Crew, recorder: Recorder, now_s: float) -> None:
+        self._settings, self._crew, self._recorder = settings, crew, recorder
         self._standing: object = None  # what the latest heartbeat said, less its counters
         self.period_s = Timing().heartbeat_s
         self.due_at_s = now_s
         self.ledger = 0
 
     def beat(self, orders: Orders | None, healthy: bool, errors: int, now_s: float) -> list[Effect]:
-        roster, settings = self._roster, self._settings
-        duties = roster.duties()
+        crew, settings = self._crew, self._settings
+        duties = crew.duties()
         slot, begun = (orders.slot, orders.begun) if orders else (0, 0)
         standing = (healthy, begun, [(d.replica, d.generation, d.phase) for d in duties])
         if now_s < self.due_at_s and standing == self._standing:
             return []
         self._standing, self.due_at_s = standing, now_s + self.period_s
-        published = [process.progress for process in roster.processes.values()]
+        published = [process.progress for process in crew.processes.values()]
         latest = self._recorder.latest
         heartbeat = Heartbeat(
             incarnation=self._recorder.incarnation,
@@ -38,7 +36,7 @@ class Pulse:
             spare=settings.spare,
             code=settings.code,
             checkpoint=max([at.checkpoint for at in published if at.checkpoint], default=None),
-            refused=roster.refused_by_gone + sum([at.refused for at in published]),
+            refused=crew.refused_by_gone + sum([at.refused for at in published]),
             errors=errors,
             ledger=self.ledger,
         )

@@ -8,11 +8,11 @@ Every snapshot is read afresh and is complete, so it answers all wants before it
 
 from math import inf
 
+from firstfault.agent.crew import Crew
 from firstfault.agent.pace import Pace
 from firstfault.agent.ports import Ports
 from firstfault.agent.probes import Prober
 from firstfault.agent.recorder import Recorder
-from firstfault.agent.roster import Roster
 from firstfault.agent.stillness import COALESCE_S, PAST_S, Pauses, Stillness
 from firstfault.effects import Now
 from firstfault.evidence.positions import Outage, Snapshot
@@ -29,7 +29,7 @@ _TEXTS = {
 class Reporter:
     def __init__(
         self,
-        roster: Roster,
+        crew: Crew,
         recorder: Recorder,
         prober: Prober,
         ports: Ports,
@@ -37,11 +37,11 @@ class Reporter:
         pace: Pace,
         now_s: float,
     ) -> None:
-        self._roster = roster
+        self._crew = crew
         self._recorder = recorder
         self._prober = prober
         self._ports = ports
-        self._stillness = Stillness(roster, pauses)
+        self._stillness = Stillness(crew, pauses)
         self._timing = Timing()
         self.view = 0  # the highest number known here, from orders or from a rank
         self._regroup = -1
@@ -78,7 +78,7 @@ class Reporter:
     def look(self, now_s: float) -> None:
         if kind := self._stillness.look(now_s):
             self.want(kind)
-        current = self._roster.current
+        current = self._crew.current
         for process in current:
             at = process.progress
             if at.view > self.view:  # ranks gossip views, so they can be ahead of their agent
@@ -121,7 +121,7 @@ class Reporter:
 
     def ended(self, outage: Outage, now_s: float) -> None:
         """A disturbance is over. It matters only if it outlasted the stall limit."""
-        if outage.lasted_s >= self._timing.stall_limit_s and self._roster.current:
+        if outage.lasted_s >= self._timing.stall_limit_s and self._crew.current:
             self.look(now_s)
             self._stillness.note(outage)
             self.want("moving")
@@ -151,7 +151,7 @@ class Reporter:
                 and process.progress.pending
                 and process.progress.view >= self._regroup
             )
-            for process in self._roster.current
+            for process in self._crew.current
         )
 
     def _take(self, now: Now) -> Snapshot:

@@ -14,8 +14,8 @@ from math import inf
 from typing import Literal
 
 from firstfault.agent.contract import Progress
+from firstfault.agent.crew import Crew
 from firstfault.agent.process import Process
-from firstfault.agent.roster import Roster
 from firstfault.evidence.positions import Outage, Position
 from firstfault.job.spec import Timing
 
@@ -45,8 +45,8 @@ class Pauses:
 
 
 class Stillness:
-    def __init__(self, roster: Roster, pauses: Pauses) -> None:
-        self._roster = roster
+    def __init__(self, crew: Crew, pauses: Pauses) -> None:
+        self._crew = crew
         self._pauses = pauses
         self._outage_ends_with: tuple[tuple[int, int, int], ...] = ()
         self.regroups: deque[tuple[int, float]] = deque(maxlen=MAX_REGROUPS)  # view, learned at
@@ -59,16 +59,16 @@ class Stillness:
 
     @property
     def any_stalled(self) -> bool:
-        return any(process.stall for process in self._roster.current)
+        return any(process.stall for process in self._crew.current)
 
     def look(self, now_s: float) -> Literal["stall", "moving"] | None:
         """Reads every rank, and says which kind of report the changes call for."""
         report: Literal["stall", "moving"] | None = None
         crossings_s = []
         hung_s = 0.0
-        for process in self._roster.current:
+        for process in self._crew.current:
             before = process.progress
-            progress = process.progress = before if process.ended else self._roster.peek(process)
+            progress = process.progress = before if process.ended else self._crew.peek(process)
             if process.stall and _spot(progress) != _spot(before):
                 if process.stall >= OVERDUE and before.state == "running" and not before.pending:
                     hung_s = max(hung_s, progress.moved_at_s - before.moved_at_s)
@@ -104,13 +104,13 @@ class Stillness:
 
     def spots(self) -> list[object]:
         """Differs from an earlier result exactly when some rank has moved or changed state."""
-        return [(p.rank, p.generation, p.state, _spot(p.progress)) for p in self._roster.current]
+        return [(p.rank, p.generation, p.state, _spot(p.progress)) for p in self._crew.current]
 
     def steps(self) -> tuple[tuple[int, int, int], ...]:
-        return tuple((p.rank, p.generation, p.progress.step) for p in self._roster.current)
+        return tuple((p.rank, p.generation, p.progress.step) for p in self._crew.current)
 
     def positions(self, now_s: float) -> tuple[Position, ...]:
-        return tuple(self._position(process, now_s) for process in self._roster.current)
+        return tuple(self._position(process, now_s) for process in self._crew.current)
 
     def _still_since_s(self, process: Process) -> float:
         at = process.progress

@@ -30,7 +30,7 @@ _LEAST_ADVANCED_FIRST: tuple[Phase, ...] = (
 )  # fmt: skip
 
 
-class Roster:
+class Crew:
     def __init__(self, host: str, board: Board) -> None:
         self._host = host
         self._board = board
