@@ -20,7 +20,7 @@ from firstfault.coordinator.station import Station
 from firstfault.effects import Broadcast
 from firstfault.ledger.core import Ledger
 from firstfault.ledger.messages import Envelope, Write
-from firstfault.ledger.outbox import Effect
+from firstfault.ledger.write_ahead import Effect
 from firstfault.store.logfile import LogFile
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import COORDINATOR_LIMITS

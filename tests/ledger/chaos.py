@@ -76,7 +76,7 @@ class Chaos:
         """Whether a vote was cast or a slot decided, which are the moments to strike at."""
         cluster = self.cluster
         for name in sorted(self.damaged & cluster.nodes.keys()):
-            if (member := cluster.nodes[name].member).caught_up and not member.outbox.writing:
+            if (member := cluster.nodes[name].member).caught_up and not member.write_ahead.writing:
                 self.damaged.remove(name)
         self.check_reads()
         self.votes += [

@@ -164,7 +164,7 @@ class Search:
             node = copy.deepcopy(before)
             node.member.send(node.member.peers, messages.Want())
             yield node, "asks for values"
-        if before.member.outbox.writing:
+        if before.member.write_ahead.writing:
             node = copy.deepcopy(before)
             self._sync(node)
             yield node, "syncs"
@@ -182,12 +182,14 @@ class Search:
                     yield node, f"restarts with {kept} of {whole} records"
 
     def _sync(self, node: Node) -> None:
-        node.disk += node.member.outbox.writing.records
-        node.member.outbox.synced()
+        node.disk += node.member.write_ahead.writing.records
+        node.member.write_ahead.synced()
 
     def _finish(self, node: Node, label: str) -> tuple[str, int, int]:
         member, world, sent = node.member, self.world, 0
-        while effects := member.outbox.take() if world.own_vote_lags else member.take_effects():
+        while (
+            effects := member.write_ahead.take() if world.own_vote_lags else member.take_effects()
+        ):
             for effect in effects:
                 if not isinstance(effect, Write):
                     for to in effect.to if isinstance(effect, Broadcast) else [effect.to]:

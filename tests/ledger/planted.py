@@ -14,7 +14,7 @@ class TrustsItsDisk(Member):
 
 class RepliesBeforeSync(Member):
     def vouch(self, to: str, body: messages.Body) -> None:
-        self.outbox.ready.append(Send(to, self._seal(body)))
+        self.write_ahead.ready.append(Send(to, self._seal(body)))
 
 
 class NoCrashVector(Member):

@@ -16,8 +16,8 @@ from firstfault.ledger import messages as m
 from firstfault.ledger.member import NONCE_BITS, Evidence, Member
 from firstfault.ledger.memory import Memory
 from firstfault.ledger.messages import Envelope, Write
-from firstfault.ledger.outbox import Effect
 from firstfault.ledger.status import Quorum, Standing, describe
+from firstfault.ledger.write_ahead import Effect
 
 PING_S = 0.5
 UNREACHABLE_S = 2.0
@@ -169,7 +169,7 @@ class Ledger:
             self._rewrite_at_s = now.mono_s + REWRITE_S
         else:
             self._write_began_s = math.inf
-            self.member.outbox.synced()
+            self.member.write_ahead.synced()
         return self.tick(now)
 
     def tick(self, now: Now) -> list[Effect]:
@@ -179,9 +179,9 @@ class Ledger:
             self._slot, self._defeats = len(self.chosen), 0
             self._quiet_until_s = self._fetch_at_s = -math.inf
             self._query = _Retry()
-        if now_s >= self._rewrite_at_s and member.outbox.writing:
+        if now_s >= self._rewrite_at_s and member.write_ahead.writing:
             self._rewrite_at_s = math.inf
-            effects.append(member.outbox.writing)
+            effects.append(member.write_ahead.writing)
         member.check_caught_up()
         self.wake_at = min(
             self._catch_up(now_s),

@@ -20,7 +20,7 @@ from firstfault.effects import Broadcast, Send
 from firstfault.ledger import messages as m
 from firstfault.ledger.memory import Confirmed, Fact, Learned, Memory, Met, Voted, encode
 from firstfault.ledger.messages import Ballot, Envelope, Lives, Vote
-from firstfault.ledger.outbox import Effect, Outbox
+from firstfault.ledger.write_ahead import Effect, WriteAhead
 
 NONCE_BITS = 30  # a life is a rising number, then random bits that tell equal numbers apart
 MAX_VALUES_BYTES = 4 << 20  # in one message, unless a single value is larger
@@ -61,7 +61,7 @@ class Member:
         self.name, self.members, self.memory = name, members, memory
         self.peers = tuple(member for member in members if member != name)
         self.majority = len(members) // 2 + 1
-        self.outbox = Outbox()
+        self.write_ahead = WriteAhead()
         self.life = life
         self._evidence = evidence
         self._last_round = (0, 0)  # the slot, and the highest round used or refused in it
@@ -82,7 +82,7 @@ class Member:
     def take_effects(self) -> list[Effect]:
         """Call after any other method. Messages to itself are delivered here."""
         effects: list[Effect] = []
-        while batch := self.outbox.take():
+        while batch := self.write_ahead.take():
             for effect in batch:
                 if isinstance(effect, Send) and effect.to == self.name:
                     if isinstance(effect.message, Envelope):
@@ -94,12 +94,12 @@ class Member:
     def send(self, to: tuple[str, ...], body: m.Body) -> None:
         envelope = self._seal(body)
         if peers := tuple(name for name in to if name != self.name):
-            self.outbox.ready.append(Broadcast(peers, envelope))
+            self.write_ahead.ready.append(Broadcast(peers, envelope))
         if self.name in to:
-            self.outbox.ready.append(Send(self.name, envelope))
+            self.write_ahead.ready.append(Send(self.name, envelope))
 
     def vouch(self, to: str, body: m.Body) -> None:
-        self.outbox.send_when_synced(Send(to, self._seal(body)))
+        self.write_ahead.send_when_synced(Send(to, self._seal(body)))
 
     def is_current(self, name: str, life: int) -> bool:
         return life >= self.memory.lives.get(name, 0)
@@ -265,7 +265,7 @@ class Member:
 
     def _note(self, fact: Fact) -> bool:
         if news := self.memory.apply(fact):
-            self.outbox.write(encode(fact))
+            self.write_ahead.write(encode(fact))
         return news
 
     def _seal(self, body: m.Body) -> Envelope:

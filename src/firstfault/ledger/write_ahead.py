@@ -12,7 +12,7 @@ Effect = Send | Broadcast | Write
 MAX_HELD_REPLIES = 256  # behind a stuck disk; more are dropped, and those who asked ask again
 
 
-class Outbox:
+class WriteAhead:
     def __init__(self) -> None:
         self.ready: list[Effect] = []
         self.writing: Write | None = None
