@@ -3,7 +3,7 @@ from itertools import count
 import pytest
 
 from firstfault.agent.contract import Progress
-from firstfault.watch.tracker import Tracker
+from firstfault.torch_watch.tracker import Tracker
 
 
 @pytest.fixture

@@ -12,7 +12,7 @@ from firstfault.agent.datagrams import probe_address
 from firstfault.agent.seat import Seat
 from firstfault.agent.spawn import Spawned, exit_status, find, spawn
 from firstfault.config.cluster import Config
-from firstfault.watch import with_hook
+from firstfault.torch_watch import with_hook
 
 OnExit = Callable[[int | None], None]  # negative for a signal; None if unknown
 

@@ -22,7 +22,7 @@ from firstfault.agent.client import RankClient
 from firstfault.agent.contract import Progress
 from firstfault.agent.seat import VARIABLE, Seat
 from firstfault.job.channels import group_channel, pair_channel
-from firstfault.watch.tracker import MAX_OPEN, Call, Tracker
+from firstfault.torch_watch.tracker import MAX_OPEN, Call, Tracker
 
 SWEEP_S = 0.05
 

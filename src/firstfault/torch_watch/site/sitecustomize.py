@@ -1,4 +1,4 @@
-"""Runs as Python starts, in every process of a watched rank. See firstfault.watch.
+"""Runs as Python starts, in every process of a watched rank. See firstfault.torch_watch.
 
 It imports nothing heavy and not torch, so a script can still set variables before it does.
 """
@@ -39,7 +39,7 @@ class _AfterTorch:
 
 def _watch() -> None:
     try:
-        from firstfault.watch.intercept import install
+        from firstfault.torch_watch.intercept import install
     except (ImportError, AttributeError) as error:  # no firstfault here, or no torch.distributed
         print(f"firstfault cannot watch this Python ({error})", file=sys.stderr)
     else:
