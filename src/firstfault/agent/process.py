@@ -10,7 +10,7 @@ from math import inf
 from msgspec import Struct
 
 from firstfault.agent.contract import Progress
-from firstfault.evidence.events import Cause
+from firstfault.evidence.events import SYMPTOM_ROLES, Cause
 from firstfault.evidence.positions import RankState
 from firstfault.logs.classify import Reading, signature
 
@@ -61,7 +61,7 @@ class Process:
         """Takes in a line that this process printed."""
         if reading.role == "software":
             self._error = Clue(reading, line, now_s)
-        elif reading.role in ("symptom", "link"):
+        elif reading.role in SYMPTOM_ROLES:
             self._symptom_at_s = now_s
             if "Error: " in line:
                 self._raised_symptom_at_s = now_s

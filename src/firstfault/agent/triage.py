@@ -16,7 +16,7 @@ from firstfault.agent.process import Clue, Process, is_kill
 from firstfault.agent.recorder import Recorder
 from firstfault.agent.reporter import Reporter
 from firstfault.effects import Now
-from firstfault.evidence.events import Fault
+from firstfault.evidence.events import SYMPTOM_ROLES, Fault
 from firstfault.evidence.positions import Outage
 from firstfault.logs.classify import Reading
 
@@ -136,7 +136,7 @@ class Triage:
     def _first_of_its_kind(self, reading: Reading, line: str, rank: int, now: Now) -> None:
         self._kinds.add(reading.kind)
         snapshot = None
-        if reading.role in ("symptom", "link") and not self._had_symptom:
+        if reading.role in SYMPTOM_ROLES and not self._had_symptom:
             self._had_symptom = True
             snapshot = self._reporter.snapshot(now)
         named = str(reading.fields.get("peer", ""))

@@ -11,7 +11,7 @@ from firstfault.cli.narrator import Narrator, heading
 from firstfault.cli.options import FOLDER, plain_errors
 from firstfault.config.loading import validate
 from firstfault.evidence.batch import unseal
-from firstfault.evidence.events import Event
+from firstfault.evidence.events import ERROR_ROLES, Event
 from firstfault.sim import outcome
 from firstfault.sim.processes import layout, run
 from firstfault.sim.processes.director import RunFailed
@@ -73,7 +73,7 @@ def demo(out: Path | None) -> None:
 
 def _show_storm(data: Path) -> None:
     stored = (event for batch in EvidenceReader(data).batches() for event in unseal(batch))
-    errors = [event for event in stored if event.role not in ("metric", "report", "benign")]
+    errors = [event for event in stored if event.role in ERROR_ROLES]
     first = min(errors, key=lambda event: event.wall_ns)
     root = next(event for event in errors if event.fault)
     hosts = {event.host for event in errors}

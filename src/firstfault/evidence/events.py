@@ -13,6 +13,8 @@ Lane = Literal["urgent", "bulk"]
 # The first five are how a log line is read. A report is the agent's own: kind "stall",
 # "moving" or "probe". A metric is a rank's figure for a step.
 Role = Literal["hardware", "software", "link", "symptom", "benign", "report", "metric"]
+SYMPTOM_ROLES: tuple[Role, ...] = ("link", "symptom")  # trouble that may have begun elsewhere
+ERROR_ROLES: tuple[Role, ...] = ("hardware", "software", *SYMPTOM_ROLES)
 
 Cause = Literal[
     "device",  # a fatal hardware record

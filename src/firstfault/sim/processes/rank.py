@@ -11,6 +11,7 @@ from firstfault.agent.client import RankClient
 from firstfault.agent.contract import METRIC_PREFIX
 from firstfault.coordinator.machine import Alarm
 from firstfault.effects import Now
+from firstfault.evidence.events import SYMPTOM_ROLES
 from firstfault.logs.classify import classify
 from firstfault.rank.checkpoints import Learn, Load, Save
 from firstfault.sim import faults
@@ -175,7 +176,7 @@ class RankShell:
         if line.epoch > self._published_epoch:
             self._publish()  # which marks the new epoch in the log
         moment = line.epoch, self._core.latest.regroup
-        if moment != self._noticed and classify(line.text).role in ("symptom", "link"):
+        if moment != self._noticed and classify(line.text).role in SYMPTOM_ROLES:
             seat = self._seat
             self._around.recorder.add(
                 seen.Noticed(time.monotonic(), seat.host, seat.rank, line.epoch)

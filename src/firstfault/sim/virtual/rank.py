@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from firstfault.effects import Now
+from firstfault.evidence.events import SYMPTOM_ROLES
 from firstfault.job.view import View
 from firstfault.logs.classify import classify
 from firstfault.rank import checkpoints
@@ -113,7 +114,7 @@ class RankProcess(Process):
     def _log(self, text: str, epoch: int) -> None:
         host, world = self._host, self._world
         position = None
-        if classify(text).role in ("symptom", "link"):
+        if classify(text).role in SYMPTOM_ROLES:
             position = world.trace.symptom(self.name)
             world.observer.cue(world.injector.symptom, host.name, epoch=epoch)
             if world.scheduler.now_s > self._noticed_s:
