@@ -61,7 +61,7 @@ def test_a_symptom_on_the_faulty_host_is_not_the_first_symptom():
     assert turns(injector, 102.0) == []
     injector.symptom("h2", 103.0)
     assert turns(injector, 103.0) == [("any", "begin", ("h4",))]
-    assert injector.unfired() == ["own"]
+    assert set(injector.fired) == {"first", "any"}
     injector.told("h5", 104.0)
     assert turns(injector, 104.0) == [("own", "begin", ("h5",))]
 

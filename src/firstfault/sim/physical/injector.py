@@ -12,8 +12,9 @@ from typing import Literal, Protocol
 from msgspec import Struct
 
 from firstfault.attribution.verdict import Verdict
+from firstfault.evidence.batch import Batch
 from firstfault.job.topology import Topology
-from firstfault.recovery.records import Plan
+from firstfault.recovery.records import Plan, Record, Ruling, plan_of
 from firstfault.sim import targets
 from firstfault.sim.faults import CoordPartition, Fault, Moment, ReporterCrash, Trigger
 from firstfault.sim.scenario import Scenario
@@ -45,7 +46,9 @@ class Arrival(Struct, frozen=True, tag=True):
     hosts: tuple[str, ...]
 
 
-class Fired(Struct):
+class Course(Struct):
+    """What has become of a fault since it fired."""
+
     targets: tuple[str, ...]
     at_s: float  # on the harness's clock, as `ended_s` is
     epoch: int
@@ -55,11 +58,16 @@ class Fired(Struct):
     plan: Plan | None = None
 
 
+def holds_hardware_record(batch: Batch) -> bool:
+    """Whether the acknowledgement of this batch is one for `Injector.acked`."""
+    return batch.lane == "urgent" and any(kind.startswith("hardware/") for kind in batch.kinds)
+
+
 class Injector:
     def __init__(self, scenario: Scenario, stage: Stage) -> None:
         self.scenario = scenario
         self.origin_s: float | None = None  # the first committed step: the scenario's time 0
-        self.fired: dict[str, Fired] = {}
+        self.fired: dict[str, Course] = {}
         self._stage = stage
         self._topology = Topology(scenario.spec())
         self._holders = list(scenario.hosts)
@@ -102,8 +110,14 @@ class Injector:
             if host in fired.targets:
                 self._moments.setdefault(("root_acked", name), now_s)
 
+    def chosen(self, record: Record, now_s: float) -> None:
+        """Call once for each record, in ledger order."""
+        if isinstance(record, Ruling):
+            self.verdict(record.verdict, now_s)
+        if plan := plan_of(record):
+            self.plan(plan, now_s)
+
     def verdict(self, verdict: Verdict, now_s: float) -> None:
-        """Call once for each verdict, in ledger order, and before its plan."""
         self._incidents += 1
         for name, fired in self.fired.items():
             named = not verdict.hosts or not set(verdict.hosts).isdisjoint(fired.targets)
@@ -148,14 +162,6 @@ class Injector:
             else:
                 changes.append(self._advance(min(self.scenario.faults, key=self._next_s), now_s))
         return changes
-
-    def unfired(self) -> list[str]:
-        """Faults that never began, and those whose only end is a trigger that never fired."""
-        return [
-            fault.id
-            for fault in self.scenario.faults
-            if fault.id not in self.fired or (fault.until and self._end_s(fault) == math.inf)
-        ]
 
     def _notice(self, host: str, of: str, now_s: float) -> None:
         struck = self.fired[of].targets
@@ -224,7 +230,7 @@ class Injector:
         if stage == "begin":
             at_s = self._moments["injected", fault.id] = self._reached.get(fault.id, now_s)
             served = self._replicas_of(change.targets)
-            self.fired[fault.id] = Fired(change.targets, at_s, self._epoch, served)
+            self.fired[fault.id] = Course(change.targets, at_s, self._epoch, served)
         return Change(fault.id, stage, change.targets, change.sides, self._epoch)
 
     def _replicas_of(self, hosts: Sequence[str]) -> frozenset[int]:

@@ -16,6 +16,7 @@ from firstfault.agent.setup import Seams
 from firstfault.coordinator.machine import Alarm
 from firstfault.evidence.batch import Batch
 from firstfault.sim import history as seen
+from firstfault.sim.physical.injector import holds_hardware_record
 from firstfault.sim.physical.storm import Noise
 from firstfault.sim.processes import control
 from firstfault.sim.processes.setting import Surroundings, WallClock
@@ -161,7 +162,7 @@ class SimulatedAgent(HostAgent):
                 record(seen.Spooled(time.monotonic(), effect.batch.count))
             case contract.Acknowledged(batch=batch):
                 record(seen.Acked(time.monotonic(), (seen.receipt(batch),)))
-                if batch.lane == "urgent" and any(k.startswith("hardware/") for k in batch.kinds):
+                if holds_hardware_record(batch):
                     self._around.cues.give(cue("acked", time.monotonic()))
                 if not self._around.setting.layout.packs:
                     self._around.recorder.flush()  # this process may be killed at any moment

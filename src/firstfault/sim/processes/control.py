@@ -108,7 +108,7 @@ class Haunt(_Message, frozen=True):
     step: int
 
 
-class Send(_Message, frozen=True):
+class SendSignal(_Message, frozen=True):
     """A signal for a tenant that has no process of its own."""
 
     number: int
@@ -152,7 +152,7 @@ class Ended(_Message, frozen=True):
     code: int
 
 
-ToPack = Turn | Boot | Launch | Haunt | Send | Afflict | RankEnded | Phase
+ToPack = Turn | Boot | Launch | Haunt | SendSignal | Afflict | RankEnded | Phase
 FromPack = Report | Cue | Want | Ended | Done
 
 

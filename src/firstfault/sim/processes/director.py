@@ -211,11 +211,7 @@ class Director:
         if slot != self._state.slot:
             return
         entry = records.decode(value)
-        record = entry.record
         with contextlib.suppress(ValueError):  # the checker will say what is wrong with it
             self._state.apply(entry)
-        if isinstance(record, records.Ruling):
-            self._injector.verdict(record.verdict, now_s)
-        if plan := records.plan_of(record):
-            self._injector.plan(plan, now_s)
+        self._injector.chosen(entry.record, now_s)
         self._fire()

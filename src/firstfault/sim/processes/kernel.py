@@ -229,7 +229,7 @@ class Kernel:
 
     def _signal(self, tenant: _Tenant, name: control.Signal) -> None:
         if self._layout.packs:
-            tenant.pipe.send(control.Send(tenant.number, name))
+            tenant.pipe.send(control.SendSignal(tenant.number, name))
         else:
             self._nursery.signal(tenant.number, _SIGNALS[name])
 

@@ -65,7 +65,7 @@ class _Pack:
                 self._launch(message)
             case control.Haunt():
                 self._spawn(self._haunt(message))
-            case control.Send(number=number):
+            case control.SendSignal(number=number):
                 if tenant := self._agents.get(number) or self._ranks.get(number):
                     tenant.signal(message.signal)
             case control.Afflict() if message.number in self._ranks:

@@ -67,4 +67,4 @@ class WallClock:
         return time.time_ns() + self._offset_ns
 
     def now(self) -> Now:
-        return Now(time.monotonic(), time.time_ns() + self._offset_ns)
+        return Now(time.monotonic(), self.wall_ns())

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 from firstfault.evidence.batch import Batch
 from firstfault.recovery import records
 from firstfault.sim import history as seen
+from firstfault.sim.physical.injector import holds_hardware_record
 from firstfault.sim.rank import effects
 
 if TYPE_CHECKING:
@@ -62,9 +63,7 @@ class Observer:
             self._world.record_truth(slot)
         if isinstance(entry.record, records.Ruling):
             self.ruled_s = self._scheduler.now_s
-            self.cue(self._injector.verdict, entry.record.verdict)
-        if plan := records.plan_of(entry.record):
-            self.cue(self._injector.plan, plan)
+        self.cue(self._injector.chosen, entry.record)
 
     def spooled(self, batch: Batch) -> None:
         self._world.trace.sealed.append((self._scheduler.now_s, batch))
@@ -72,7 +71,7 @@ class Observer:
 
     def acknowledged(self, batch: Batch) -> None:
         self.add(seen.Acked, (seen.receipt(batch),))
-        if batch.lane == "urgent" and any(kind.startswith("hardware/") for kind in batch.kinds):
+        if holds_hardware_record(batch):
             self.cue(self._injector.acked, batch.host)
 
     def applied(self, step: effects.Applied) -> None:
