@@ -1,1 +1,12 @@
-"""From the files that a dead job left behind to an evidence bundle, for the same rules."""
+"""From the files that a dead job left behind to an evidence bundle, for the same rules.
+
+`report` calls the rest, in this order:
+
+    collect, logfile, dumps, stamps   read each file by itself
+    layout                            which host ran which rank
+    stories                           what the logs say of each rank and host
+    log_positions, waits              where its log shows each rank to have ended
+    dump_positions                    where the dumps do
+    records, faults                   which alarming lines are this failure's
+    evidence                          the bundle, for firstfault.attribution.postmortem
+"""

@@ -16,6 +16,7 @@ from firstfault.analyze.dumps import MAX_RANKS
 from firstfault.analyze.logfile import number_in, text_in
 from firstfault.job import hostlist
 from firstfault.job.spec import Job
+from firstfault.job.topology import Topology
 
 MAX_JOB_FILE_BYTES = 64 << 20
 MAX_RANKS_PER_HOST = 128  # tried when there is no job file
@@ -53,14 +54,15 @@ class Layout:
     def places(self) -> dict[str, int]:
         return {host: place for place, host in enumerate(self.job.hosts)}
 
+    @cached_property
+    def _topology(self) -> Topology:
+        return Topology(self.job)
+
     def host(self, rank: int) -> str:
-        return self.job.hosts[rank // self.job.ranks_per_host]
+        return self.job.hosts[self._topology.place(rank)]
 
     def ranks_on(self, host: str) -> range:
-        if host not in self.places:
-            return range(0)
-        first = self.places[host] * self.job.ranks_per_host
-        return range(first, min(first + self.job.ranks_per_host, self.job.ranks))
+        return self._topology.ranks_at(self.places[host]) if host in self.places else range(0)
 
     def group(self, rank: int, axis: str) -> range:
         stride, size = self.axes[axis]
