@@ -4,7 +4,7 @@ init, doctor, coordinator, agent   set a cluster up, and run its processes
 run, torchrun, console             launch a PyTorch script
 read, screens, operate             ask a cluster, and tell it
 replay, analyze                    verdicts with no cluster
-sim, fuzz, demo, up, narrator      simulated jobs
+sim/                               simulated jobs
 bench, bench_job, bench_rules      measurements
 options, connect, render, logfmt   what they share
 """

@@ -9,7 +9,7 @@ import click
 
 from firstfault.bench.spread import spread_ms
 from firstfault.cli.options import EXISTING_FILE, FOLDER, plain_errors
-from firstfault.cli.render import inert
+from firstfault.cli.sim.narrator import conclude
 from firstfault.config.cluster import dump_config
 from firstfault.config.loading import read_toml, validate
 from firstfault.sim import benchmark as bench
@@ -109,8 +109,4 @@ def _show(scenario: Scenario, observed: history.History) -> None:
         click.echo(kind)
         for label, values in rows.items():
             click.echo(f"  {label:<32}{spread_ms(values)}")
-    for violation in result.violations:
-        click.echo(f"violation: {inert(violation)}")
-    click.echo(result.headline())
-    if result.violations:
-        raise SystemExit(1)
+    conclude(result)

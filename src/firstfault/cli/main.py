@@ -6,9 +6,9 @@ import click
 
 # name -> (module in this package, summary). The module defines a command of that name.
 COMMANDS = {
-    "demo": ("demo", "Break a small simulated job and watch it recover."),
+    "demo": ("sim.demo", "Break a small simulated job and watch it recover."),
     "init": ("init", "Write a cluster's configuration and credentials."),
-    "up": ("up", "Run a lasting local cluster with simulated ranks."),
+    "up": ("sim.up", "Run a lasting local cluster with simulated ranks."),
     "doctor": ("doctor", "Check a configuration, this machine and the coordinators."),
     "coordinator": ("coordinator", "Run one coordinator."),
     "agent": ("agent", "Run this host's agent."),
@@ -33,7 +33,7 @@ COMMANDS = {
     "replay": ("replay", "Recompute a verdict from its evidence bundle."),
     "analyze": ("analyze", "Find the root in collected logs or Flight Recorder dumps."),
     "classify": ("analyze", "Show how each line of standard input is read."),
-    "sim": ("sim", "Run or fuzz simulated jobs."),
+    "sim": ("sim.scenarios", "Run or fuzz simulated jobs."),
     "bench": ("bench", "Measure the main job, ingest and the rules."),
 }
 

@@ -1,4 +1,4 @@
-"""Tells a simulated run's story as it happens, for `demo` and `up`."""
+"""Tells a simulated run's story as it happens, and how it ended."""
 
 import click
 
@@ -6,11 +6,21 @@ from firstfault.api import words
 from firstfault.cli import render
 from firstfault.recovery import records
 from firstfault.sim import history as seen
+from firstfault.sim.outcome import Outcome
 from firstfault.sim.scenario import Scenario
 
 
 def heading(text: str) -> None:
     click.secho(f"\n{text}", bold=True)
+
+
+def conclude(result: Outcome) -> None:
+    """Says whether the run passed, and exits with 1 if not."""
+    for violation in result.violations:
+        click.echo(f"violation: {render.inert(violation)}")
+    click.echo(result.headline())
+    if result.violations:
+        raise SystemExit(1)
 
 
 class Narrator:

@@ -7,8 +7,8 @@ import click
 
 from firstfault.api import words
 from firstfault.cli import render
-from firstfault.cli.narrator import Narrator, heading
 from firstfault.cli.options import FOLDER, plain_errors
+from firstfault.cli.sim.narrator import Narrator, heading
 from firstfault.config.loading import validate
 from firstfault.evidence.batch import unseal
 from firstfault.evidence.events import ERROR_ROLES, Event

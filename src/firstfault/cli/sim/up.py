@@ -5,8 +5,8 @@ from pathlib import Path
 
 import click
 
-from firstfault.cli.narrator import Narrator, heading
 from firstfault.cli.options import EXISTING_FILE, FOLDER, plain_errors
+from firstfault.cli.sim.narrator import Narrator, heading
 from firstfault.config.loading import validate
 from firstfault.sim import lines
 from firstfault.sim import scenario as scenarios

@@ -8,8 +8,9 @@ import click
 from firstfault.api import words
 from firstfault.cli import render
 from firstfault.cli.connect import read_hosts
-from firstfault.cli.fuzz import fuzz
 from firstfault.cli.options import EXISTING_FILE, FOLDER, plain_errors
+from firstfault.cli.sim.fuzz import fuzz
+from firstfault.cli.sim.narrator import conclude
 from firstfault.sim import outcome
 from firstfault.sim import scenario as scenarios
 from firstfault.sim.history import History
@@ -149,8 +150,4 @@ def judge(scenario: scenarios.Scenario, history: History, out: Path) -> None:
             story.append((plan.rejoined_at_s, f"{replicas} trained again"))
     for at_s, text in sorted(story, key=lambda line: line[0]):
         click.echo(f"{at_s:9.3f} s  {render.inert(text)}")
-    for violation in result.violations:
-        click.echo(f"violation: {render.inert(violation)}")
-    click.echo(result.headline())
-    if result.violations:
-        raise SystemExit(1)
+    conclude(result)

@@ -1,0 +1,1 @@
+"""The commands that run simulated jobs: `sim` (in `scenarios` and `fuzz`), `demo` and `up`."""
