@@ -7,5 +7,5 @@ pack, setting              a process that holds one agent or one rank, or many i
 agent, rank, zombie        what a pack holds
 coordinators               real coordinators, on machines that misbehave
 fabric, storage            the training network, and the checkpoint store
-control, recorder          faults going down, and observations coming up
+control, pipe, recorder    faults going down, and observations coming up
 """

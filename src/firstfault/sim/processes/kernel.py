@@ -22,6 +22,7 @@ from firstfault.sim.physical.physics import EVERY_GPU, Act
 from firstfault.sim.physical.stale import Life
 from firstfault.sim.processes import control
 from firstfault.sim.processes.nursery import Nursery
+from firstfault.sim.processes.pipe import PackPipe
 from firstfault.sim.processes.recorder import Recorder
 from firstfault.sim.processes.setting import Setting
 
@@ -34,7 +35,7 @@ _FIRST_PID = 4000
 class _Tenant:
     number: int
     host: "_Host"
-    pipe: control.Pipe
+    pipe: PackPipe
     seat: Seat | None  # None for an agent, and for a host's zombies
     stale: bool = False
     written_off: bool = False  # it was killed or lost power, so its exit is no news
@@ -64,7 +65,7 @@ class Kernel:
         setting: Setting,
         nursery: Nursery,
         recorder: Recorder,
-        on_message: Callable[[control.Pipe, control.Report | control.Cue | control.Done], None],
+        on_message: Callable[[PackPipe, control.Report | control.Cue | control.Done], None],
     ) -> None:
         self.numbers = itertools.count(_FIRST_PID)
         self._setting, self._layout, self._nursery = setting, setting.layout, nursery
@@ -72,7 +73,7 @@ class Kernel:
         self._hosts: dict[str, _Host] = {}
         self._tenants: dict[int, _Tenant] = {}
         # If the run is packed: by their first host, and whether they hold agents or ranks.
-        self._packs: dict[tuple[str, bool], control.Pipe] = {}
+        self._packs: dict[tuple[str, bool], PackPipe] = {}
         self._told: list[control.Turn | control.Phase] = []  # what a new process must catch up on
 
     def boot(self, name: str) -> None:
@@ -93,7 +94,7 @@ class Kernel:
         for pipe in dict.fromkeys([*(tenant.pipe for tenant in tenants), *self._packs.values()]):
             pipe.send(news)
 
-    def awake_agents(self) -> set[control.Pipe]:
+    def awake_agents(self) -> set[PackPipe]:
         hosts = (host for host in self._hosts.values() if host.powered and not host.frozen)
         return {host.agent.pipe for host in hosts if host.agent}
 
@@ -193,11 +194,11 @@ class Kernel:
         self._tenants[number] = _Tenant(number, host, pipe, seat)
         return self._tenants[number]
 
-    def _spawn(self, number: int, on_exit: Callable[[int], None]) -> control.Pipe:
+    def _spawn(self, number: int, on_exit: Callable[[int], None]) -> PackPipe:
         """An exit is taken up only once all that the process said has been read."""
         loop = asyncio.get_running_loop()
         code: asyncio.Future[int] = loop.create_future()
-        pipe: control.Pipe = control.Pipe(
+        pipe: PackPipe = PackPipe(
             self._nursery.start(number, PACK, code.set_result),
             control.FromPack,
             lambda message: self._receive(pipe, message),
@@ -207,7 +208,7 @@ class Kernel:
             pipe.send(news)
         return pipe
 
-    def _receive(self, pipe: control.Pipe, message: control.FromPack) -> None:
+    def _receive(self, pipe: PackPipe, message: control.FromPack) -> None:
         match message:
             case control.Ended():
                 self._ended(message.number, message.code)

@@ -23,6 +23,7 @@ from firstfault.sim.physical.physics import Act
 from firstfault.sim.processes import control
 from firstfault.sim.processes.agent import SimulatedAgent
 from firstfault.sim.processes.fabric import Fabric
+from firstfault.sim.processes.pipe import PackPipe
 from firstfault.sim.processes.rank import RankShell
 from firstfault.sim.processes.setting import Setting, Surroundings
 from firstfault.sim.processes.storage import StorageClient
@@ -47,7 +48,7 @@ class _Pack:
         self._loop = asyncio.get_running_loop()
         self._loop.set_exception_handler(self._on_error)
         self.orphaned: asyncio.Future[None] = self._loop.create_future()
-        self._pipe = control.Pipe(pipe, control.ToPack, self._obey, lambda: os._exit(0))
+        self._pipe = PackPipe(pipe, control.ToPack, self._obey, lambda: os._exit(0))
         self._setting, self._around = setting, Surroundings(setting, self._pipe.send)
         self._agents: dict[int, SimulatedAgent] = {}
         self._ranks: dict[int, RankShell] = {}

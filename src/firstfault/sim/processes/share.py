@@ -30,6 +30,7 @@ from firstfault.sim.processes.kernel import PACK, Kernel
 from firstfault.sim.processes.layout import Layout
 from firstfault.sim.processes.nursery import Nursery
 from firstfault.sim.processes.pack import run_pack
+from firstfault.sim.processes.pipe import PackPipe
 from firstfault.sim.processes.recorder import Cues, Recorder
 from firstfault.sim.processes.setting import Setting
 from firstfault.sim.scenario import STORM_S
@@ -86,7 +87,7 @@ class Share:
         self._recording = True
         self._step = (0, 0)  # the latest lineage, and its highest step
         self._acked_at_s = -math.inf
-        self._draining: set[control.Pipe] = set()
+        self._draining: set[PackPipe] = set()
         self._tasks: list[asyncio.Task[None]] = []
         self._began_s = time.monotonic()
 
@@ -197,7 +198,7 @@ class Share:
             run_coordinator(self.config, role, self._machines[role].seams)
 
     def _receive(
-        self, pipe: control.Pipe, message: control.Report | control.Cue | control.Done
+        self, pipe: PackPipe, message: control.Report | control.Cue | control.Done
     ) -> None:
         match message:
             case control.Report():
