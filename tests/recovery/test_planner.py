@@ -187,3 +187,10 @@ def test_a_job_that_cannot_run_without_a_hung_host_gives_it_strikes_instead():
     )
     assert [isinstance(cluster.fail(hang), Hold) for _ in range(3)] == [False, False, True]
     assert (cluster.state.aside, cluster.state.strikes) == ({}, {"h3": 2})
+
+
+def test_evicting_a_quarantined_host_leaves_it_quarantined():
+    cluster = Cluster(spares=2)
+    cluster.fail(verdict("h3"))
+    cluster.apply(records.Evict(("h3",), "for repair"))
+    assert cluster.state.aside["h3"].standing == "quarantined"

@@ -48,7 +48,7 @@ class Bundle(Struct, frozen=True, kw_only=True):
     # this is what shows who did. It fills in a chain, and never decides a verdict.
     pinned: tuple[bytes, ...] = ()
     # True for evidence collected after the job died. No more will come and no probe can be
-    # sent, so every stall counts as past its limit and a host with no snapshot as silent.
+    # sent, so every stall counts as past its limit.
     final: bool = False
     refines: int | None = None  # the incident whose ambiguous verdict this evidence sharpens
 

@@ -9,7 +9,7 @@ from firstfault.attribution.case import Case, Claim, name_op
 from firstfault.attribution.facts import position_in
 from firstfault.attribution.graph import Node, Wait
 from firstfault.attribution.verdict import Cleared, Finding, Link
-from firstfault.evidence.events import Event
+from firstfault.evidence.events import SYMPTOM_ROLES, Event
 from firstfault.evidence.positions import Position
 from firstfault.job import channels
 
@@ -82,7 +82,7 @@ def _clipped(link: Link) -> Link:
 
 
 def _symptoms(case: Case) -> list[Event]:
-    return [e for e in case.facts.events if e.role in ("symptom", "link") and not e.fault]
+    return [e for e in case.facts.events if e.role in SYMPTOM_ROLES and not e.fault]
 
 
 def _explains(case: Case, claim: Claim, waits: dict[Node, Wait], symptom: Event) -> bool:
@@ -141,7 +141,7 @@ def _wait_link(case: Case, node: Node, waiter: Position, on_rank: int) -> Link:
 
 def cleared(case: Case) -> tuple[Cleared, ...]:
     """The hosts that a timestamp, a line count or their peers would blame, if no rule does."""
-    errors = [e for e in case.facts.events if e.fault or e.role in ("symptom", "link")]
+    errors = [e for e in case.facts.events if e.fault or e.role in SYMPTOM_ROLES]
     named = Counter(event.peer for event in errors if event.peer)
     suspects: list[tuple[str, Literal["earliest", "loudest", "most_named"], str]] = []
     if errors:

@@ -4,7 +4,6 @@ All but `mismatch` are rules of last resort. A crash elsewhere can leave a healt
 in an operation that its peers completed, so they apply only when nothing else can be the cause.
 """
 
-import math
 from collections import Counter
 from collections.abc import Sequence
 
@@ -126,7 +125,7 @@ def no_root(case: Case) -> None:
     facts, timing = case.facts, case.facts.timing
     allowed_s = max((position.allowed_s for position in facts.positions if position), default=0.0)
     patience_s = PATIENCE_TIMEOUTS * timing.collective_timeout_s + timing.step_s
-    stalled_s = math.inf if facts.bundle.final else facts.bundle.stalled_s - allowed_s
+    stalled_s = facts.bundle.stalled_s - allowed_s
     if case.claims or case.graph.is_winding_down() or stalled_s < min(patience_s, MAX_WAIT_S):
         return
     open_leads = "; ".join(

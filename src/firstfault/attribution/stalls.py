@@ -17,22 +17,20 @@ def port_down(case: Case) -> None:
         if down_s is None or host in case.blamed or not facts.is_running(host):
             continue
         stuck = facts.is_healing(host) or any(map(facts.held, facts.positions_on(host)))
-        if not (stuck or facts.bundle.final):
+        if not stuck:
             continue
         if not facts.past_limit(down_s):
             case.leads.append(Lead((host,), "its training port is down", local=True))
             continue
         logged = [e for e in facts.events if e.host == host and e.kind == "port_down"][-1:]
         links = [Link("record", host, event.text, (event.id,)) for event in logged]
-        lasted = (
-            "did not come back" if facts.bundle.final else f"is still down {down_s:.1f} s later"
-        )
+        text = f"the port is still down {down_s:.1f} s later"
         case.claim(
             Claim(
                 rule="port_down",
                 summary=f"{host}'s training port went down and stayed down",
                 hosts=(host,),
-                links=[*links, Link("absence", host, f"the port {lasted}", facts.cite(host))],
+                links=[*links, Link("absence", host, text, facts.cite(host))],
                 sinks=case.sinks_with([host]),
             )
         )
@@ -135,8 +133,7 @@ def _hung(case: Case, host: str, hung: list[Position], twin_links: list[Link]) -
         what = f"never entered {name_op(missed)}"
     else:
         what = "stopped responding"
-    still = "" if facts.bundle.final else f" has not moved for {first.still_s:.1f} s, and"
-    text = f"rank {first.rank}{still} waits on nobody"
+    text = f"rank {first.rank} has not moved for {first.still_s:.1f} s, and waits on nobody"
     return Claim(
         rule="hang",
         summary=f"{name_ranks(ranks)} on {host} {what}",

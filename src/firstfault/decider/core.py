@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import examine
+from firstfault.decider.docket import Docket
 from firstfault.decider.incidents import Incidents
 from firstfault.decider.inquiry import FEW_HOSTS, REPORT_EVERY_S, Inquiry
 from firstfault.decider.live import Live, Suspect
@@ -20,7 +21,6 @@ from firstfault.decider.requests import Refused, resolve
 from firstfault.decider.roster import Roster
 from firstfault.decider.stopwatch import Stopwatch
 from firstfault.decider.upkeep import Upkeep
-from firstfault.decider.watch import Watch
 from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import Batch, unseal
 from firstfault.job.spec import Job
@@ -51,8 +51,8 @@ class Decider:
         self.wake_at = now.mono_s
         self._peers = tuple(peer for peer in coordinators if peer != name)
         self._roster = Roster(name, len(coordinators), now.mono_s)
-        self._watch = Watch(self.state, self._roster)
-        self._inquiry = Inquiry(self.state, self._watch)
+        self._docket = Docket(self.state, self._roster)
+        self._inquiry = Inquiry(self.state, self._docket)
         self._incidents = Incidents(self.state, self._roster)
         self._upkeep = Upkeep(self.state, self._roster, job)
         self._dispatcher = Dispatcher(self.state, coordinators.index(name) / len(coordinators))
@@ -75,7 +75,7 @@ class Decider:
             beat = replace(beat, duties=(), checkpoint=None)
         previous = self._roster.hear(host, beat, state.view.lineage, now_s)
         if previous is None or beat.reported != previous.reported or beat.reported == 0:
-            self._watch.check_watermark(host, now_s)
+            self._docket.check_watermark(host, now_s)
         phases = [duty.phase for duty in beat.duties]
         if previous is None or phases != [duty.phase for duty in previous.duties]:
             if "finished" in phases or "terminated" in phases:
@@ -88,7 +88,7 @@ class Decider:
         return self._dispatcher.catch_up(host, beat, now_s) if self.active else []
 
     def on_batch(self, batch: Batch, now: Now) -> Effects:
-        if self._watch.skips(batch):
+        if self._docket.skips(batch):
             return []
         events = unseal(batch)
         if batch.ledger not in (0, self.state.ledger):
@@ -99,7 +99,7 @@ class Decider:
             if event.snapshot or event.fault:
                 self._stopwatch.on_event(event, now)
                 self._dispatcher.hlc = max(self._dispatcher.hlc, event.hlc)
-                if self._watch.add(event, now.mono_s) or self._is_prime_suspect(event.host):
+                if self._docket.add(event, now.mono_s) or self._is_prime_suspect(event.host):
                     self._rested_at_s = now.mono_s
                 self._think_by(now.mono_s + GATHER_S)
         return []
@@ -116,8 +116,9 @@ class Decider:
         if state.view.lineage != before.lineage or isinstance(entry.record, records.Begin):
             roster.timing, roster.step, roster.checkpoint = state.job.timing, 0, None
             self._upkeep.exited.clear()
+            self._incidents.forget_steps()
         if state.view.regroup != before.regroup:
-            self._watch.on_regroup()
+            self._docket.on_regroup()
         match entry.record:
             case records.Begin() | records.AddSpares():
                 roster.expect(state.known, now.mono_s)
@@ -183,7 +184,7 @@ class Decider:
             step=roster.step,
             waiting_for=self._incidents.waiting_for or self._upkeep.waiting_for,
             suspects=tuple(Suspect(lead.hosts, lead.because) for lead in leads if lead.hosts),
-            stalled=tuple(self._watch.stalled),
+            stalled=tuple(self._docket.stalled),
             unheard_s=roster.unheard_s(now.mono_s),
             ready_spares=tuple(roster.supply(self.state, now.mono_s).spares),
             phases={
@@ -192,7 +193,7 @@ class Decider:
                 for duty in beat.duties
                 if duty.phase != "training"
             },
-            refused=self._watch.refused + sum(beat.refused for beat in roster.beats.values()),
+            refused=self._docket.refused + sum(beat.refused for beat in roster.beats.values()),
             spent_s=self._stopwatch.spent_s,
         )
 
@@ -240,12 +241,12 @@ class Decider:
         """Hosts whose reports are overdue, longest first."""
         # A relay makes more reports. When many hosts are late, the cause is more likely a
         # backlog, which those would feed. So then a majority must have missed them for a while.
-        lagging, patience_s = self._watch.lagging_since_s, self._roster.patience_s
+        lagging, patience_s = self._docket.lagging_since_s, self._roster.patience_s
         if len(unheard_s) > MANY_HOSTS:
             silences = case.facts.silences if case else {}
             unheard_s = {host: silence.for_s for host, silence in silences.items()}
             patience_s = self._roster.timing.stall_limit_s / 2
-        elif self._watch.stalled and len(lagging) <= MANY_HOSTS:
+        elif self._docket.stalled and len(lagging) <= MANY_HOSTS:
             unheard_s = {host: now_s - at_s for host, at_s in lagging.items()} | unheard_s
         late = [
             h for h, late_s in unheard_s.items() if late_s > patience_s and h in self.state.places
@@ -253,13 +254,13 @@ class Decider:
         return sorted(late, key=unheard_s.__getitem__, reverse=True)
 
     def _examine(self, unheard_s: dict[str, float], now_s: float) -> Case | None:
-        state, roster, watch = self.state, self._roster, self._watch
+        state, roster, docket = self.state, self._roster, self._docket
         point = state.view.regroup, roster.step, len(unheard_s)
-        if point != self._stall[0] or not watch.stalled or watch.lagging_since_s:
+        if point != self._stall[0] or not docket.stalled or docket.lagging_since_s:
             self._stall = point, now_s
-        if not state.running or (watch.quiet and not unheard_s):
+        if not state.running or (docket.quiet and not unheard_s):
             return None
-        events = watch.events(now_s)
+        events = docket.events(now_s)
         suspects = [state.aside.get(event.host) for event in events if event.fault]
         errors, loudest = max(
             ((b.errors, host) for host, b in roster.beats.items()), default=(0, "")

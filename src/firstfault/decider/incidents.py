@@ -27,6 +27,11 @@ class Incidents:
         self.waiting_for = ""
         self._held_at_step: dict[int, int] = {}
 
+    def forget_steps(self) -> None:
+        """A new lineage counts its steps again from a checkpoint."""
+        self.regrouped_at_step = None
+        self._held_at_step.clear()
+
     def ruled(self) -> tuple[bundles.Ruled, ...]:
         return tuple(
             bundles.Ruled(finding.rule, finding.outcome, finding.hosts, finding.may_resume)

@@ -5,7 +5,7 @@ from functools import cache
 from zlib import crc32
 
 from firstfault.attribution.case import Case
-from firstfault.decider.watch import Watch
+from firstfault.decider.docket import Docket
 from firstfault.effects import Send
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Ask
@@ -18,8 +18,8 @@ REPORT_EVERY_S = 0.05
 
 
 class Inquiry:
-    def __init__(self, state: JobState, watch: Watch) -> None:
-        self._state, self._watch = state, watch
+    def __init__(self, state: JobState, docket: Docket) -> None:
+        self._state, self._docket = state, docket
         self._asked: dict[str, tuple[Ask, float]] = {}
 
     def ask(self, case: Case | None, unseen: list[str], now_s: float) -> list[Send]:
@@ -55,12 +55,12 @@ class Inquiry:
         """Witnesses are spread over the job. Every coordinator picks the same ones."""
         if not targets:
             return {}
-        state, watch, hosts = self._state, self._watch, list(self._state.known)
+        state, docket, hosts = self._state, self._docket, list(self._state.known)
 
         @cache
         def is_fit(host: str) -> bool:
-            unfit = host in involved or host in state.aside or watch.has_port_down(host)
-            return not unfit and watch.is_current(host, now_s)
+            unfit = host in involved or host in state.aside or docket.has_port_down(host)
+            return not unfit and docket.is_current(host, now_s)
 
         assigned: dict[str, set[str]] = {}
         stride = len(hosts) // WITNESSES

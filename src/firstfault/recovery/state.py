@@ -95,7 +95,7 @@ class JobState:
             case records.Ruling():
                 self._rule(record, entry.wall_ns)
             case records.Evict():
-                self.aside.update(dict.fromkeys(record.hosts, Aside("evicted", record.reason)))
+                self._set_aside(dict.fromkeys(record.hosts, Aside("evicted", record.reason)))
             case records.Dismiss():
                 for number in record.incidents:
                     self.incidents[number - 1].status = "dismissed"
@@ -187,9 +187,15 @@ class JobState:
         if self.job.policy.observe_only:
             return
         aside, struck = self.penalties(incident.verdict, incident.number)
-        self.aside.update(aside)
+        self._set_aside(aside)
         for host in struck:
             self.strikes[host] = self.strikes.get(host, 0) + 1
+
+    def _set_aside(self, hosts: dict[str, Aside]) -> None:
+        """A quarantine is never replaced: it is what marks the host's fatal record as handled."""
+        for host, why in hosts.items():
+            if host not in self.aside or self.aside[host].standing != "quarantined":
+                self.aside[host] = why
 
     def _release(self, hosts: tuple[str, ...]) -> None:
         for host in hosts:

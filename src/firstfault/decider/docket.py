@@ -4,20 +4,21 @@ A snapshot goes into a bundle only while its host's heartbeats show that it is t
 late report must read as missing, never as a host that still holds still.
 """
 
-from itertools import islice
+from itertools import combinations, islice
 
 from firstfault.attribution.facts import STOPPED, is_live_fault
 from firstfault.decider.roster import Roster
 from firstfault.evidence.batch import Batch
-from firstfault.evidence.events import Event
+from firstfault.evidence.events import SYMPTOM_ROLES, Event
 from firstfault.evidence.positions import Snapshot
 from firstfault.recovery.state import JobState
 
 MAX_FAULTS_PER_HOST = 64
 RELAYS_NEEDED = 2
+MAX_RELAYS_COMPARED = 8
 
 
-class Watch:
+class Docket:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._latest: dict[str, Event] = {}
@@ -58,7 +59,7 @@ class Watch:
 
     def _add_snapshot(self, event: Event, snapshot: Snapshot, now_s: float) -> None:
         host, roster = event.host, self._roster
-        if event.role in ("symptom", "link"):
+        if event.role in SYMPTOM_ROLES:
             first = self._first_symptom.get(host)
             if not (first and first.snapshot and first.snapshot.view >= snapshot.view):
                 self._first_symptom[host] = event
@@ -165,10 +166,11 @@ class Watch:
         in_touch = (host for host in self._state.known if self.is_current(host, now_s))
         needed = len(list(islice(in_touch, RELAYS_NEEDED))) if copies else 0
         agreed = []
-        for (target, _, _), ((first_host, first), *rest) in copies.items():
-            seconds = (host != first_host and event == first for host, event in rest)
-            if not self.is_current(target, now_s) and (needed < RELAYS_NEEDED or any(seconds)):
-                agreed.append(first)
+        for (target, _, _), relays in copies.items():
+            pairs = combinations(relays[:MAX_RELAYS_COMPARED], 2)
+            alike = (one for (by, one), (also_by, other) in pairs if by != also_by and one == other)
+            if not self.is_current(target, now_s):
+                agreed += [relays[0][1]] if needed < RELAYS_NEEDED else islice(alike, 1)
         return agreed
 
     def _live_faults(self) -> list[Event]:
