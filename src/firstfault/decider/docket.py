@@ -165,7 +165,7 @@ class Docket:
                 copies.setdefault(key, []).append((report.host, event))
         in_touch = (host for host in self._state.known if self.is_current(host, now_s))
         needed = len(list(islice(in_touch, RELAYS_NEEDED))) if copies else 0
-        agreed = []
+        agreed: list[Event] = []
         for (target, _, _), relays in copies.items():
             pairs = combinations(relays[:MAX_RELAYS_COMPARED], 2)
             alike = (one for (by, one), (also_by, other) in pairs if by != also_by and one == other)
