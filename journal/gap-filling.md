@@ -19,4 +19,6 @@ The price is that a gap of one old batch scans every newer file once.
 - A peer's retention can drop part of what it offered, and catching up must still end. So a pass that reaches the oldest page counts as complete. That is safe only if no page was skipped: each answer names its pass and page, and a failed write restarts the pass.
 - An ack carries the lives known when it is sent, not when its batch arrived. A peer that catches up from us copies only what is synced, so a batch that syncs just afterwards must reveal that peer's new life to the agent.
 
+**Knowing when it is over.** Gap filling first had no end that anyone could see. After a start, `missing` read 0 until a peer's offer came, and `/healthz` followed only the ledger. The outside audit replaced disks one at a time, as soon as both said so, and lost 126 acknowledged events. Making votes wait for bulk would have held up verdicts behind gigabytes. So each gateway applies the ledger's catch-up rule by itself (`store/repair.py`), and only the operator's signals wait for it.
+
 **Gateways** take hosts by a hash of the name, each on a port of its own, rather than sharing a port with `SO_REUSEPORT`. A resend then always meets the process that holds the original, and gateway n fills only from gateway n. The price is that a data folder keeps its number of gateways.

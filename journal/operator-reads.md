@@ -20,6 +20,8 @@ With routes at a few milliseconds, `firstfault status` still took 0.45 s of CPU.
 
 `events --host` was the one command over a second (median 1.03 s, worst 1.42 s): it read every gateway's folder, 27 pages and 0.77 s of CPU. With a bitmask of hosts for each segment it is 2 pages and 0.04 s. A `--grep` that finds one line among 2.5 million fell from 19 s to 4.8 s by testing the bytes before decoding them. It still reads everything, and says so while it runs.
 
+The route's worst case by host had two parts, which added up: the 0.12 s wait for a busy deciding process, then the search. They now overlap. The search also read every newest file whole, and made a call for each batch of other hosts. On the stored 2.4 million events of one storm, with the versions interleaved on a loaded machine, the median CPU time for 101 hosts went from 81 to 52 ms, and for a role that matches nothing in bulk from 136 to 1.4 ms. Searching each record's bytes for the host's name gave 49 ms, but helps only a few hosts at a time. `--grep` did not change: it unpacks and scans 645 MB in 430,000 batches, and an index would have to be built during the storm, from batches that gateways never unpack.
+
 ## Clock order needs more than the bundle
 
 I first drew clock order from the verdict's bundle alone. For a fatal record, the commonest fault, that showed one host, because the verdict commits before anyone else's error arrives. Searching the store for each host's first error cost 1.3 s of CPU in one request. It is now a search that advances one bounded page for each request, on a route of its own, and the page draws everything else without waiting for it. Those errors are marked as later, since the verdict says nothing of them.

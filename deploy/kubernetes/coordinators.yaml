@@ -57,7 +57,7 @@ spec:
           env:
             - name: INDEX
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
-          readinessProbe: # holds a rolling update until this one votes again
+          readinessProbe: # holds a rolling update until this one is repaired
             httpGet: {path: /healthz, port: 7401, scheme: HTTPS}
             periodSeconds: 2
           resources: {requests: {cpu: "4", memory: 2Gi}}

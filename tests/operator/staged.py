@@ -43,7 +43,7 @@ class Ledger:
     def __init__(self):
         self.values, self.posted = [], []
         self.proposer, self.state = "c0", "voting"
-        self.frozen = False
+        self.frozen, self.stores = False, ()
         self.live = Live(slot=0, step=8, waiting_for="", suspects=(), stalled=(), unheard_s={},
                          ready_spares=(), phases={}, refused=0, spent_s={})  # fmt: skip
 
@@ -75,7 +75,7 @@ class Ledger:
             await asyncio.sleep(0.01)
         me = Standing("c0", self.state, len(self.values), 0.0)
         return Status(
-            "c0", replace(self.live, slot=me.slot), describe(me, (me,), self.proposer), ()
+            "c0", replace(self.live, slot=me.slot), describe(me, (me,), self.proposer), self.stores
         )
 
     async def entries(self, since, wait_s=0.0):

@@ -9,6 +9,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from firstfault.api.models import STALE_HEADER
 from firstfault.api.tokens import read_tokens
+from firstfault.coordinator.calls import StoreStatus
 from firstfault.evidence.batch import unseal
 from firstfault.recovery import records
 from tests.operator.staged import serving, until
@@ -108,6 +109,22 @@ def test_reads_go_on_while_the_deciding_process_is_frozen(http, ledger):
     until(lambda: http.get("/healthz").status_code == 503)
     answer = http.get("/v1/incidents/1")
     assert (answer.json()["incident"]["hosts"], STALE_HEADER in answer.headers) == (["h2"], True)
+
+
+def test_a_voting_coordinator_is_not_healthy_until_repaired(http, ledger):
+    def warnings():
+        notes = http.get("/v1/status").json()["notes"]
+        return [note for note in notes if note.startswith("Do not take down")]
+
+    ledger.stores = (StoreStatus(folder="bulk-0", unrepaired=("c0",)),)
+    assert "c0" in until(warnings)[0]
+    assert http.get("/healthz").status_code == 503
+    assert http.get("/v1/events?cursor=end").json()["missing"] == 1
+    assert "firstfault_events_missing 1.0" in http.get("/metrics").text
+    ledger.stores = (StoreStatus(folder="bulk-0"),)
+    until(lambda: not warnings())
+    assert http.get("/healthz").status_code == 200
+    assert http.get("/v1/events?cursor=end").json()["missing"] == 0
 
 
 def test_a_retried_action_counts_once(http, ledger):

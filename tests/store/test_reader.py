@@ -66,6 +66,17 @@ def test_following_sees_only_what_is_new(tmp_path, lanes):
         assert read_all(reader, Query(), cursor)[0] == []
 
 
+def test_what_was_stored_after_the_last_count_is_still_found(tmp_path, lanes):
+    reader = EvidenceReader(tmp_path)
+    reader.counts()
+    lanes[0].append([new := batch(1, 2, "h5", "urgent")])
+    found, cursor = read_all(reader, Query(hosts=("h5",)))
+    assert found == unseal(new)
+    lanes[0].append([newer := batch(3, 1, "h5", "urgent")])
+    reader.counts()
+    assert read_all(reader, Query(hosts=("h5",)), cursor)[0] == unseal(newer)
+
+
 def test_counts_follow_appends_and_retention(tmp_path, lanes):
     reader = EvidenceReader(tmp_path)
     assert reader.counts() == {"hardware/xid": 2, "symptom/abort": 40, "benign/other": 40}

@@ -100,8 +100,7 @@ def _job_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
     async def events(request: Request) -> Response:
         """One page of stored events. Pass its cursor back for the next, or to follow."""
         query = msgspec.convert(dict(request.query_params), models.EventQuery, strict=False)
-        await service.look()
-        return reply(await asyncio.to_thread(reports.events, query))
+        return reply(await service.events(query))
 
 
 def _incident_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:

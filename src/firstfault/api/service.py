@@ -15,7 +15,16 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from firstfault.api import posting
-from firstfault.api.models import Action, Done, IncidentDetail, Ordering, Posted, Status
+from firstfault.api.models import (
+    Action,
+    Done,
+    EventPage,
+    EventQuery,
+    IncidentDetail,
+    Ordering,
+    Posted,
+    Status,
+)
 from firstfault.api.ordering import Search
 from firstfault.api.reports import Reports, bundle_in
 from firstfault.attribution import bundle
@@ -105,6 +114,11 @@ class Service:
                     await self._reach(await self.local.barrier(READ_PATIENCE_S))
                 return True
         return False
+
+    async def events(self, query: EventQuery) -> EventPage:
+        """The search does not wait for a busy deciding process, which only `missing` needs."""
+        _, page = await asyncio.gather(self.look(), asyncio.to_thread(self.reports.events, query))
+        return replace(page, missing=max(page.missing, self.reports.missing))
 
     async def bundle(self, number: int) -> bytes:
         slot = self.reports.find(number).slot

@@ -56,6 +56,8 @@ class Query(Struct, frozen=True, kw_only=True):
         return (not self.roles or role in self.roles) and (not self.kinds or kind in self.kinds)
 
     def wants_any(self, kinds: dict[str, int]) -> bool:
+        if not self.roles and not self.kinds:
+            return True
         return any(self.wants(*name.partition("/")[::2]) for name in kinds)
 
 
@@ -78,6 +80,15 @@ class _Summary:
     sealed: bool = False  # a newer segment existed, so it has been counted in full
     hosts: int = 0  # as `_host_bits` gives them
     counts: dict[int, dict[str, int]] = field(default_factory=dict)  # epoch -> "role/kind" -> n
+
+    def rules_out(self, query: Query, hosts: int) -> bool:
+        """Whether nothing before `offset` can match."""
+        if hosts and not hosts & self.hosts:
+            return True
+        return not any(
+            query.epoch in (None, epoch) and query.wants_any(counts.copy())
+            for epoch, counts in self.counts.copy().items()
+        )
 
 
 class EvidenceReader:
@@ -136,9 +147,16 @@ class EvidenceReader:
         for folder in self._folders(query.lane):
             place = places.get(folder, _Place())
             for number in segment_numbers(self._data / folder):
-                if number < place.segment or self._rules_out(folder, number, query, hosts):
+                if number < place.segment:
                     continue
-                place = place if number == place.segment else _Place(number)
+                summary = self._summaries.get((folder, number)) or _Summary()
+                # The counting thread may be adding to it, and moves the offset last.
+                sealed, counted = summary.sealed, summary.offset
+                place = max(place, _Place(number))
+                if summary.rules_out(query, hosts):
+                    place = max(place, _Place(number, counted))
+                    if sealed:
+                        continue
                 for record in self._records(folder, number, place.offset):
                     place = search.read(record, place)
                     if search.done:
@@ -166,17 +184,6 @@ class EvidenceReader:
                     counts[kind] = counts.get(kind, 0) + count
             summary.offset = record.end
 
-    def _rules_out(self, folder: str, number: int, query: Query, hosts: int) -> bool:
-        summary = self._summaries.get((folder, number))
-        if summary is None or not summary.sealed:
-            return False
-        if hosts and not hosts & summary.hosts:
-            return True
-        return not any(
-            query.epoch in (None, epoch) and query.wants_any(counts)
-            for epoch, counts in summary.counts.items()
-        )
-
 
 class _Search:
     """One page, as it fills."""
@@ -195,25 +202,27 @@ class _Search:
         """Takes events from a record, and returns where it stopped."""
         batches = decode_group(record.body)
         first, skip = (place.batch, place.event) if place.offset == record.start else (0, 0)
-        for index in range(first, len(batches)):
-            for position, event in enumerate(self._unpack(batches[index])[skip:], skip + 1):
+        self._budget -= BATCH_COST * len(batches)
+        for index in self._of_hosts(batches, first):
+            done = skip if index == first else 0
+            for position, event in enumerate(self._unpack(batches[index])[done:], done + 1):
                 if self._matches(event):
                     self.events.append(event)
                     if len(self.events) >= self._limit:
                         return _Place(place.segment, record.start, index, position)
-            skip = 0
             if self._budget <= 0:
                 return _Place(place.segment, record.start, index + 1)
         return _Place(place.segment, record.end)
+
+    def _of_hosts(self, batches: list[Batch], first: int) -> Iterable[int]:
+        indexes, hosts = range(first, len(batches)), self._hosts
+        return [index for index in indexes if batches[index].host in hosts] if hosts else indexes
 
     def _matches(self, event: Event) -> bool:
         return self._query.wants(event.role, event.kind) and self._text in event.text.casefold()
 
     def _unpack(self, batch: Batch) -> list[Event]:
-        self._budget -= BATCH_COST
         query = self._query
-        if self._hosts and batch.host not in self._hosts:
-            return []
         if query.epoch not in (None, batch.epoch) or not query.wants_any(batch.kinds):
             return []
         self._budget -= UNPACK_COST
