@@ -152,6 +152,14 @@ def test_posted_lines_are_read_as_an_agent_reads_them(http, ledger):
     assert not set(reused) & set(ids[0])
 
 
+@pytest.mark.parametrize(("named", "convicts"), [("h4", True), ("h1", False)])
+def test_a_posted_line_about_another_host_convicts_nobody(http, ledger, named, convicts):
+    line = f"error: Nodes {named} not responding, setting DOWN"
+    assert http.post("/v1/events", json={"id": "a", "host": "h4", "lines": [line]}).is_success
+    (event,) = unseal(ledger.posted[-1])
+    assert (event.role, bool(event.fault)) == ("hardware", convicts)
+
+
 def test_openapi_describes_every_type_that_it_names(http):
     text = http.get("/openapi.json").text
     described = json.loads(text)["components"]["schemas"]

@@ -88,9 +88,6 @@ class Client:
     def recover(self, actor: str) -> models.Status:
         return self._post("/v1/recover", models.Action(actor=actor), models.Status)
 
-    def post_events(self, posted: models.Posted) -> models.Acknowledged:
-        return self._post("/v1/events", posted, models.Acknowledged)
-
     def _get(self, path: str, kind: type[_T], **params: Any) -> _T:
         return self._decode(self._read(path, params), kind)
 

@@ -7,15 +7,13 @@ show one host. Errors that were stored later are set beside it, and marked as su
 from firstfault.api.models import Ordering, Relation, Sighting
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.verdict import Verdict
-from firstfault.evidence.events import Event
+from firstfault.evidence.events import ERROR_ROLES, SYMPTOM_ROLES, Event
 from firstfault.store.reader import EvidenceReader, Query
 
 EARLIEST_SHOWN = 5
 MAX_SHOWN = 14
 PAGE_EVENTS = 20_000
 CLOCK_MARGIN_S = 5.0  # errors from before the stall limit and this are some other incident's
-
-_ERROR_ROLES = ("hardware", "software", "link", "symptom")
 
 
 def events_of(bundle: Bundle) -> list[Event]:
@@ -36,7 +34,7 @@ class Search:
         self._errors = [
             event
             for event in events
-            if event.fault or (event.role in _ERROR_ROLES and event.wall_ns >= self._since_ns)
+            if event.fault or (event.role in ERROR_ROLES and event.wall_ns >= self._since_ns)
         ]
         self._pinned = {event.host for event in self._errors}
         self._unseen = bundle.views[-1].places(bundle.job).keys() - self._pinned
@@ -45,7 +43,7 @@ class Search:
     def advance(self, reader: EvidenceReader) -> Ordering:
         more = False
         if self._unseen:
-            query = Query(hosts=tuple(self._unseen), roles=("link", "symptom"), epoch=self._epoch)
+            query = Query(hosts=tuple(self._unseen), roles=SYMPTOM_ROLES, epoch=self._epoch)
             page = reader.page(query, self._cursor, PAGE_EVENTS)
             self._cursor, more = page.cursor, page.more
             for event in page.events:

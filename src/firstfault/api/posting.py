@@ -24,7 +24,9 @@ def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
     for order, line in enumerate(posted.lines, 1):
         reading = classify(line)
         # Only the first fatal record matters. A port's state is for the host's agent to time.
-        fatal = reading.role == "hardware" and reading.kind != "port_down" and not seqs["urgent"]
+        own = reading.fields.get("host", posted.host) == posted.host
+        fatal = own and reading.role == "hardware" and reading.kind != "port_down"
+        fatal = fatal and not seqs["urgent"]
         lane: Lane = "urgent" if fatal else "bulk"
         seqs[lane] += 1
         made.append(
