@@ -25,7 +25,8 @@ JOB = Job(
     dp=4,
     hosts=("gpu01", "gpu02", "gpu03", "gpu04"),
     spares=("s1", "s2", "s9"),
-    timing=Timing(step_s=2.0),
+    elastic=False,
+    timing=Timing(step_s=2.0, collective_timeout_s=600.0, resync_s=120.0),
 )
 
 

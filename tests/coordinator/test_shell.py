@@ -27,7 +27,10 @@ from tests.wire.waiting import until
 pytestmark = pytest.mark.processes
 
 HOSTS = ["h0", "h1", "h2", "h3"]
-JOB = {"job": {"dp": 4, "ranks_per_host": 1, "hosts": HOSTS}}
+JOB = {
+    "job": {"dp": 4, "ranks_per_host": 1, "hosts": HOSTS, "elastic": True},
+    "timing": {"step_s": 0.5, "collective_timeout_s": 3.0, "resync_s": 1.0},
+}
 
 
 class Host:

@@ -32,6 +32,7 @@ resync_s = 0.3
 NEXT_JOB = """
 [job]
 name = "second"
+elastic = true
 pp = 2
 dp = 2
 ranks_per_host = 1
@@ -40,6 +41,7 @@ spares = "h[0-1]"
 {more}
 [timing]
 step_s = 0.2
+collective_timeout_s = 3
 resync_s = 0.3
 
 [policy]

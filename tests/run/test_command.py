@@ -105,6 +105,6 @@ def test_a_mistake_is_named_before_anything_starts(tmp_path, flags, cause):
 
 def test_an_unchanged_script_is_not_run_as_an_elastic_job(tmp_path):
     config = tmp_path / "firstfault.toml"
-    config.write_text('[[coordinator]]\nname = "c0"\n[job]\nhosts = "h0"\n')
+    config.write_text('[[coordinator]]\nname = "c0"\n[job]\nhosts = "h0"\nelastic = true\n')
     result = CliRunner().invoke(main, ["run", "--config", str(config), str(script(tmp_path, ""))])
     assert result.exit_code == 2 and "job.elastic = false" in result.output

@@ -24,7 +24,8 @@ def test_an_agent_that_is_ended_leaves_its_rank_training(run, tmp_path):
     script.write_text(SCRIPT.format(folder=tmp_path))
     job = {"dp": 2, "ranks_per_host": 1, "hosts": ["h0", "h1"], "spares": [], "elastic": False}
     tables = local.tables(job, None, {"kernel_log": "kern.log"})
-    config.write_text(dump_config(tables | {"timing": {"resync_s": 300.0}}))
+    timing = {"step_s": 0.5, "collective_timeout_s": 3.0, "resync_s": 300.0}
+    config.write_text(dump_config(tables | {"timing": timing}))
     command = [
         sys.executable,
         "-m",

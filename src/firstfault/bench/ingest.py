@@ -70,7 +70,7 @@ def run(
     """With a `loss`, the largest minority, from the first proposer on, is lost in each round."""
     allow_many_files()
     job, result = traffic.job, Result()
-    shape = {"tp": job.tp, "pp": job.pp, "dp": job.dp}
+    shape = {"tp": job.tp, "pp": job.pp, "dp": job.dp, "elastic": job.elastic}
     members = {"hosts": hostlist.compress(job.hosts), "spares": hostlist.compress(job.spares)}
     tables = {"job": shape | members, "timing": msgspec.structs.asdict(job.timing)}
     with ExitStack() as stack:

@@ -13,7 +13,7 @@ from firstfault.api.words import count
 from firstfault.cli.connect import Failure, read_hosts
 from firstfault.cli.options import DEFAULT_CONFIG, FOLDER
 from firstfault.job import hostlist
-from firstfault.job.spec import Layout
+from firstfault.job.spec import CAUTIOUS_TIMING, Layout
 
 if TYPE_CHECKING:
     from firstfault.config.cluster import Config
@@ -39,9 +39,15 @@ _POSITIVE = click.IntRange(min=1)
 @click.option("--ranks-per-host", type=_POSITIVE, default=8)
 @click.option("--layout", type=click.Choice(get_args(Layout)), default="replica_major")
 @click.option("--elastic", is_flag=True, help="The script uses firstfault.torch, so it regroups.")
-@click.option("--step-s", type=float, default=10.0, help="A normal step's time.")
-@click.option("--collective-timeout-s", type=float, default=600.0, help="The job's own time-out.")
-@click.option("--resync-s", type=float, default=120.0, help="A replacement's time to get ready.")
+@click.option("--step-s", type=float, default=CAUTIOUS_TIMING.step_s, help="A normal step's time.")
+@click.option(
+    "--collective-timeout-s", type=float, default=CAUTIOUS_TIMING.collective_timeout_s,
+    help="The job's own time-out.",
+)  # fmt: skip
+@click.option(
+    "--resync-s", type=float, default=CAUTIOUS_TIMING.resync_s,
+    help="A replacement's time to get ready.",
+)  # fmt: skip
 @click.option("--observe-only", is_flag=True, help="Give verdicts, but carry out no plan.")
 @click.option("--add-hosts", multiple=True, metavar="HOSTLIST", help="Certify these hosts too.")
 @click.argument("command", nargs=-1)
@@ -100,7 +106,8 @@ def _tables(
     agent = {"agent": {"command": list(command)}}
     if not hosts:
         return cluster | agent
-    names = read_hosts(hosts)
+    if not (names := read_hosts(hosts)):
+        raise click.UsageError("--hosts lists no host.")
     timing = {key: rest.pop(key) for key in ("step_s", "collective_timeout_s", "resync_s")}
     ranks, replica = len(names) * rest["ranks_per_host"], rest["tp"] * rest["pp"]
     if dp is None and ranks % replica:

@@ -147,8 +147,8 @@ def _check_agreement(config: Config, flags: Flags, options: Options) -> None:
         return
     if job.elastic != options.elastic:
         raise click.UsageError(
-            "for an unchanged script, set job.elastic = false and leave out --elastic; "
-            "for one that uses firstfault.torch, leave it true and pass --elastic"
+            "for a script that uses firstfault.torch, set job.elastic = true and pass --elastic; "
+            "for an unchanged one, leave job.elastic = false and leave out --elastic"
         )
     for flag, value, expected in (
         ("--nnodes", flags.nnodes, len(job.hosts)),

@@ -11,7 +11,7 @@ from pydantic import AfterValidator, BeforeValidator, Field
 
 from firstfault.config.agent import AgentTable
 from firstfault.config.hooks import HooksTable
-from firstfault.config.job import JobTable, PolicyTable, TimingTable
+from firstfault.config.job import JobTable, PolicyTable, RealTimingTable
 from firstfault.config.loading import FilePath, Name, Table, load
 from firstfault.job import hostlist
 from firstfault.job.spec import Job
@@ -21,6 +21,7 @@ DEFAULT_PORT = 7400
 DEFAULT_GATEWAYS = 4
 MAX_GATEWAYS = 64
 MAX_COORDINATORS = 7
+MAX_GIB = 1 << 30
 
 Port = Annotated[int, Field(ge=1, le=65_535)]
 
@@ -77,8 +78,8 @@ def _with_defaults(table: Any) -> Any:
 
 class RetentionTable(Table):
     keep_hours: float = Field(default=24.0, gt=0)
-    urgent_gib: float = Field(default=10.0, gt=0)
-    bulk_gib: float = Field(default=100.0, gt=0)
+    urgent_gib: float = Field(default=10.0, gt=0, le=MAX_GIB)
+    bulk_gib: float = Field(default=100.0, gt=0, le=MAX_GIB)
 
 
 class NetworkTable(Table):
@@ -105,7 +106,7 @@ class Config(Table):
         alias="coordinator", min_length=1, max_length=MAX_COORDINATORS
     )
     job: JobTable | None = None
-    timing: TimingTable = Field(default_factory=TimingTable)
+    timing: RealTimingTable = Field(default_factory=RealTimingTable)
     policy: PolicyTable = Field(default_factory=PolicyTable)
     retention: RetentionTable = Field(default_factory=RetentionTable)
     network: NetworkTable = Field(default_factory=NetworkTable)

@@ -1,4 +1,8 @@
-"""The [job], [timing] and [policy] tables. Their defaults are those of firstfault.job.spec."""
+"""The [job], [timing] and [policy] tables.
+
+Their defaults are those of firstfault.job.spec, which suit a simulated job. Where those would get
+a healthy host of a real job blamed, a cluster's or a job's file has cautious ones instead.
+"""
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -9,12 +13,14 @@ from pydantic import Field
 
 from firstfault.config.loading import Hostlist, Name, Table, read_toml, validate
 from firstfault.job import hostlist
-from firstfault.job.spec import Job, Layout, Policy, Timing
+from firstfault.job.spec import CAUTIOUS_TIMING, Job, Layout, Policy, Timing
 
 MAX_RANKS = 1 << 21
+MAX_SECONDS = 7 * 86_400
 
 Count = Annotated[int, Field(ge=1, le=MAX_RANKS)]
-Seconds = Annotated[float, Field(gt=0, le=7 * 86_400)]
+Seconds = Annotated[float, Field(gt=0, le=MAX_SECONDS)]
+SecondsOrZero = Annotated[float, Field(ge=0, le=MAX_SECONDS)]
 
 _JOB = Job(hosts=())
 
@@ -22,10 +28,16 @@ _JOB = Job(hosts=())
 class TimingTable(Table):
     step_s: Seconds = _JOB.timing.step_s
     collective_timeout_s: Seconds = _JOB.timing.collective_timeout_s
-    resync_s: Annotated[float, Field(ge=0, le=7 * 86_400)] = _JOB.timing.resync_s
+    resync_s: SecondsOrZero = _JOB.timing.resync_s
 
     def spec(self) -> Timing:
         return Timing(**{key: getattr(self, key) for key in TimingTable.model_fields})
+
+
+class RealTimingTable(TimingTable):
+    step_s: Seconds = CAUTIOUS_TIMING.step_s
+    collective_timeout_s: Seconds = CAUTIOUS_TIMING.collective_timeout_s
+    resync_s: SecondsOrZero = CAUTIOUS_TIMING.resync_s
 
 
 class PolicyTable(Table):
@@ -89,7 +101,7 @@ class JobTable(ShapeTable):
     name: Name = _JOB.name
     hosts: Hostlist
     spares: Hostlist = ()
-    elastic: bool = _JOB.elastic
+    elastic: bool = False  # an unchanged script that is taken for elastic would look hung
     code: str = _JOB.code
 
     def problems(self) -> Iterator[tuple[str, str]]:
@@ -106,7 +118,7 @@ class JobTable(ShapeTable):
 
 class JobFile(Table):
     job: JobTable
-    timing: TimingTable = Field(default_factory=TimingTable)
+    timing: RealTimingTable = Field(default_factory=RealTimingTable)
     policy: PolicyTable = Field(default_factory=PolicyTable)
 
     def spec(self) -> Job:

@@ -171,7 +171,9 @@ def _hosts(value: Any) -> tuple[str, ...]:
 
 def _name(value: Any) -> Any:
     if isinstance(value, str) and not hostlist.is_host_name(value):
-        raise ValueError("should be letters, digits, '.', '_' and '-', and start with no symbol")
+        raise ValueError(
+            "should be ASCII letters, digits, '.', '_' and '-', and start with no symbol"
+        )
     return value
 
 

@@ -34,6 +34,10 @@ class Timing(Struct, frozen=True):
         return self.settle_s / 2
 
 
+# For a real job that has not given its own figures. The time-out is PyTorch's for NCCL.
+CAUTIOUS_TIMING = Timing(step_s=10.0, collective_timeout_s=600.0, resync_s=120.0)
+
+
 class Policy(Struct, frozen=True):
     swap: Literal["replica", "root"] = "replica"  # what moves to spares when there are enough
     sit_out: bool = True  # drop a stalled replica from the view before anyone is blamed

@@ -117,7 +117,7 @@ class Layout:
                 }
                 for name in scenario.coordinators
             ],
-            "job": shape | {"hosts": job.hosts, "spares": job.spares},
+            "job": shape | {"hosts": job.hosts, "spares": job.spares, "elastic": True},
             "timing": scenario.timing.model_dump(),
             "policy": scenario.policy.model_dump(),
             "network": {"addresses": {host: str(self.probe_address(host)) for host in hosts}},
