@@ -35,13 +35,14 @@ def write_credentials(folder: Path, coordinators: Mapping[str, str], hosts: Iter
             raise tls.CredentialsError(f"{peer.name!r} cannot be the name of a {peer.role}")
     authority, authority_key = _authority(folder)
     if not tls.probe_key_path(folder).exists():
-        _write(tls.probe_key_path(folder), secrets.token_hex(32).encode() + b"\n")
+        _write(tls.probe_key_path(folder), secrets.token_hex(tls.PROBE_KEY_BYTES).encode() + b"\n")
     for role in TOKEN_ROLES:
         if not (path := folder / "tokens" / f"{role}.token").exists():
             _write(path, secrets.token_urlsafe(32).encode() + b"\n")
     for peer, address in wanted.items():
         if not (path := tls.certificate_path(folder, peer)).exists():
-            _write(path, _issue(peer, address, authority, authority_key))
+            # There are thousands, and unlike the authority each can be issued again.
+            _write(path, _issue(peer, address, authority, authority_key), sync=False)
 
 
 def _authority(folder: Path) -> tuple[x509.Certificate, _Key]:
@@ -55,6 +56,8 @@ def _authority(folder: Path) -> tuple[x509.Certificate, _Key]:
         if not isinstance(found, _Key) or found.public_key() != certificate.public_key():
             raise tls.CredentialsError(f"{key_path} is not the key of {path}")
         return certificate, found
+    if key_path.exists():
+        raise tls.CredentialsError(f"{path} is missing: put it back, or move {key_path} away too")
     key = ec.generate_private_key(ec.SECP256R1())
     name = _subject("authority", secrets.token_hex(8))
     signs_only = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
@@ -113,9 +116,12 @@ def _key_bytes(key: _Key) -> bytes:
     return key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
 
 
-def _write(path: Path, data: bytes, mode: int = 0o600) -> None:
+def _write(path: Path, data: bytes, mode: int = 0o600, sync: bool = True) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     draft = path.with_name(path.name + ".new")
     with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
         file.write(data)
+        if sync:
+            file.flush()
+            os.fdatasync(file.fileno())
     draft.replace(path)

@@ -7,6 +7,7 @@ from typing import Any, cast, get_args
 
 from firstfault.wire.peers import Peer, PeerRole
 
+PROBE_KEY_BYTES = 32
 _SCHEME = "firstfault://"
 
 
@@ -29,9 +30,12 @@ def probe_key_path(folder: Path) -> Path:
 
 def probe_key(folder: Path) -> bytes:
     try:
-        return bytes.fromhex(probe_key_path(folder).read_text())
+        key = bytes.fromhex(probe_key_path(folder).read_text("utf-8-sig"))
+        if len(key) != PROBE_KEY_BYTES:
+            raise ValueError(f"it should hold {2 * PROBE_KEY_BYTES} hexadecimal digits")
     except (OSError, ValueError) as error:
         raise CredentialsError(f"cannot use {probe_key_path(folder)}: {error}") from error
+    return key
 
 
 def uri(peer: Peer) -> str:
