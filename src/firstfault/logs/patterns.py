@@ -96,7 +96,7 @@ def parse(text: str) -> PatternFile:
         for number, pattern in enumerate(patterns, 1):
             try:
                 _check(pattern, needs_meaning=section == "line")
-            except (PatternError, re.error) as error:
+            except (ValueError, OverflowError, RecursionError, re.error) as error:
                 raise PatternError(f"[[{section}]] number {number}: {error}") from error
     for table in parsed.table.values():
         for meaning in table:
@@ -107,7 +107,7 @@ def parse(text: str) -> PatternFile:
 def _decode(text: str) -> PatternFile:
     try:
         parsed = msgspec.convert(tomllib.loads(text), PatternFile)
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+    except (ValueError, RecursionError, msgspec.ValidationError) as error:
         raise PatternError(str(error)) from error
     if parsed.format != FORMAT:
         raise PatternError(f"it has format {parsed.format}, and this release reads {FORMAT}")
