@@ -52,6 +52,14 @@ class Piece(_Message, frozen=True):
     data: bytes
 
 
+class Check(_Message, frozen=True):
+    """Tries a path that was blocked, before its sender asks to train again."""
+
+
+class Checked(_Message, frozen=True):
+    pass
+
+
 class Transfer(Struct, frozen=True):
     """What the pieces add up to."""
 
@@ -63,4 +71,4 @@ class Transfer(Struct, frozen=True):
     digest: str  # of the state that results
 
 
-Message = Part | News | Follow | Accepted | More | Piece
+Message = Part | News | Follow | Accepted | More | Piece | Check | Checked

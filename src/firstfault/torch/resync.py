@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from firstfault.rank.agreement import NOTHING
+from firstfault.rank.protocol import MAX_BUFFERED_UPDATES
 from firstfault.rank.routes import Address, donor_for
 from firstfault.torch import codec
 from firstfault.torch.mesh import PIECE_BYTES
@@ -20,7 +21,6 @@ from firstfault.torch.runtime import Runtime
 from firstfault.torch.state import State, Update
 
 MAX_BUFFERED_BYTES = 1 << 30  # a follower that is further behind gets a whole copy again
-MAX_BUFFERED_UPDATES = 256
 
 
 class Donor:
@@ -29,6 +29,7 @@ class Donor:
         self._updates: deque[bytes] = deque(maxlen=MAX_BUFFERED_UPDATES)
         # Each holds at most one entry for each twin.
         self._asked: dict[Address, Follow] = {}
+        self._latest: dict[Address, Follow] = {}
         self._transfers: dict[Address, tuple[int, bytes]] = {}
         self._worker = ThreadPoolExecutor(1, "firstfault-donor")
         runtime.handlers |= {Follow: self._on_follow, More: self._on_more}
@@ -52,10 +53,14 @@ class Donor:
             self._worker.submit(self._serve)
 
     def _on_follow(self, host: str, follow: Follow) -> None:
-        self._asked[host, follow.sender.rank] = follow
+        follower = host, follow.sender.rank
+        latest = self._latest.get(follower)
+        if latest and latest.sender == follow.sender and latest.ticket >= follow.ticket:
+            return  # a repeat: answering it at a later step would mix the pieces of two transfers
+        self._asked[follower] = self._latest[follower] = follow
         if self._runtime.protocol.holder and not follow.patient:
             accepted = Accepted(self._runtime.sender, follow.ticket)
-            self._runtime.mesh.send([(host, follow.sender.rank)], accepted)
+            self._runtime.mesh.send([follower], accepted)
         self.serve()
 
     def _on_more(self, host: str, more: More) -> None:
@@ -70,18 +75,17 @@ class Donor:
                 self._send_piece(follower, answer[0], 0)
 
     def _answer(self, follower: Address) -> tuple[int, Transfer] | None:
-        runtime, protocol = self._runtime, self._runtime.protocol
+        runtime, buffered = self._runtime, len(self._updates)
         with runtime.changed:
-            asked, step, tag = self._asked[follower], protocol.step, protocol.tag
-            word = protocol.word_for(runtime.topology.replica(follower[1]))
-            behind = step - asked.step
-            if not protocol.holder or behind < 0 or (asked.patient and not behind and not word):
+            asked, replica = self._asked[follower], runtime.topology.replica(follower[1])
+            if not (offer := runtime.protocol.offer(replica, asked.step, asked.patient, buffered)):
                 return None
             del self._asked[follower]
-        if asked.step == NOTHING or behind > len(self._updates):
+        step, tag, word, wanted = offer
+        if wanted is None:
             whole = self._state.dump()
             return asked.ticket, Transfer(step, tag, word, whole, [], codec.digest(whole))
-        updates = list(self._updates)[len(self._updates) - behind :]
+        updates = list(self._updates)[buffered - wanted :]
         return asked.ticket, Transfer(step, tag, word, None, updates, self._state.digest())
 
     def _send_piece(self, follower: Address, ticket: int, offset: int) -> None:
@@ -106,6 +110,8 @@ class Follower:
     def heal(self) -> None:
         """Returns once the rank has joined a view."""
         runtime, protocol, timing = self._runtime, self._runtime.protocol, self._runtime.job.timing
+        if protocol.step != NOTHING:
+            runtime.check_paths()
         runtime.advance("loading", 2 * timing.resync_s)
         attempt, transfers, patient = 0, 0, False
         while True:

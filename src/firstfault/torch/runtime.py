@@ -19,13 +19,14 @@ from firstfault.agent.client import RankClient
 from firstfault.agent.contract import Progress
 from firstfault.config.cluster import Config
 from firstfault.evidence.positions import Op, RankState
+from firstfault.job.channels import members, pair_channel
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.rank.fence import Sender, outdated
 from firstfault.rank.protocol import StepProtocol
 from firstfault.rank.routes import Address, Route, Routes, address
 from firstfault.torch.mesh import Mesh
-from firstfault.torch.messages import Message, News, Part, Value
+from firstfault.torch.messages import Check, Checked, Message, News, Part, Value
 
 MAX_INBOX = 1 << 16
 MAX_AWAITS = 8
@@ -48,7 +49,13 @@ class Runtime:
         self.changed = threading.Condition()
         self.interrupted = False
         self.inbox: dict[tuple[int, str, str], dict[int, Part]] = {}
-        self.handlers: dict[type, Callable[[str, Any], None]] = {}  # given the sending host too
+        self._unchecked: dict[int, int] = {}  # rank -> generation, of peers it was last blocked on
+        self.handlers: dict[type, Callable[[str, Any], None]] = {  # given the sending host too
+            Check: lambda host, check: self.mesh.send(
+                [(host, check.sender.rank)], Checked(self.sender)
+            ),
+            Checked: self._on_checked,
+        }
         self.on_view: Callable[[View], None] = lambda _: None
         self.mesh = Mesh(config, (seat.host, seat.rank), self.job.ranks_per_host, self._receive)
         # The position.
@@ -126,7 +133,36 @@ class Runtime:
         """Takes notice of the view that interrupted this thread."""
         with self.changed:
             self.interrupted = False
+            peers = (self._awaits or members(self._pending[0].channel)) if self._pending else ()
+            replicas = {
+                peer: self.topology.replica(peer) for peer in peers if peer != self.sender.rank
+            }
+            self._unchecked = {
+                peer: self._view.generation(replica)
+                for peer, replica in replicas.items()
+                if self._view.trains(replica) and self.protocol.phase == "healing"
+            }
             self._pending, self._done, self._awaits, self._noticed = [], {}, (), False
+
+    def check_paths(self) -> None:
+        """Sitting out must not hide a fault, so the rank stays still until its peers answer."""
+
+        def all_answered() -> bool | None:
+            self._view = view = self.protocol.latest
+            self.state, self._pending = (
+                "loading",
+                [
+                    Op(pair_channel("check", peer, self.sender.rank), 1, "recv")
+                    for peer, generation in self._unchecked.items()
+                    if not outdated(view, self.topology.replica(peer), generation)
+                ],
+            )
+            self._publish()
+            return not self._pending or None
+
+        with self.acting():
+            self.mesh.send(map(self.address, self._unchecked), Check(self.sender))
+            self.wait_for(all_answered)
 
     def advance(self, state: RankState | None = None, allowed_s: float | None = None) -> None:
         """Publishes a new view, step or state. Each is a move."""
@@ -213,6 +249,9 @@ class Runtime:
                 key = (message.view, message.channel, message.key)
                 self.inbox.setdefault(key, {})[message.sender.rank] = message
             self.changed.notify_all()
+
+    def _on_checked(self, host: str, checked: Checked) -> None:
+        self._unchecked.pop(checked.sender.rank, None)
 
     def _speaks_for(self, host: str, sender: Sender) -> bool:
         """A host speaks only for its own ranks. Other generations are the fence's to judge."""

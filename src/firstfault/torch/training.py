@@ -11,6 +11,7 @@ from types import TracebackType
 from firstfault.agent.client import RankClient
 from firstfault.agent.contract import METRIC_PREFIX
 from firstfault.agent.seat import Seat
+from firstfault.agent.setup import CONFIG_VARIABLE
 from firstfault.config.cluster import load_config
 from firstfault.job.view import Checkpoint, View
 from firstfault.rank.agreement import Ballot
@@ -33,7 +34,7 @@ def join(checkpoints: str | os.PathLike[str], checkpoint_steps: int = 100) -> "T
     if checkpoint_steps < 1:
         raise ValueError(f"checkpoint_steps must be at least 1, not {checkpoint_steps}")
     client = RankClient(Seat.from_environment())
-    runtime = Runtime(client, load_config(Path(os.environ["FIRSTFAULT_CONFIG"])))
+    runtime = Runtime(client, load_config(Path(os.environ[CONFIG_VARIABLE])))
     job = runtime.job
     if not job.elastic:
         raise RuntimeError("firstfault.torch needs an elastic job: use `firstfault run --elastic`")

@@ -16,13 +16,13 @@ from firstfault.evidence.positions import Op
 from firstfault.job.channels import pair_channel
 from firstfault.rank.agreement import NOTHING
 from firstfault.rank.fence import outdated
+from firstfault.rank.protocol import MAX_BUFFERED_UPDATES
 from firstfault.rank.routes import Address, Routes, address, donor_for
 from firstfault.sim.rank.effects import Post, ResyncBegan
 from firstfault.sim.rank.messages import Check, Follow, Updates
 from firstfault.sim.rank.model import mix
 from firstfault.sim.rank.process import Process, Work
 
-MAX_BUFFERED_UPDATES = 256  # a follower that is further behind gets a whole copy again
 START_SHARE = 0.2  # of `resync_s` goes on starting the process; the copy takes the rest
 
 
@@ -41,24 +41,22 @@ class Donor:
     def serve(self) -> None:
         """Answers each follower for which there is an answer."""
         process, protocol = self._process, self._process.protocol
-        if not protocol.holder or process.stuck:
+        if process.stuck:
             return
         for rank, asked in list(self.followers.items()):
-            word = protocol.word_for(process.topology.replica(rank))
-            behind = protocol.step - asked.step
-            if behind < 0 or (asked.patient and not behind and not word):
+            replica, buffered = process.topology.replica(rank), len(self.updates)
+            if not (offer := protocol.offer(replica, asked.step, asked.patient, buffered)):
                 continue
             del self.followers[rank]
-            whole = asked.step == NOTHING or behind > len(self.updates)
             answer = Updates(
                 process.sender,
                 asked.step,
-                process.weights if whole else None,
-                () if whole else tuple(self.updates)[len(self.updates) - behind :],
-                protocol.step,
-                protocol.tag,
-                digest(protocol.step, process.weights),
-                word,
+                process.weights if offer.updates is None else None,
+                tuple(self.updates)[buffered - (offer.updates or 0) :],
+                offer.step,
+                offer.tag,
+                digest(offer.step, process.weights),
+                offer.word,
             )
             process.effects.append(Post(((asked.host, rank),), answer))
 
