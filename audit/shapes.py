@@ -28,7 +28,7 @@ class Shape:
     def tables(self) -> dict[str, dict[str, Any]]:
         job = {key: getattr(self, key) for key in ("pp", "dp", "ranks_per_host", "layout")}
         return {
-            "job": {**job, "hosts": self.hosts, "spares": self.spare_hosts},
+            "job": {**job, "elastic": True, "hosts": self.hosts, "spares": self.spare_hosts},
             # Generous, so that a busy machine is not itself a fault.
             "timing": {"step_s": 1, "collective_timeout_s": 10, "resync_s": 20},
             "policy": {"swap": self.swap, "sit_out": self.sit_out, "max_full_restarts": 100},

@@ -17,6 +17,7 @@ site would run.
 |---|---|---|
 | A rank whose agent had been restarted was blamed when it exited cleanly at `stop`, and a plan followed | In the first run of 8 failures, and then in every cluster that reached its `stop` | Fixed: [a waiter keeps the status](exit-status-across-restarts.md) |
 | Acknowledged bulk events were lost when disks were damaged one after another, although `/healthz` and `missing` had called each repaired. `missing` was 0 until a peer said otherwise | 126 and 107 events in two runs; 4 of 4 times by hand | Fixed: [repair](../docs/evidence.md#one-coordinator) includes the bulk lane. The audit now aims at this window |
+| When every rank raised the same error at start-up, single hosts were blamed, struck and quarantined | By accident, twice, through a wrong setting. The audit does not inject this | Open |
 | With coordinators restarting every few seconds, a silent host's verdict took 44, 91 and 114 s at a 10 s time-out | One run | No promise broken; stated as a limit |
 
 ## Where the audit was wrong
@@ -25,7 +26,7 @@ site would run.
   post by 4 s, two plans followed, rightly. The post is now the whole fault.
 - It waited for every rank to log steps, but only a host's first rank does.
 - Unbroken churn of coordinators left 20 host faults in a run of 502 failures. They now rest once a
-  fault has waited 8 s for its plan, so the audit no longer sees the third finding.
+  fault has waited 8 s for its plan, so the audit no longer sees the last finding.
 
 As a control on real processes, every coordinator's disk was wiped at once, which no promise covers.
 The `durability`, `agreement`, `freshness`, `epochs`, `replay` and `starts` checks, among others, fired.
