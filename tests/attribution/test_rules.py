@@ -57,6 +57,14 @@ def test_an_exception_waits_for_a_twin_to_get_past_it(scene):
     assert scene.answer() == ("attributed", "h2")
 
 
+@pytest.mark.parametrize("state", ["loading", "running"])
+def test_an_exception_waits_for_twins_that_are_slow_to_start(scene, state):
+    scene.fault(2, "exception", signature="ImportError", enqueued=0)
+    for rank in (0, 4):
+        scene.report(rank, state=state, enqueued=0, still_s=3.0)
+    assert scene.answer() is None
+
+
 def test_an_exception_that_twins_share_is_job_wide(scene):
     for rank in (0, 2, 4):
         scene.fault(rank, "exception", signature="KeyError")

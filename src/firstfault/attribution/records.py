@@ -42,10 +42,10 @@ def own_exception(case: Case) -> None:
         alike = raisers[_signature(event)]
         twins = compare_with_twins(case, rank, position_in(event, rank), alike)
         alone = len(alike) <= facts.job.ranks_per_host and len(facts.hosts(alike)) == 1
-        if twins.mostly_alike or (twins.all_held and not twins.ahead and not alone):
+        if twins.mostly_alike or (twins.all_blocked and not twins.ahead and not alone):
             job_wide.add(_signature(event))
             case.claim(job_wide_claim(case, event, sorted(alike)))
-        elif twins.ahead or twins.all_held:
+        elif twins.ahead or twins.all_blocked:
             case.claim(record_claim(case, "own_exception", event, twins.links))
         else:
             case.leads.append(Lead((event.host,), f"rank {rank} raised; its twins may too"))

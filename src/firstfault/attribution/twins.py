@@ -19,6 +19,7 @@ class Twins:
     # That twin has since held still. If a shared stall has only just ended, one twin's report
     # that it moved can arrive before this rank's own.
     settled: bool = False
+    all_blocked: bool = False  # and each waits on another rank; an idle one may only be slow
 
 
 def progress(position: Position) -> tuple[int, int, int]:
@@ -41,7 +42,7 @@ def compare_with_twins(
     mostly_alike = len(twins) > 2 * len(others)
     if by_peers:  # ranks that share a host may share its trouble, so they prove nothing
         mostly_alike &= not others or any(t in alike and facts.host(t) != host_here for t in twins)
-    all_held, moving = True, None
+    all_held, all_blocked, moving = True, True, None
     for twin in others:
         theirs = facts.positions[twin]
         if theirs and position and _is_ahead(case, theirs, position, by_peers):
@@ -51,15 +52,23 @@ def compare_with_twins(
             if facts.held(theirs) or theirs.state == "ready":
                 return Twins(True, mostly_alike, False, links, settled=True)
             moving = moving or Twins(True, mostly_alike, False, links)
+        if theirs and _joins(case, theirs):
+            continue
         # A crashed twin whose record is still on its way may turn out to be alike.
-        joining = theirs is not None and theirs.state in ("loading", "ready")
-        all_held &= joining or bool(theirs and facts.held(theirs) and theirs.state != "crashed")
+        all_held &= bool(theirs and facts.held(theirs) and theirs.state != "crashed")
+        all_blocked &= bool(theirs and (theirs.pending or theirs.state == "failed"))
     if moving:
         return moving
     if not all_held and not mostly_alike:
         stride = max(1, len(others) // TWINS_ASKED)
         case.want_report.update(facts.hosts(others[::stride]))
-    return Twins(False, mostly_alike, all_held)
+    return Twins(False, mostly_alike, all_held, all_blocked=all_held and all_blocked)
+
+
+def _joins(case: Case, twin: Position) -> bool:
+    """Whether it has yet to get its state from a donor, and so runs other code."""
+    admitted = case.facts.topology.replica(twin.rank) in case.facts.view.admitted
+    return admitted and twin.state in ("loading", "ready")
 
 
 def _is_ahead(case: Case, theirs: Position, ours: Position, by_peers: bool) -> bool:
