@@ -20,7 +20,8 @@ import psutil
 import uvloop
 
 from firstfault.agent.setup import Paths
-from firstfault.config.cluster import dump_config, load_config
+from firstfault.config.cluster import load_config
+from firstfault.config.writing import dump_toml
 from firstfault.evidence.batch import Batch
 from firstfault.job.spec import Job, Timing
 from firstfault.job.view import View
@@ -98,7 +99,7 @@ class Coordinators:
         agent = {"kernel_log": "kern.log", "command": [sys.executable, "-c", RANK]}
         data = {"credentials": "credentials", "coordinator": tables}
         path = folder / "firstfault.toml"
-        path.write_text(dump_config(data | {"network": network_table, "agent": agent}))
+        path.write_text(dump_toml(data | {"network": network_table, "agent": agent}))
         return path
 
 

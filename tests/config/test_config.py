@@ -2,9 +2,10 @@ import tomllib
 
 import pytest
 
-from firstfault.config.cluster import Config, dump_config, load_config
+from firstfault.config.cluster import Config, load_config
 from firstfault.config.job import load_job
 from firstfault.config.loading import ConfigError, validate
+from firstfault.config.writing import dump_toml
 from firstfault.job.spec import Job, Timing
 
 TEXT = """\
@@ -128,4 +129,4 @@ def test_what_is_written_reads_back():
         "coordinator": [{"name": "c0"}, {"name": "c1"}],
         "network": {"addresses": {"h.0": "a:1"}},
     }
-    assert tomllib.loads(dump_config(data)) == data
+    assert tomllib.loads(dump_toml(data)) == data

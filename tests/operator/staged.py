@@ -13,7 +13,8 @@ from msgspec.structs import replace
 from firstfault.api.server import serve
 from firstfault.attribution import bundle
 from firstfault.cli.main import main
-from firstfault.config.cluster import dump_config, load_config
+from firstfault.config.cluster import load_config
+from firstfault.config.writing import dump_toml
 from firstfault.coordinator.calls import Status
 from firstfault.decider.live import Live
 from firstfault.ledger.status import Standing, describe
@@ -112,7 +113,7 @@ def serving(folder, ledger, *, secure=False, **tables):
         if secure:
             write_credentials(folder / "credentials", {"c0": "127.0.0.1"}, ["h0"])
             data["credentials"] = "credentials"
-        (folder / "firstfault.toml").write_text(dump_config(data))
+        (folder / "firstfault.toml").write_text(dump_toml(data))
         config = load_config(folder / "firstfault.toml")
         running = []
 

@@ -6,7 +6,7 @@ import sys
 import psutil
 import pytest
 
-from firstfault.config.cluster import dump_config
+from firstfault.config.writing import dump_toml
 from firstfault.run import local
 from tests.run.conftest import until
 
@@ -25,7 +25,7 @@ def test_an_agent_that_is_ended_leaves_its_rank_training(run, tmp_path):
     job = {"dp": 2, "ranks_per_host": 1, "hosts": ["h0", "h1"], "spares": [], "elastic": False}
     tables = local.tables(job, None, {"kernel_log": "kern.log"})
     timing = {"step_s": 0.5, "collective_timeout_s": 3.0, "resync_s": 300.0}
-    config.write_text(dump_config(tables | {"timing": timing}))
+    config.write_text(dump_toml(tables | {"timing": timing}))
     command = [
         sys.executable,
         "-m",

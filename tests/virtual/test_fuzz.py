@@ -4,8 +4,8 @@ import pytest
 from click.testing import CliRunner
 
 from firstfault.cli.main import main
-from firstfault.config.cluster import dump_config
 from firstfault.config.loading import validate
+from firstfault.config.writing import dump_toml
 from firstfault.rank.protocol import StepProtocol
 from firstfault.sim.fuzz import modes
 from firstfault.sim.fuzz.trial import shrink, trial
@@ -18,7 +18,7 @@ EACH_CLASS_FOUR_TIMES = 4 * len(modes.CLASSES)
 def test_a_drawn_scenario_survives_being_written_as_a_file(mode):
     for seed in range(len(modes.CLASSES)):
         tables = modes.draw(mode, seed).tables
-        assert validate(tomllib.loads(dump_config(tables)), Scenario) == validate(tables, Scenario)
+        assert validate(tomllib.loads(dump_toml(tables)), Scenario) == validate(tables, Scenario)
 
 
 def test_a_fixed_batch_of_each_class_gets_the_exact_answer():

@@ -11,7 +11,8 @@ import uvloop
 
 from firstfault.agent.host import HostAgent
 from firstfault.agent.launch import Subprocesses
-from firstfault.agent.setup import CONFIG_VARIABLE, Paths, host_name
+from firstfault.agent.setup import Paths, host_name
+from firstfault.config import CONFIG_VARIABLE
 from firstfault.config.cluster import load_config
 from firstfault.logs.classify import warm
 

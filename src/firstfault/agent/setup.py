@@ -20,7 +20,6 @@ from firstfault.job.hostlist import is_host_name
 from firstfault.wire.connection import Gate
 
 SHARED_MEMORY = Path("/dev/shm")
-CONFIG_VARIABLE = "FIRSTFAULT_CONFIG"  # tells a rank where the cluster's file is
 
 _log = structlog.get_logger()
 

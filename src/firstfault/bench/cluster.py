@@ -12,7 +12,8 @@ from typing import Any, Self
 
 import psutil
 
-from firstfault.config.cluster import dump_config, load_config
+from firstfault.config.cluster import load_config
+from firstfault.config.writing import dump_toml
 from firstfault.wire.credentials import write_credentials
 
 
@@ -39,7 +40,7 @@ class LocalCluster:
             for index in range(coordinators)
         ]
         data = {"credentials": "credentials", "coordinator": listed, **(tables or {})}
-        self.path.write_text(dump_config(data))
+        self.path.write_text(dump_toml(data))
         self.config = load_config(self.path)
         addresses = {table.name: table.host for table in self.config.coordinators}
         write_credentials(folder / "credentials", addresses, hosts)

@@ -10,8 +10,8 @@ import click
 from firstfault.bench.spread import spread_ms
 from firstfault.cli.options import EXISTING_FILE, FOLDER, plain_errors
 from firstfault.cli.sim.narrator import conclude
-from firstfault.config.cluster import dump_config
 from firstfault.config.loading import read_toml, validate
+from firstfault.config.writing import dump_toml
 from firstfault.sim import benchmark as bench
 from firstfault.sim import history, outcome
 from firstfault.sim.processes import layout, run
@@ -87,7 +87,7 @@ def job(
         tables = bench.with_faults(base, kinds, each, lose, seed)
         scenario = validate(tables, Scenario)
         if write:
-            write.write_text(dump_config(tables))
+            write.write_text(dump_toml(tables))
             return
         click.echo(f"{len(kinds) * each} faults over {scenario.duration_s:.0f} s; seed {seed}")
         with tempfile.TemporaryDirectory(prefix="firstfault-bench-", dir=".") as scratch:

@@ -17,8 +17,9 @@ import click
 import msgspec
 
 from firstfault.api.errors import Rejected, Unreachable
-from firstfault.cli.options import CONFIG_VARIABLE, DEFAULT_CONFIG, EXISTING_FOLDER
+from firstfault.cli.options import DEFAULT_CONFIG, EXISTING_FOLDER
 from firstfault.cli.render import inert
+from firstfault.config import CONFIG_VARIABLE
 from firstfault.job import hostlist
 
 if TYPE_CHECKING:

@@ -61,8 +61,9 @@ def init(out: Path, add_hosts: tuple[str, ...], **options: Any) -> None:
     firstfault init --hosts 'gpu[0001-3072]' --spares 'gpu[3073-3104]' \\
         --coordinators 'mgmt[1-5]' --tp 8 --pp 16 --elastic -- python train.py
     """
-    from firstfault.config.cluster import Config, dump_config, load_config
+    from firstfault.config.cluster import Config, load_config
     from firstfault.config.loading import validate
+    from firstfault.config.writing import dump_toml
 
     path, context = out / DEFAULT_CONFIG, click.get_current_context()
     given = any(
@@ -86,7 +87,7 @@ def init(out: Path, add_hosts: tuple[str, ...], **options: Any) -> None:
         config = validate(data, Config, "the configuration that these options give", out)
         _certify(config, more_hosts)
         with path.open("x", encoding="utf-8") as file:
-            file.write(dump_config(data))
+            file.write(dump_toml(data))
     except (OSError, ValueError) as error:
         raise Failure(error) from error
     _say_what_is_next(path, config)

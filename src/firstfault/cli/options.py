@@ -1,4 +1,4 @@
-"""What commands of every kind share. An agent imports it too, so it loads nothing but click."""
+"""What commands of every kind share. An agent imports it too, so it loads little but click."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -6,8 +6,9 @@ from pathlib import Path
 
 import click
 
+from firstfault.config import CONFIG_VARIABLE
+
 DEFAULT_CONFIG = Path("firstfault.toml")
-CONFIG_VARIABLE = "FIRSTFAULT_CONFIG"
 
 EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 EXISTING_FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)

@@ -13,15 +13,17 @@ from typing import Any
 import click
 import uvloop
 
-from firstfault.agent.setup import CONFIG_VARIABLE, Paths, host_name
+from firstfault.agent.setup import Paths, host_name
 from firstfault.api.errors import Rejected, Unreachable
 from firstfault.cli.connect import connect
 from firstfault.cli.console import Console
 from firstfault.cli.logfmt import log_to_stderr
 from firstfault.cli.options import DEFAULT_CONFIG, plain_errors
 from firstfault.cli.torchrun import Flags, torchrun_options
-from firstfault.config.cluster import Config, dump_config, load_config
+from firstfault.config import CONFIG_VARIABLE
+from firstfault.config.cluster import Config, load_config
 from firstfault.config.loading import validate
+from firstfault.config.writing import dump_toml
 from firstfault.run import local
 from firstfault.run.session import Member, Session, Terms
 
@@ -170,7 +172,7 @@ def _own_cluster(flags: Flags, options: Options, stack: ExitStack) -> tuple[Path
         flags.log_dir.mkdir(parents=True, exist_ok=True)
     folder = Path(tempfile.mkdtemp(prefix="firstfault-", dir=flags.log_dir)).absolute()
     path, log = folder / DEFAULT_CONFIG, folder / "coordinator.log"
-    path.write_text(dump_config(data), "utf-8")
+    path.write_text(dump_toml(data), "utf-8")
     hosts, spares = data["job"]["hosts"], data["job"]["spares"]
     terms = Terms(lasting=False, shutdown_s=flags.shutdown_timeout)
     if node:

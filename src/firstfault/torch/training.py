@@ -11,7 +11,7 @@ from types import TracebackType
 from firstfault.agent.client import RankClient
 from firstfault.agent.contract import METRIC_PREFIX
 from firstfault.agent.seat import Seat
-from firstfault.agent.setup import CONFIG_VARIABLE
+from firstfault.config import CONFIG_VARIABLE
 from firstfault.config.cluster import load_config
 from firstfault.job.view import Checkpoint, View
 from firstfault.rank.agreement import Ballot

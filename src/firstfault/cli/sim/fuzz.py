@@ -15,7 +15,7 @@ from rich.progress import MofNCompleteColumn, Progress
 from rich.table import Table
 
 from firstfault.cli.options import FOLDER
-from firstfault.config.cluster import dump_config
+from firstfault.config.writing import dump_toml
 from firstfault.sim.fuzz import modes, report
 from firstfault.sim.fuzz.draft import Tables
 from firstfault.sim.fuzz.trial import Result, shrink, trial
@@ -99,7 +99,7 @@ def _list(failures: list[Result]) -> None:
 
 def _scenario_file(tables: Tables, result: Result) -> str:
     remarks = "".join(f"# {line}\n" for text in result.violations for line in text.splitlines())
-    return remarks + dump_config(tables)
+    return remarks + dump_toml(tables)
 
 
 def _print_accuracy(results: list[Result]) -> None:

@@ -17,7 +17,8 @@ from typing import Self
 from msgspec.structs import replace
 
 from firstfault.agent.setup import SHARED_MEMORY
-from firstfault.config.cluster import dump_config, load_config
+from firstfault.config.cluster import load_config
+from firstfault.config.writing import dump_toml
 from firstfault.coordinator.process import allow_many_files, run_coordinator
 from firstfault.logs.classify import classify
 from firstfault.sim import faults, lines
@@ -59,7 +60,7 @@ class Share:
         self.finished = asyncio.Event()
         self.upward: Callable[[control.Cue | control.Done], None] = _ignore
         self.config_path = folder / CONFIG_NAME
-        self.config_path.write_text(dump_config(layout.config(credentials)))
+        self.config_path.write_text(dump_toml(layout.config(credentials)))
         self.config = load_config(self.config_path)
         self._sink = sink
         self._physics = Physics(self.scenario)
