@@ -5,6 +5,6 @@ run, torchrun, console             launch a PyTorch script
 read, screens, operate             ask a cluster, and tell it
 replay, analyze                    verdicts with no cluster
 sim/                               simulated jobs
-bench, bench_job, bench_rules      measurements
+bench/                             measurements
 options, connect, render, logfmt   what they share
 """

@@ -34,7 +34,7 @@ COMMANDS = {
     "analyze": ("analyze", "Find the root in collected logs or Flight Recorder dumps."),
     "classify": ("analyze", "Show how each line of standard input is read."),
     "sim": ("sim.scenarios", "Run or fuzz simulated jobs."),
-    "bench": ("bench", "Measure the main job, ingest and the rules."),
+    "bench": ("bench.group", "Measure the main job, ingest and the rules."),
 }
 
 

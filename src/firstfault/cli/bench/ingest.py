@@ -1,4 +1,4 @@
-"""`firstfault bench`."""
+"""`firstfault bench ingest`."""
 
 import os
 import secrets
@@ -11,8 +11,6 @@ import click
 from firstfault.bench import ingest as ingest_bench
 from firstfault.bench.spread import spread_ms
 from firstfault.bench.traffic import Traffic
-from firstfault.cli.bench_job import job
-from firstfault.cli.bench_rules import rules
 from firstfault.config.cluster import DEFAULT_GATEWAYS, MAX_GATEWAYS
 from firstfault.sim.sample import storm_lines
 
@@ -28,16 +26,7 @@ _DELAYS = {
 }
 
 
-@click.group()
-def bench() -> None:
-    """Measure the main job, ingest and the rules. Every run checks its answers."""
-
-
-bench.add_command(job)
-bench.add_command(rules)
-
-
-@bench.command()
+@click.command()
 @click.option("--hosts", type=click.IntRange(16, 32_768), default=3072, show_default=True)
 @click.option("--coordinators", type=click.Choice(["1", "3", "5"]), default="5", show_default=True)
 @click.option(

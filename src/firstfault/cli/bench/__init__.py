@@ -1,0 +1,1 @@
+"""`firstfault bench`: `group` gathers its three commands."""
