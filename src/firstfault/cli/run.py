@@ -25,7 +25,7 @@ from firstfault.config.cluster import Config, load_config
 from firstfault.config.loading import validate
 from firstfault.config.writing import dump_toml
 from firstfault.run import local
-from firstfault.run.session import Member, Session, Terms
+from firstfault.run.session import LocalHost, Session, Terms
 
 NCCL_TIMEOUT_S = 600.0  # PyTorch's default
 LONGEST_START_S = 7 * 86_400.0
@@ -106,12 +106,12 @@ def run(script: str, arguments: tuple[str, ...], **given: Any) -> None:
             )
         console.ranks_per_host = config.job.ranks_per_host if config.job else 1
         environment = _environment(config, path, flags)
-        members = [
-            Member.of(config, host, _paths(config, host, options), command, environment, console)
+        played = [
+            LocalHost.of(config, host, _paths(config, host, options), command, environment, console)
             for host in hosts
         ]
         try:
-            status = uvloop.run(Session(members, connect(path, (), None), console, terms).run())
+            status = uvloop.run(Session(played, connect(path, (), None), console, terms).run())
         except (Rejected, Unreachable) as error:
             raise click.ClickException(str(error)) from error
     sys.exit(status)

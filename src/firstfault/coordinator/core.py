@@ -89,7 +89,6 @@ class CoordinatorCore:
         self.lives: Lives = {}
         self.caught_up = False
         self.decider = Decider(name, coordinators, job, now)
-        self.decider.active = False
         self._witness = Witness()
         self._recovery: records.Entry | None = None  # an operator's `recover`, until recorded
         self._applied = 0

@@ -37,7 +37,7 @@ class Console(Protocol):
 
 
 @dataclass(frozen=True)
-class Member:
+class LocalHost:
     agent: HostAgent
     launcher: Subprocesses
     paths: Paths
@@ -51,7 +51,7 @@ class Member:
         command: Sequence[str],
         environment: Mapping[str, str],
         console: Console,
-    ) -> "Member":
+    ) -> "LocalHost":
         launcher = Subprocesses(config, command, environment)
         agent = HostAgent(config, host, paths, launcher, seams=Seams(echo=console.echo))
         return cls(agent, launcher, paths)
@@ -67,9 +67,9 @@ class Terms:
 
 class Session:
     def __init__(
-        self, members: Sequence[Member], client: Client, console: Console, terms: Terms
+        self, hosts: Sequence[LocalHost], client: Client, console: Console, terms: Terms
     ) -> None:
-        self._members, self._client, self._console, self._terms = members, client, console, terms
+        self._hosts, self._client, self._console, self._terms = hosts, client, console, terms
         self._state = JobState()
         self._signal = 0
         self._started_at_s = time.monotonic()
@@ -84,9 +84,9 @@ class Session:
         warm()
         started = []
         try:
-            for member in self._members:
-                await member.agent.start()
-                started.append(member)
+            for host in self._hosts:
+                await host.agent.start()
+                started.append(host)
             status = await self._follow()
             if self._terms.serves_others or self._state.ended == "stopped":
                 await asyncio.sleep(LINGER_S)
@@ -95,8 +95,8 @@ class Session:
             await self._clear(started)
 
     def _interrupt(self, number: int) -> None:
-        for member in self._members:
-            member.launcher.shut_down(signal.SIGKILL if self._signal else signal.SIGTERM)
+        for host in self._hosts:
+            host.launcher.shut_down(signal.SIGKILL if self._signal else signal.SIGTERM)
         self._signal = number
 
     async def _follow(self) -> int:
@@ -104,7 +104,7 @@ class Session:
             reachable = await self._read()
             if (status := self._status(reachable)) is not None:
                 return status
-        await self._until_idle(self._members, self._terms.shutdown_s)
+        await self._until_idle(self._hosts, self._terms.shutdown_s)
         await self._read()
         return 128 + self._signal
 
@@ -149,17 +149,17 @@ class Session:
 
     def _lost(self) -> bool:
         """A healthy job trains on without a coordinator, so only an idle host stops waiting."""
-        return all(member.agent.idle for member in self._members)
+        return all(host.agent.idle for host in self._hosts)
 
-    async def _until_idle(self, members: Sequence[Member], timeout_s: float) -> None:
+    async def _until_idle(self, hosts: Sequence[LocalHost], timeout_s: float) -> None:
         deadline_s = time.monotonic() + timeout_s
-        while time.monotonic() < deadline_s and any(m.launcher.running for m in members):
+        while time.monotonic() < deadline_s and any(host.launcher.running for host in hosts):
             await asyncio.sleep(0.02)
 
-    async def _clear(self, members: Sequence[Member]) -> None:
-        for member in members:
-            member.launcher.shut_down(signal.SIGKILL)
-        await self._until_idle(members, KILL_WAIT_S)
-        for member in members:
-            member.agent.close()
-            shutil.rmtree(member.paths.run, ignore_errors=True)
+    async def _clear(self, hosts: Sequence[LocalHost]) -> None:
+        for host in hosts:
+            host.launcher.shut_down(signal.SIGKILL)
+        await self._until_idle(hosts, KILL_WAIT_S)
+        for host in hosts:
+            host.agent.close()
+            shutil.rmtree(host.paths.run, ignore_errors=True)
