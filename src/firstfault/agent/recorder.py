@@ -1,6 +1,7 @@
 """Numbers and stamps events, and seals them into batches.
 
-- An event with a snapshot is sealed at once, unless held. Any other waits for company, for under 100 ms.
+- An event with a snapshot is sealed at once, unless held. Any other waits for company, for
+  under 100 ms.
 - A bulk batch stays open, for up to a second, while an earlier one is unacknowledged. Coordinators
   pay per batch, so the busier they are, the fewer they get.
 - A batch holds one epoch's events.

@@ -1,1 +1,12 @@
-"""What operators use: the HTTP API and its client, the page, metrics and hooks."""
+"""What operators use: the HTTP API and its client, the page, metrics and hooks.
+
+models, errors, words        what is asked and answered
+server, guard, app, schema   a request's way in
+service, posting             the link to the coordinator, for all that changes something
+reports, history             every read, from a copy of the ledger
+status, hosts, incidents     the answers
+ordering, trace              an incident's evidence, laid out in time
+page/, metrics, hooks        the other ways to hear of it
+client, transport, tokens    the caller's side
+archive                      the same reads, from a data directory
+"""

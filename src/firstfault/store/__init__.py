@@ -1,1 +1,7 @@
-"""The evidence store: a grow-only set of batches, on disk at every coordinator."""
+"""The evidence store: a grow-only set of batches, on disk at every coordinator.
+
+core, messages, holdings   one lane, as a pure core
+gaps, repair               fetching from peers what is missing
+segments, logfile, disk    the files
+reader                     queries, with or without a coordinator
+"""
