@@ -53,10 +53,11 @@ class Seats:
     def progress(self, rank: int, generation: int) -> Progress | None:
         held = self._held.get((rank, generation))
         found = held.board.read() if held else None
-        if held and found and found.pending and self._is_stopped(held.seat, found):
-            # Whatever it last published, a stopped process is not waiting for its peers.
+        excused = found and (found.pending or found.allowed_s)
+        if held and found and excused and self._is_stopped(held.seat, found):
+            # Whatever it last published, a stopped process is neither waiting nor working.
             entered = max(0, found.enqueued - len(found.pending))
-            return replace(found, pending=(), enqueued=entered, awaits=())
+            return replace(found, pending=(), enqueued=entered, awaits=(), allowed_s=0.0)
         return found
 
     def _is_stopped(self, seat: Seat, progress: Progress) -> bool:
