@@ -3,42 +3,6 @@
 This is the only code that knows both what was injected and what the system concluded.
 """
 
-from firstfault.sim.checker import evidence, expectations, plans, state, verdicts
-from firstfault.sim.checker.run import Run
-from firstfault.sim.history import History, Trouble
-from firstfault.sim.scenario import Scenario
+from firstfault.sim.checker.checks import check, violations
 
-MAX_VIOLATIONS_PER_CHECK = 10  # one bug can break a check for every rank
-
-_CHECKS = {
-    "durability": evidence.acknowledged_events_survive,
-    "traffic": evidence.enough_traffic,
-    "blame": verdicts.no_innocent_host,
-    "causality": verdicts.no_cause_after_its_symptom,
-    "replay": verdicts.replay_is_identical,
-    "ledger": plans.one_history,
-    "epochs": plans.one_plan_for_each_failure,
-    "scope": plans.only_dependents_are_touched,
-    "restarts": plans.no_survivor_restarts,
-    "quorum": plans.nothing_without_a_quorum,
-    "fencing": state.old_epochs_are_fenced,
-    "state": state.states_match_recomputation,
-    "triggers": expectations.every_trigger_fired,
-    "expect": expectations.expectations_hold,
-}
-
-
-def check(scenario: Scenario, history: History) -> list[str]:
-    """Every violation, each beginning with the name of the check that found it."""
-    return violations(Run(scenario, history))
-
-
-def violations(run: Run) -> list[str]:
-    found = {name: list(dict.fromkeys(each(run))) for name, each in _CHECKS.items()}
-    found["trouble"] = list(dict.fromkeys(seen.text for seen in run.history.of(Trouble)))
-    lines = []
-    for name, texts in found.items():
-        lines += [f"{name}: {text}" for text in texts[:MAX_VIOLATIONS_PER_CHECK]]
-        if len(texts) > MAX_VIOLATIONS_PER_CHECK:
-            lines.append(f"{name}: and {len(texts) - MAX_VIOLATIONS_PER_CHECK:,} more")
-    return lines
+__all__ = ["check", "violations"]
