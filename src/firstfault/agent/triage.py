@@ -5,6 +5,9 @@ the first line of each kind in a view, the first symptom with a snapshot. All el
 so are the lines of a fenced rank or an earlier epoch, and the symptoms of an untroubled rank.
 In a large job, first symptoms are spread out. Only the fatal record is exempt from the
 limit on urgent lines, so no flood can queue ahead of it.
+
+A job may print any text, a sample of its training data for one. So in a rank's log, what only
+the kernel or a GPU monitor could know is a quotation, and no fault.
 """
 
 from collections.abc import Callable, Sequence
@@ -22,6 +25,9 @@ from firstfault.logs.classify import Reading
 
 MAX_URGENT_LINES_PER_S = 16
 KILL_RECORD_S = 5.0  # how long the kernel's record of a kill may precede the exit
+_HOST_LOG_KINDS = frozenset(
+    {"gpu_off_bus", "gpu_fault", "pcie_fatal", "host_memory_error", "mce_fatal", "kernel_panic"}
+)
 
 
 class Triage:
@@ -104,6 +110,8 @@ class Triage:
         """Whether the line changed what is known of this host, and so has been recorded."""
         if reading.fields.get("host", self._host) != self._host:
             return False
+        if rank >= 0 and _is_quoted(reading):
+            return False
         fault = None
         if reading.kind in ("port_down", "port_up"):
             if not self._port_changed(reading, now.mono_s):
@@ -153,3 +161,7 @@ class Triage:
             self._allowance, self._allowance_at_s = MAX_URGENT_LINES_PER_S, now.mono_s
         self._allowance -= 1
         return self._allowance >= 0 and not self._recorder.urgent_is_full
+
+
+def _is_quoted(reading: Reading) -> bool:
+    return reading.kind in _HOST_LOG_KINDS or "xid" in reading.fields or "sxid" in reading.fields
