@@ -64,7 +64,8 @@ class Trial:
             self.spawn(
                 sys.executable, "-m", "firstfault", "run", "--elastic", "--spares=1",
                 f"--local-hosts={REPLICAS}", f"--collective-timeout={timeout_s}",
-                "--step-time=0.06", *["--sit-out"] * self.options.sit_out, "--log-dir", self.folder,
+                "--step-time=0.06", "--sit-out" if self.options.sit_out else "--no-sit-out",
+                "--log-dir", self.folder,
                 WORKER, "firstfault", self.folder, COMPUTE_S,
             )  # fmt: skip
             return

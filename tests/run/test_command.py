@@ -2,12 +2,15 @@
 
 import json
 import signal
+import ssl
 from pathlib import Path
 
+import httpx
 import pytest
 from click.testing import CliRunner
 
 from firstfault.cli.main import main
+from firstfault.config.cluster import load_config
 from tests.run.conftest import until
 
 
@@ -60,6 +63,18 @@ def test_a_script_that_always_fails_is_restarted_as_often_as_asked(run, tmp_path
     assert job.wait() == 1
     assert job.output.count("trying") == 2
     assert "giving up" in job.output
+
+
+@pytest.mark.processes
+def test_a_local_program_without_the_runs_token_is_refused(run, tmp_path):
+    job = run(script(tmp_path, "import time\nprint('training')\ntime.sleep(600)"))
+    until(lambda: "training" in job.output and job.records())
+    config = load_config(next(job.folder.glob("*/firstfault.toml")))
+    trust = ssl.create_default_context(cafile=config.credentials / "ca.pem")
+
+    url = f"https://{config.coordinators[0].api_address}/v1/status"
+    assert httpx.get(url, verify=trust, trust_env=False).status_code == 401
+    assert config.credentials.parent.stat().st_mode & 0o077 == 0
 
 
 @pytest.mark.processes

@@ -24,8 +24,10 @@ from firstfault.config import CONFIG_VARIABLE
 from firstfault.config.cluster import Config, load_config
 from firstfault.config.loading import validate
 from firstfault.config.writing import dump_toml
+from firstfault.job.spec import Policy
 from firstfault.run import local
 from firstfault.run.session import LocalHost, Session, Terms
+from firstfault.wire.credentials import write_credentials
 
 NCCL_TIMEOUT_S = 600.0  # PyTorch's default
 LONGEST_START_S = 7 * 86_400.0
@@ -70,7 +72,11 @@ _seconds = click.FloatRange(0, LONGEST_START_S, min_open=True)
     default=1800.0,
     help="Seconds that a rank may take to reach its first operation.",
 )
-@click.option("--sit-out", is_flag=True, help="With --elastic: train on without a stalled replica.")
+@click.option(
+    "--sit-out/--no-sit-out",
+    default=Policy().sit_out,
+    help="With --elastic: train on without a stalled replica.",
+)
 @click.option(
     "--local-hosts",
     type=click.IntRange(1, 256),
@@ -172,8 +178,13 @@ def _own_cluster(flags: Flags, options: Options, stack: ExitStack) -> tuple[Path
         flags.log_dir.mkdir(parents=True, exist_ok=True)
     folder = Path(tempfile.mkdtemp(prefix="firstfault-", dir=flags.log_dir)).absolute()
     path, log = folder / DEFAULT_CONFIG, folder / "coordinator.log"
-    path.write_text(dump_toml(data), "utf-8")
     hosts, spares = data["job"]["hosts"], data["job"]["spares"]
+    if nodes == 1:
+        # Other users can reach loopback too. Several commands share no folder to keep a secret in.
+        data["credentials"] = "credentials"
+        addresses = {table["name"]: local.LOOPBACK for table in data["coordinator"]}
+        write_credentials(folder / "credentials", addresses, [*hosts, *spares])
+    path.write_text(dump_toml(data), "utf-8")
     terms = Terms(lasting=False, shutdown_s=flags.shutdown_timeout)
     if node:
         return path, [hosts[node]], terms

@@ -2,7 +2,7 @@
 
 A rank listens on its host's training address, at the probe port plus its local rank, so a view is
 all that a rank needs to find any other. There is no store or leader whose loss would matter.
-Connections are the cluster's usual ones: mutual TLS beyond loopback.
+Connections are the cluster's usual ones: mutual TLS, given credentials.
 """
 
 import asyncio
