@@ -8,7 +8,7 @@ from msgspec import Struct
 from firstfault.attribution.verdict import Outcome
 from firstfault.evidence.batch import pack, unpack
 from firstfault.evidence.events import Event
-from firstfault.job.spec import Job
+from firstfault.job.spec import MAX_RANKS, Job
 from firstfault.job.view import View
 
 FORMAT = 1
@@ -75,9 +75,17 @@ def decode(data: bytes) -> Bundle:
         found = msgspec.msgpack.decode(raw, type=_Header).format
         if found != FORMAT:
             raise ValueError(f"it has bundle format {found}, and this release reads {FORMAT}")
-        return msgspec.msgpack.decode(raw, type=Bundle)
-    except msgspec.DecodeError as error:
+        bundle = msgspec.msgpack.decode(raw, type=Bundle)
+    except (msgspec.DecodeError, RecursionError) as error:
         raise ValueError(f"it is not an evidence bundle ({error})") from error
+    if not bundle.views or not _is_possible(bundle.job):
+        raise ValueError("it has no view, or a job that could not run")
+    return bundle
+
+
+def _is_possible(job: Job) -> bool:
+    sizes = (job.tp, job.cp, job.pp, job.dp, job.ep, job.shard, job.hosts_per_rack)
+    return min(sizes) >= 1 and job.ranks <= min(MAX_RANKS, len(job.hosts) * job.ranks_per_host)
 
 
 def digest(data: bytes) -> str:

@@ -5,12 +5,9 @@ from pathlib import Path
 import click
 
 from firstfault.cli.logfmt import log_to_stderr
-from firstfault.cli.options import cluster_file_option
+from firstfault.cli.options import cluster_file_option, plain_errors
 from firstfault.config.cluster import load_config
-from firstfault.config.loading import ConfigError
 from firstfault.coordinator.process import CoordinatorError, run_coordinator
-from firstfault.store.logfile import WrongFormat
-from firstfault.wire.tls import CredentialsError
 
 
 @click.command()
@@ -22,12 +19,10 @@ def coordinator(path: Path, name: str | None) -> None:
     A new cluster decides nothing until all of its coordinators have started.
     """
     log_to_stderr()
-    try:
+    with plain_errors(CoordinatorError):
         config = load_config(path)
         if name is None and len(config.names) == 1:
             name = config.names[0]
         if name is None or name not in config.names:
             raise click.UsageError(f"--name must be one of {', '.join(config.names)}")
         run_coordinator(config, name)
-    except (ConfigError, CoordinatorError, CredentialsError, WrongFormat, OSError) as error:
-        raise click.ClickException(str(error)) from error

@@ -13,9 +13,8 @@ from pydantic import Field
 
 from firstfault.config.loading import Hostlist, Name, Table, read_toml, validate
 from firstfault.job import hostlist
-from firstfault.job.spec import CAUTIOUS_TIMING, Job, Layout, Policy, Timing
+from firstfault.job.spec import CAUTIOUS_TIMING, MAX_RANKS, Job, Layout, Policy, Timing
 
-MAX_RANKS = 1 << 21
 MAX_SECONDS = 7 * 86_400
 
 Count = Annotated[int, Field(ge=1, le=MAX_RANKS)]

@@ -6,6 +6,7 @@ from msgspec import Struct, field
 
 Layout = Literal["replica_major", "stage_major"]
 
+MAX_RANKS = 1 << 21
 MAX_STALL_LIMIT_S = 50.0  # leaves room for a verdict within a minute
 
 
