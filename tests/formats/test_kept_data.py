@@ -1,0 +1,108 @@
+"""Every data directory in tests/fixtures/ was written by some release, and must still open."""
+
+import json
+import shutil
+import subprocess
+import sys
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from firstfault.agent.spool import Spool
+from firstfault.api.archive import Archive
+from firstfault.attribution import bundle as bundles
+from firstfault.bench.cluster import LocalCluster
+from firstfault.cli.main import main
+from firstfault.coordinator.core import CoordinatorCore
+from firstfault.coordinator.machine import Machine
+from firstfault.coordinator.server import LEDGER_FILE, LEDGER_KIND
+from firstfault.evidence.batch import unseal
+from firstfault.store.logfile import LogFile, scan
+from firstfault.store.segments import KIND, URGENT_FOLDER, Segments, bulk_folder
+
+FIXTURES = Path(__file__).parents[1] / "fixtures"
+KEPT = sorted(path.name for path in FIXTURES.glob("data-*"))
+
+
+@pytest.fixture(params=KEPT)
+def kept(request, tmp_path):
+    """A copy, since opening a log may write to it."""
+    return shutil.copytree(FIXTURES / request.param, tmp_path / "kept")
+
+
+def expected(kept):
+    return json.loads((kept / "expected.json").read_text())
+
+
+def firstfault(*arguments):
+    result = CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.stdout
+
+
+def test_there_is_one_to_open():
+    assert KEPT
+
+
+def test_a_coordinator_opens_all_of_it(kept):
+    data, batches = kept / "coordinator", {}
+    assert {scan(path, KIND).damage for path in data.glob("*/*.log")} == {"none"}
+    for name in (URGENT_FOLDER, bulk_folder(0)):
+        with closing(Segments(data / name, 1 << 20, 1 << 30, 3600)) as segments:
+            batches[name] = list(segments.recover())
+    events = [event for lane in batches.values() for batch in lane for event in unseal(batch)]
+    assert len(events) == expected(kept)["events"]
+
+    with closing(LogFile(data / LEDGER_FILE, LEDGER_KIND)) as log:
+        assert log.damage == "none"
+        stored = {"log": log.take_recovered(), "urgent": batches[URGENT_FOLDER]}
+    core = CoordinatorCore("c0", ("c0",), None, Machine().now(), nonce=1, **stored)
+    assert core.decider.state.slot == expected(kept)["entries"]
+
+
+def test_an_agent_opens_its_folder(kept):
+    with closing(Spool(kept / "agent")) as spool:
+        assert spool.memory() is not None
+        assert spool.bookmarks is not None
+
+
+def test_incidents_and_events_are_listed(kept):
+    source = ("--data-dir", kept / "coordinator", "--json")
+    incidents = json.loads(firstfault("incidents", *source))
+    assert [incident["hosts"] for incident in incidents] == expected(kept)["roots"]
+    assert len(firstfault("events", "--limit=0", *source).splitlines()) == expected(kept)["events"]
+
+
+def test_each_verdict_is_explained_and_replays_byte_for_byte(kept):
+    source = ("--data-dir", kept / "coordinator")
+    for number, roots in enumerate(expected(kept)["roots"], 1):
+        assert f"attributed {roots[0]}" in firstfault("explain", number, *source)
+        firstfault("export", number, "--out", out := kept / f"incident-{number}", *source)
+        assert firstfault("replay", out, "--json") == (out / "verdict.json").read_text()
+
+
+@pytest.mark.parametrize("shape", [{"tp": 0}, {"dp": 1 << 62}, {"hosts": ("h0",)}])
+def test_a_bundle_of_an_impossible_job_is_refused(kept, shape):
+    sound = bundles.decode(Archive(kept / "coordinator").bundle(1))
+    (path := kept / "bad").write_bytes(
+        bundles.encode(replace(sound, job=replace(sound.job, **shape)))
+    )
+    result = CliRunner().invoke(main, ["replay", str(path)], catch_exceptions=False)
+    assert result.exit_code == 1 and "could not run" in result.output
+
+
+@pytest.mark.processes
+def test_a_ledger_of_a_later_format_is_refused_in_a_line_and_left_alone(tmp_path):
+    with LocalCluster(tmp_path, 1, 1, []) as cluster:
+        path = cluster.config.coordinator("c0").data / LEDGER_FILE
+        with closing(LogFile(path, LEDGER_KIND)) as log:
+            log.append([b"\x63 from a later release"])
+        before = path.read_bytes()
+        command = [sys.executable, "-m", "firstfault", "coordinator", "--config", cluster.path]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode == 1
+    assert "has format 99" in result.stderr and "Traceback" not in result.stderr
+    assert path.read_bytes() == before
