@@ -36,3 +36,14 @@ def test_a_refill_does_not_move_a_host_from_under_a_replica_that_it_leaves_runni
         expect={"final_replicas": 3},
     )
     assert outcome_of(scenario).violations == []
+
+
+def test_a_one_host_replica_that_hangs_while_it_heals_is_not_restarted_for_ever():
+    scenario = scene(
+        fault("gpu_fatal", "h1"),
+        fault("gpu_hang", "holder:h1", on="resync", of="gpu_fatal"),
+        job={"tp": 2, "pp": 1, "dp": 4, "ranks_per_host": 2, "spares": 2},
+        duration_s=30,
+        expect={"plans": [2, 2], "final_replicas": 4},
+    )
+    assert outcome_of(scenario).violations == []

@@ -156,6 +156,9 @@ def _stuck_alike(case: Case, stuck: list[Position]) -> None:
     first, host = overdue[0], facts.host(overdue[0].rank)
     text = f"rank {first.rank} waits on nobody at step {first.step}, and no twin got further"
     healing_only = all(map(facts.is_healing, hosts))
+    if healing_only and len(hosts) == 1:  # its replica has no other host to compare it with
+        case.claim(_hung(case, host, overdue, []))
+        return
     case.claim(
         Claim(
             rule="healing_stalled" if healing_only else "stuck_alike",

@@ -42,6 +42,8 @@ def compare_with_twins(
     mostly_alike = len(twins) > 2 * len(others)
     if by_peers:  # ranks that share a host may share its trouble, so they prove nothing
         mostly_alike &= not others or any(t in alike and facts.host(t) != host_here for t in twins)
+    others = [twin for twin in others if not _joins(case, facts.positions[twin])]
+    mostly_alike |= not others and not by_peers  # no twin is left to show otherwise
     all_held, all_blocked, moving = True, True, None
     for twin in others:
         theirs = facts.positions[twin]
@@ -52,8 +54,6 @@ def compare_with_twins(
             if facts.held(theirs) or theirs.state == "ready":
                 return Twins(True, mostly_alike, False, links, settled=True)
             moving = moving or Twins(True, mostly_alike, False, links)
-        if theirs and _joins(case, theirs):
-            continue
         # A crashed twin whose record is still on its way may turn out to be alike.
         all_held &= bool(theirs and facts.held(theirs) and theirs.state != "crashed")
         all_blocked &= bool(theirs and (theirs.pending or theirs.state == "failed"))
@@ -65,10 +65,12 @@ def compare_with_twins(
     return Twins(False, mostly_alike, all_held, all_blocked=all_held and all_blocked)
 
 
-def _joins(case: Case, twin: Position) -> bool:
+def _joins(case: Case, twin: Position | None) -> bool:
     """Whether it has yet to get its state from a donor, and so runs other code."""
-    admitted = case.facts.topology.replica(twin.rank) in case.facts.view.admitted
-    return admitted and twin.state in ("loading", "ready")
+    if twin is None or twin.state not in ("loading", "ready"):
+        return False
+    view = case.facts.view
+    return twin.generation > view.lineage or case.facts.topology.replica(twin.rank) in view.admitted
 
 
 def _is_ahead(case: Case, theirs: Position, ours: Position, by_peers: bool) -> bool:

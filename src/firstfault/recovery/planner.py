@@ -99,7 +99,9 @@ class Planner:
             return self._full(trigger, "no_root", reason)
         places = [self._state.places[host] for host in self._roots if host in self._state.places]
         hit = {replica for place in places for replica in self._topology.replicas_at(place)}
-        hit.update(self._topology.replica(r) for f in findings if not f.hosts for r in f.ranks)
+        stalled = [rank for finding in findings if not finding.hosts for rank in finding.ranks]
+        hit.update(map(self._topology.replica, stalled))
+        self._roots.update(self._view.holder(self._job, self._topology.place(r)) for r in stalled)
         replicas = self._topology.closure(hit.difference(self._view.parked))
         if not replicas:
             return None
