@@ -16,6 +16,8 @@ that turned out false. Most showed up less than once in 500 runs, and all but on
 | A symptom belongs to the operation in its snapshot | An abort line is printed on leaving a view, and the snapshot shows the next one | Only a rank that has noticed trouble counts, and never an abort |
 | Someone always waits on a silent host | The only training replica's whole rack went dark | If no training host is heard, the spares' probes are enough |
 | A refill may replace any unreachable host of a parked replica | The host also served a live replica, whose rank then started twice | It stays |
+| If a healing replica's hosts all stall alike, restart it and blame nobody | The replica had one host, which hung, and was restarted in place for ever | One host is named. Several are moved to spares |
+| Twins that will get no further have shown that they do not share an exception | They were still starting, or waiting for their state | Only a twin that waits on another rank counts |
 | A replica that has not healed by its deadline should be planned again | It was sitting out a hang, inside a 600 s time-out | Not while the rules suspect one of its hosts |
 
 One attempted fix is worth recording. The oracle rejected a link "waits for rank 4" when that silent
@@ -23,7 +25,7 @@ rank had in fact done its part. We reworded such links to claim less, and the or
 70 runs in 1,000 for links that claimed nothing. Teaching it the new wording would have weakened it
 for every silent host, so the chain now leaves out a wait that the evidence does not prove.
 
-The independent audit, on real processes, found two that virtual time could not, since both lay in
-the shells: an adopted rank's clean exit read as a kill
+The independent audit, on real processes, found the start-up case of the twins above, and two that
+virtual time could not, since both lay in the shells: an adopted rank's clean exit read as a kill
 ([exit-status-across-restarts.md](exit-status-across-restarts.md)), and a coordinator that called
 itself repaired before it had its bulk evidence back.
