@@ -36,6 +36,13 @@ def test_the_earliest_timestamp_is_cleared(scene):
     assert [(c.host, c.suspected_as) for c in verdict.cleared] == [("h3", "earliest")]
 
 
+def test_a_wait_for_a_dead_rank_is_in_the_chain_before_it_has_settled(scene):
+    scene.fault(2, "device")
+    scene.report(3, recv(2, 3), still_s=0.01)
+    record, waits, _ = scene.verdict().findings[0].chain
+    assert (record.host, waits.rank, waits.on_rank) == ("h2", 3, 2)
+
+
 def test_a_fault_after_a_symptom_is_a_root_that_explains_nothing(scene):
     scene.report(3, recv(2, 3), state="failed", noticed=True, role="symptom")
     scene.fault(2, "device", dp(0), noticed=True)

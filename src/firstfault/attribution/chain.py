@@ -20,6 +20,8 @@ MAX_LINK_CHARS = 400
 def finding(case: Case, claim: Claim) -> Finding:
     case, claim = _before_sitting_out(case, claim)
     behind = case.graph.behind(claim.ends, claim.sinks) if claim.ends or claim.sinks else []
+    if not behind and _has_own_record(case, claim):
+        case, behind = _behind_the_dead(case, claim)
     waits = {wait.node: wait for wait in behind}
     symptoms = [event for event in _symptoms(case) if _explains(case, claim, waits, event)]
     kinds = dict(sorted(Counter(event.kind for event in symptoms).items()))
@@ -58,6 +60,20 @@ def _before_sitting_out(case: Case, claim: Claim) -> tuple[Case, Claim]:
             if sinks or not earlier.graph.blocking.isdisjoint(ends):
                 return earlier, replace(claim, ends=ends, sinks=sinks)
     return case, claim
+
+
+def _behind_the_dead(case: Case, claim: Claim) -> tuple[Case, list[Wait]]:
+    """What needs a dead rank will never finish, so its waiters need not have held still."""
+    positions = (case.facts.positions[rank] for rank in claim.ends)
+    dead = [position for position in positions if position and position.state == "crashed"]
+    if not dead or case.facts.bundle.final:
+        return case, []
+    eager = Case(case.facts.bundle, settle_share=0.0)
+    # It may have done its part in the operation that it died in.
+    entered = {(op.channel, op.seq) for position in dead for op in position.pending[:1]}
+    nodes = eager.graph.nodes
+    eager.graph.nodes = [node for node in nodes if (node.op.channel, node.op.seq) not in entered]
+    return eager, eager.graph.behind([position.rank for position in dead], [])
 
 
 def _was_an_end(earlier: Case, claim: Claim, rank: int) -> bool:

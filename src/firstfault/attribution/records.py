@@ -85,8 +85,8 @@ def _not_victims(case: Case, event: Event) -> list[int]:
     for rank in facts.ranks_on(event.host):
         position = position_in(event, rank)
         latest = facts.positions[rank]
-        if latest is not None and not facts.held(latest):
-            continue  # it still moves, so nothing is shown to wait on it
+        if latest is not None and (latest.state == "failed" or not facts.held(latest)):
+            continue  # it still moves, or it has become a waiter itself
         if position is None:
             ends.append(rank)
         elif not position.noticed and position.state != "failed":

@@ -32,6 +32,7 @@ from firstfault.wire.messages import Heartbeat, Unheard
 __all__ = ["Decider", "Refused"]
 
 GATHER_S = 0.02  # after telling evidence, for faults of the same instant and the first symptoms
+ANSWERS_S = 0.04  # after a fault's record, for its neighbours' positions, which make its chain
 REST_FACTOR = 3  # after a run of the rules, they rest this many times as long as it took
 TURN_S = 0.08  # each coordinator proposes this long after the one before it
 DRAFT_KEEPS_S = 0.4  # the rules rest this long while a draft goes through the ledger
@@ -63,7 +64,7 @@ class Decider:
         self._draft: Entry | None = None
         self._draft_since_s = inf
         self._think_at_s = now.mono_s
-        self._rested_at_s = now.mono_s
+        self._rested_at_s = self._gathered_at_s = now.mono_s
         self._stall: tuple[tuple[int, ...], float] = (), now.mono_s  # where, and since when
         self._told_peers_at_s = -inf
         self._requests: dict[str, tuple[Request, str]] = {}
@@ -95,14 +96,20 @@ class Decider:
             if not self.state.slot:
                 self._early.append(batch)
             return []
+        effects: Effects = []
         for event in events:
             if event.snapshot or event.fault:
                 self._stopwatch.on_event(event, now)
                 self._dispatcher.hlc = max(self._dispatcher.hlc, event.hlc)
-                if self._docket.add(event, now.mono_s) or self._is_prime_suspect(event.host):
+                first_fault = not self._docket.has_faults
+                is_fault = self._docket.add(event, now.mono_s)
+                if is_fault or self._is_prime_suspect(event.host):
                     self._rested_at_s = now.mono_s
+                if is_fault and first_fault and self.active:
+                    effects += self._inquiry.ask_neighbours(event.host)
+                    self._gathered_at_s = now.mono_s + ANSWERS_S
                 self._think_by(now.mono_s + GATHER_S)
-        return []
+        return effects
 
     def on_unheard(self, peer: str, unheard: Unheard, now: Now) -> Effects:
         self._roster.hear_peer(peer, unheard.silent_s, now.mono_s)
@@ -138,6 +145,7 @@ class Decider:
         return self._dispatcher.announce(entry.record, hosts, now.mono_s)
 
     def tick(self, now: Now) -> Effects:
+        self._think_at_s = max(self._think_at_s, self._gathered_at_s)
         effects = self._think(now) if now.mono_s >= self._think_at_s else []
         self.wake_at = self._think_at_s
         return effects

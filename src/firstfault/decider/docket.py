@@ -34,6 +34,10 @@ class Docket:
     def quiet(self) -> bool:
         return not (self.stalled or self.cut_off or self._faults)
 
+    @property
+    def has_faults(self) -> bool:
+        return bool(self._faults)
+
     def skips(self, batch: Batch) -> bool:
         """Whether it holds only reports, and a later one is on its way. This clears a backlog."""
         beat = self._roster.beats.get(batch.host)

@@ -49,6 +49,16 @@ class Inquiry:
         self._asked = asked
         return sends
 
+    def ask_neighbours(self, host: str) -> list[Send]:
+        """Asks the rest of a failed host's replica where it is, before any of it has stalled."""
+        state, place = self._state, self._state.places.get(host)
+        if place is None:
+            return []
+        replica = min(state.topology.replicas_at(place))
+        nearest = sorted(state.topology.places_of(replica), key=lambda other: abs(other - place))
+        holders = (state.view.holder(state.job, other) for other in nearest[:FEW_HOSTS])
+        return [Send(holder, Ask(report=True)) for holder in holders if holder]
+
     def _assign(
         self, targets: Sequence[str], involved: Collection[str], now_s: float
     ) -> dict[str, set[str]]:
