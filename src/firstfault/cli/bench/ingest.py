@@ -2,6 +2,8 @@
 
 import os
 import secrets
+import signal
+import sys
 import tempfile
 from pathlib import Path
 from typing import get_args
@@ -83,6 +85,9 @@ def ingest(
         f"{hosts:,} hosts as {connections:,} TLS connections from {drivers} processes; "
         f"{coordinators} coordinators with {gateways} gateways each; {cores} cores; seed {seed}"
     )
+    click.echo(f"the load lasts {traffic.rounds * traffic.round_s:.0f} s, once all have connected")
+    # Unwind on SIGTERM too, or the coordinators and their disks would be left behind.
+    signal.signal(signal.SIGTERM, lambda signum, _: sys.exit(128 + signum))
     try:
         with tempfile.TemporaryDirectory(prefix="firstfault-bench-", dir=parent) as folder:
             result = ingest_bench.run(
