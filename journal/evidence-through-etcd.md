@@ -18,18 +18,25 @@ counts acknowledgements and does not read back; `firstfault bench ingest` does t
 
 3,072 hosts in 12 driver processes send 4,954,676 events in 166,913 batches, flat out.
 
-| Run | | Events/s | CPU in servers | CPU in drivers |
-|---|---|---|---|---|
-| Load average 34 to 38 | Majority writes | 976,000 | 68 s | 54 s |
-| | etcd | 637,000 | 103 s | 74 s |
-| Load average 82 at the start, 21 two minutes later | Majority writes, run first | 222,000 | 89 s | 87 s |
-| | etcd | 620,000 | 107 s | 78 s |
+One run each.
 
-**Twice etcd's throughput was not shown.** The better run gives 1.5 times, and in the other we were
-slower. That one began with the machine oversubscribed several times over, and gateways run at a
-lower priority, which may explain it. Neither run had a quiet machine. CPU time depends less on the
-neighbours, and there our servers needed 66% and 83% of etcd's. Both sides pay for each batch, and
-these are small (30 events), so Python against Go takes back much of what having no leader saves.
+| Unacknowledged batches a host | Our bulk commit | Load average before | | Events/s | CPU in servers | CPU in drivers |
+|---|---|---|---|---|---|---|
+| 1 | 20 ms | 34 | Majority writes | 976,000 | 68 s | 54 s |
+| | | | etcd | 637,000 | 103 s | 74 s |
+| 1 | up to 300 ms | 6 | Majority writes | 223,000 | 91 s | 91 s |
+| | | | etcd | 649,000 | 105 s | 78 s |
+| 8, as an agent allows | up to 300 ms | 5 | Majority writes | 1,107,000 | 49 s | 42 s |
+| | | | etcd | 621,000 | 112 s | 99 s |
+
+**Twice etcd's throughput was not reached.** With the agent's window it is 1.8 times, on 44% of
+etcd's CPU. Both sides pay for each batch, and these are small (30 events), so Python against Go
+takes back much of what having no leader saves.
+
+**Wrong guess.** We first saw 222,000 events a second at a load average of 82, and blamed the
+neighbours. A quiet machine gave the same figure. The driver waited on one batch a host, so once
+the bulk commit was [stretched under load](ingest.md) it timed that wait: 3,072 batches every 0.4 s.
+The window is the driver's semaphore in `_drive`.
 
 ## The pause when a member dies
 
