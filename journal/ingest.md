@@ -25,3 +25,18 @@ A storm of 160,000 events a second cost a coordinator's gateways 1.5 cores, and 
 | Stretch the bulk commit from 20 ms to 300 ms under load, so that one ack covers several batches | Gateways fell from 2.0 to 1.6 cores at a million events a second. Bulk acks went from 0.08 to 0.6 s (p50). Chosen, since nothing waits on a bulk ack |
 | Sleep 5 ms between polls, to be woken less often | 0.52 to 0.45 cores for one gateway. Dropped: too little for a blocking call in an event loop |
 | Our own TLS layer | See [transport](transport.md) |
+
+## What limits a larger job
+
+One storm, scaled with the job, and one run at each size (`--storms 1 --hosts N`). No run that finished lost an event.
+
+| Hosts | Fatal records acknowledged, worst of 200 | Plan at every host | Drivers behind | Largest coordinator |
+|---|---|---|---|---|
+| 128 | 6 ms | 25 ms | 0.04 s | 121 MiB |
+| 512 | 10 ms | 70 ms | 0.10 s | 165 MiB |
+| 3,072 | 129 ms | 271 ms | 0.15 s | 572 MiB |
+| 8,192 | 460 ms | 2,614 ms | 15 s | 1,908 MiB |
+
+At 8,192 hosts the drivers cannot keep to their schedule, so the times say more about one machine than about a coordinator. The memory is the coordinator's own, and half of it is in the deciding process.
+
+A run with 16,384 hosts was stopped unfinished after 180 s. In a second, the deciding process was at 95% of a core after 45 s, and was taking on about 120 hosts a second, so connecting alone would need over two minutes. TLS handshakes were 49% of 390 py-spy samples. Moving them out of that process is the next thing to try.
