@@ -72,6 +72,12 @@ def test_an_exception_waits_for_twins_that_are_slow_to_start(scene, state):
     assert scene.answer() is None
 
 
+def test_a_twin_on_a_host_that_is_failing_too_clears_nobody(scene):
+    scene.fault(2, "exception", signature="KeyError")
+    scene.fault(0, "exception", signature="OSError", enqueued=3)
+    assert scene.answer() is None
+
+
 def test_an_exception_that_twins_share_is_job_wide(scene):
     for rank in (0, 2, 4):
         scene.fault(rank, "exception", signature="KeyError")

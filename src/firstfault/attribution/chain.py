@@ -88,7 +88,7 @@ def _was_an_end(earlier: Case, claim: Claim, rank: int) -> bool:
 
 def _has_own_record(case: Case, claim: Claim) -> bool:
     """A fault that is recorded later may have come after those earlier symptoms."""
-    return any(event.host in claim.hosts for event in case.facts.faults)
+    return not case.facts.faulted.isdisjoint(claim.hosts)
 
 
 def _clipped(link: Link) -> Link:
@@ -177,7 +177,7 @@ def cleared(case: Case) -> tuple[Cleared, ...]:
 
 def _alibi(case: Case, host: str) -> str:
     facts = case.facts
-    if any(event.host == host for event in facts.faults):
+    if host in facts.faulted:
         return "that is not shown to be the host's own doing"
     for position in facts.positions_on(host):
         node = case.graph.node_of[position.rank]

@@ -57,6 +57,7 @@ class Facts:
             for event in self.events
             if is_live_fault(event, self.topology, self.view, self.places.get(event.host))
         ]
+        self.faulted = {event.host for event in self.faults}
         self.reports: dict[str, Event] = {}  # each host's latest event with a snapshot
         self.snapshots: dict[str, Snapshot] = {}
         self.probes: dict[str, dict[str, Probe]] = {}  # target -> prober -> result

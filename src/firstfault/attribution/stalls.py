@@ -88,10 +88,9 @@ def _judge_idle(case: Case, ranks: list[Position]) -> None:
         by_point.setdefault(_point(position), set()).add(position.rank)
     crowd = max(MIN_CROWD_HOSTS, len(facts.places) // 4 + 1)
     widespread = {point for point, same in by_point.items() if len(facts.hosts(same)) >= crowd}
-    faulted = {event.host for event in facts.faults}
     alike: list[Position] = []
     for host, idle in by_host.items():
-        if host in case.blamed or host in faulted:
+        if host in case.blamed or host in facts.faulted:
             continue
         first = max(idle, key=lambda position: position.still_s - position.allowed_s)
         if first.state == "crashed":

@@ -47,8 +47,10 @@ def compare_with_twins(
     all_held, all_blocked, moving = True, True, None
     for twin in others:
         theirs = facts.positions[twin]
-        if theirs and position and _is_ahead(case, theirs, position, by_peers):
-            host = facts.host(twin)
+        host = facts.host(twin)
+        # A twin whose neighbours have just failed may be a moment from failing too.
+        sound = host == host_here or host not in facts.faulted
+        if theirs and position and sound and _is_ahead(case, theirs, position, by_peers):
             text = f"rank {twin} on {host} got past the same point"
             links = [Link("twin", host, text, facts.cite(host), rank=twin)]
             if facts.held(theirs) or theirs.state == "ready":
