@@ -18,6 +18,7 @@ that turned out false. Most showed up less than once in 500 runs, and all but on
 | A refill may replace any unreachable host of a parked replica | The host also served a live replica, whose rank then started twice | It stays |
 | If a healing replica's hosts all stall alike, restart it and blame nobody | The replica had one host, which hung, and was restarted in place for ever | One host is named. Several are moved to spares |
 | Twins that will get no further have shown that they do not share an exception | They were still starting, or waiting for their state | Only a twin that waits on another rank counts |
+| A twin that is further on has not raised | Every rank raised, and the twin was caught in its neighbour's crash report, a moment before its own | A host with a fault record is no witness |
 | A replica that has not healed by its deadline should be planned again | It was sitting out a hang, inside a 600 s time-out | Not while the rules suspect one of its hosts |
 
 One attempted fix is worth recording. The oracle rejected a link "waits for rank 4" when that silent
