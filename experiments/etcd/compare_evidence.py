@@ -157,7 +157,7 @@ async def _drive(
     pipe.send(None)
     start_s = await asyncio.to_thread(pipe.recv)
     acks: list[tuple[float, float, int]] = []  # when, how long after it was due, how many events
-    window = asyncio.Semaphore(len(due) if paced else len(hosts))
+    window = asyncio.Semaphore(len(due) if paced else MAX_IN_FLIGHT * len(hosts))
 
     async def write(due_s: float, batch: Batch) -> None:
         await writers[batch.host].write(batch)
