@@ -131,13 +131,14 @@ def _wait_links(case: Case, claim: Claim, behind: list[Wait]) -> list[Link]:
     """The nearest operation of each kind, which shows how the stall spread."""
     facts = case.facts
     links: dict[str, Link] = {}
+    telling = any(w.awaits for wait in behind for w in wait.node.waiters)  # not every job can
     for wait in behind:
         node, on_rank, kind = wait.node, wait.on_rank, channels.label(wait.node.op.channel)
         if on_rank is None or kind in links or not node.in_view:
             continue
         waiters = node.waiters
         if facts.positions[on_rank] is None:  # it may have done its part before it went silent
-            waiters = [w for w in waiters if on_rank in w.awaits or not (w.awaits or node.finished)]
+            waiters = [w for w in waiters if on_rank in w.awaits or not (telling or node.finished)]
         if waiters:
             elsewhere = (w for w in waiters if facts.host(w.rank) not in claim.hosts)
             links[kind] = _wait_link(case, node, next(elsewhere, waiters[0]), on_rank)
