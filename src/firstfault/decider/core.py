@@ -19,6 +19,7 @@ from firstfault.decider.live import Live, Suspect
 from firstfault.decider.orders import Dispatcher
 from firstfault.decider.requests import Refused, resolve
 from firstfault.decider.roster import Roster
+from firstfault.decider.stall_clock import StallClock
 from firstfault.decider.stopwatch import Stopwatch
 from firstfault.decider.upkeep import Upkeep
 from firstfault.effects import Broadcast, Now, Send
@@ -65,7 +66,7 @@ class Decider:
         self._draft_since_s = inf
         self._think_at_s = now.mono_s
         self._rested_at_s = self._gathered_at_s = now.mono_s
-        self._stall: tuple[tuple[int, ...], float] = (), now.mono_s  # where, and since when
+        self._stall = StallClock()
         self._told_peers_at_s = -inf
         self._requests: dict[str, tuple[Request, str]] = {}
         self._refusals: dict[str, Refused] = {}
@@ -263,9 +264,11 @@ class Decider:
 
     def _examine(self, unheard_s: dict[str, float], now_s: float) -> Case | None:
         state, roster, docket = self.state, self._roster, self._docket
-        point = state.view.regroup, roster.step, len(unheard_s)
-        if point != self._stall[0] or not docket.stalled or docket.lagging_since_s:
-            self._stall = point, now_s
+        stalled_s = self._stall.age_s(
+            (state.view.regroup, roster.step) if docket.stalled else None,
+            (len(unheard_s), now_s if docket.lagging_since_s else 0.0),
+            now_s,
+        )
         if not state.running or (docket.quiet and not unheard_s):
             return None
         events = docket.events(now_s)
@@ -278,7 +281,7 @@ class Decider:
             views=tuple(state.views),
             events=tuple(events),
             silences=roster.silences(unheard_s, now_s),
-            stalled_s=now_s - max(self._stall[1], roster.listening_since_s),
+            stalled_s=min(stalled_s, now_s - roster.listening_since_s),
             loudest=(loudest, errors) if errors else None,
             pinned=tuple(dict.fromkeys(state.sitting.values())),
             ruled=self._incidents.ruled(),

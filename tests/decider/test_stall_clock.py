@@ -1,0 +1,8 @@
+from firstfault.decider.stall_clock import GRACE_S, StallClock
+
+
+def test_hosts_that_keep_dropping_out_cannot_put_off_giving_up_for_ever():
+    clock = StallClock()
+    ages = [clock.age_s("step 7", second % 2, float(second)) for second in range(61)]
+    assert ages[-1] == 60 - GRACE_S
+    assert clock.age_s("step 8", 0, 61.0) == 0
