@@ -10,6 +10,7 @@ from firstfault.job.spec import Job, Timing
 from firstfault.job.view import View
 
 LONG, SHORT = 6.1, 5.4  # just past the 6 s time-out, and 90% of it
+BEAT = 0.42  # a heartbeat period
 
 
 def dp(stage, name="all_reduce"):
@@ -76,7 +77,7 @@ class Scene:
         for rank in (0, 4, 1, 5):
             self.report(rank, dp(rank % 2), still_s=still_s, probes=probes)
 
-    def silence(self, rank, for_s=LONG, **more):
+    def silence(self, rank, for_s=LONG + BEAT, **more):
         self.silences.append(Silence(f"h{rank}", for_s, ("c0", "c1"), **more))
 
     def bundle(self, **more):

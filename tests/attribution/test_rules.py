@@ -10,7 +10,7 @@ from firstfault.attribution.rules import attribute, examine
 from firstfault.attribution.verdict import to_json
 from firstfault.evidence.positions import Op, Outage
 from firstfault.job.view import View
-from tests.attribution.scene import LONG, SHORT, Scene, dp, recv
+from tests.attribution.scene import BEAT, LONG, SHORT, Scene, dp, recv
 
 SILENT, ANSWERED, REFUSED = ("silent", 5.0), ("answered", 5.0), ("refused", 5.0)
 
@@ -116,7 +116,8 @@ def test_a_rank_left_behind_by_a_regroup_keeps_its_age(scene):
 @pytest.mark.parametrize(
     ("probe", "silent_s", "answer"),
     [
-        (SILENT, LONG, ("attributed", "h2")),
+        (SILENT, LONG + BEAT, ("attributed", "h2")),
+        (SILENT, LONG, None),  # it may have been up for a period after its last heartbeat
         (SILENT, SHORT, None),
         (ANSWERED, 60.0, None),
         (None, 60.0, None),

@@ -127,6 +127,12 @@ class Prober:
                 report = self._set(target, "silent", target.unanswered_at_s)
             else:
                 self._wake_in(self.timing.probe_timeout_s - waited_s, now_s)
+        if target.result == "silent" and not target.crossed:
+            # Ping once more just before the limit, so that a fault that has ended is not timed out.
+            last_s = target.since_s + self.timing.stall_limit_s - self.timing.heartbeat_s / 4
+            if now_s < last_s < target.ping_at_s:
+                target.ping_at_s = last_s
+                self.wake_at = min(self.wake_at, last_s)
         if target.result in ("silent", "refused"):
             limits_s = (self.timing.stall_limit_s, self.timing.collective_timeout_s)
             for_s = self._pauses.awake_s(target.since_s, now_s)

@@ -116,8 +116,8 @@ def _explains(case: Case, claim: Claim, waits: dict[Node, Wait], symptom: Event)
         return False
     if not (then.noticed or then.state == "failed" or case.facts.bundle.final):
         return False  # the line may be about something that the rank has since left behind
-    if claim.rule == "silent_host" and not case.facts.bundle.final:
-        # Nobody knows what it was waiting on when it went silent, and it closed no connection.
+    if claim.rule in ("silent_host", "mismatch") and not case.facts.bundle.final:
+        # Either may have been waiting on something else first, and neither closes a connection.
         others = [each for each in case.open_ends() if each[0] != claim.hosts]
         if others or then.state == "failed":
             return False

@@ -22,7 +22,8 @@ def silent_host(case: Case) -> None:
         failed = _failed_probes(case, host)
         # Probes start a little after the silence does. A rank that has waited out the whole
         # limit vouches for that gap.
-        long_enough = anyone_overdue and facts.past_limit(silence.for_s)
+        # It may have run on for a whole period after its last heartbeat.
+        long_enough = anyone_overdue and facts.past_limit(silence.for_s - timing.heartbeat_s)
         # A coordinator's restart resets its count of the silence, but not the probers'.
         long_enough |= silence.for_s >= timing.settle_s and any(
             facts.past_limit(probe.for_s) for probe in failed.values()
@@ -32,7 +33,7 @@ def silent_host(case: Case) -> None:
             continue
         local = bool(failed) and silence.for_s >= timing.settle_s and _is_awaited(case, host)
         case.leads.append(Lead((host,), "it has gone silent", local))
-        nearly_due |= -2 <= (silence.for_s - timing.stall_limit_s) / timing.heartbeat_s < 4
+        nearly_due |= -2 <= (silence.for_s - timing.stall_limit_s) / timing.heartbeat_s < 5
     if not due:
         return
     if nearly_due or not (any(_is_awaited(case, host) for host in due) or _none_left(case)):

@@ -242,7 +242,7 @@ class Decider:
         if case and 0 < len(case.want_report) <= FEW_HOSTS:
             waits.append(REPORT_EVERY_S)
         silences = [silence.for_s for silence in case.facts.silences.values()] if case else []
-        for deadline_s in (timing.settle_s, timing.stall_limit_s):
+        for deadline_s in (timing.settle_s, timing.stall_limit_s + timing.heartbeat_s):
             waits += [max(deadline_s - s, GATHER_S) for s in silences if s < deadline_s]
         return min(waits)
 
