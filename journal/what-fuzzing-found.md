@@ -19,6 +19,7 @@ that turned out false. Most showed up less than once in 500 runs, and all but on
 | If a healing replica's hosts all stall alike, restart it and blame nobody | The replica had one host, which hung, and was restarted in place for ever | One host is named. Several are moved to spares |
 | Twins that will get no further have shown that they do not share an exception | They were still starting, or waiting for their state | Only a twin that waits on another rank counts |
 | A twin that is further on has not raised | Every rank raised, and the twin was caught in its neighbour's crash report, a moment before its own | A host with a fault record is no witness |
+| Silence for the stall limit means an outage that long | An outage of 94% of it began just before a heartbeat was due; a flap of 90% ended between two pings | A heartbeat period is taken off, and a last ping goes just before the limit |
 | A replica that has not healed by its deadline should be planned again | It was sitting out a hang, inside a 600 s time-out | Not while the rules suspect one of its hosts |
 
 One attempted fix is worth recording. The oracle rejected a link "waits for rank 4" when that silent
