@@ -31,3 +31,6 @@ The independent audit, on real processes, found the start-up case of the twins a
 virtual time could not, since both lay in the shells: an adopted rank's clean exit read as a kill
 ([exit-status-across-restarts.md](exit-status-across-restarts.md)), and a coordinator that called
 itself repaired before it had its bulk evidence back.
+A later batch of 10,000 `everything` runs found a job that stayed stuck with no verdict. The only
+donors' rack went dark just after a replica was admitted. That replica no longer counted as healing,
+but was still loading, so it neither trained nor waited on anyone. It now counts as unable to wait.

@@ -138,7 +138,7 @@ def test_a_dead_agent_is_not_blamed_for_a_hang_elsewhere(scene):
 
 
 def test_a_rack_that_falls_silent_shares_one_verdict(scene):
-    scene.silence(2), scene.silence(3, LONG - 0.3)
+    scene.silence(2), scene.silence(3, LONG + BEAT - 0.3)
     for rank in (0, 4, 1, 5):
         scene.report(rank, dp(rank % 2), probes={"h2": SILENT, "h3": SILENT})
     assert scene.answer() is None

@@ -150,9 +150,19 @@ def _none_left(case: Case) -> bool:
     """Whether every host that trains is silent, so that nobody is left to report waiting."""
     facts = case.facts
     return all(
-        host in facts.silences or facts.is_healing(host) or not facts.is_running(host)
+        host in facts.silences or not facts.is_running(host) or _is_joining(case, host)
         for host in facts.places
     )
+
+
+def _is_joining(case: Case, host: str) -> bool:
+    """An admitted replica goes on loading until its donors reach a step boundary."""
+    facts = case.facts
+    if facts.is_healing(host):
+        return True
+    positions = (facts.positions[rank] for rank in facts.ranks_on(host))
+    admitted = facts.replicas_at(facts.places[host]).issubset(facts.view.admitted)
+    return admitted and all(each is not None and each.state == "loading" for each in positions)
 
 
 def _responds(case: Case, host: str) -> bool:
