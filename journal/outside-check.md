@@ -19,6 +19,7 @@ site would run.
 | Acknowledged bulk events were lost when disks were damaged one after another, although `/healthz` and `missing` had called each repaired. `missing` was 0 until a peer said otherwise | 126 and 107 events in two runs; 4 of 4 times by hand | Fixed: [repair](../docs/evidence.md#one-coordinator) includes the bulk lane. The audit now aims at this window |
 | When every rank raised the same error at start-up, single hosts were blamed, struck and quarantined | By accident, twice, through a wrong setting. The audit does not inject this | Fixed: only a twin that waits on another rank counts |
 | With coordinators restarting every few seconds, a silent host's verdict took 44, 91 and 114 s at a 10 s time-out | One run | Fixed: the probers' own count of the silence now serves |
+| Other hosts' agents, restarted or briefly cut off, postponed a `no_root` verdict for 255 s | One run: 8 violations in 436 failures | Fixed: with an agent restarted every 15 s, the verdict takes 33 s |
 
 ## Where the audit was wrong
 
