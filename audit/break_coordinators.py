@@ -16,14 +16,9 @@ Undo = Callable[[], None]
 CUTS = ("isolate", "deaf", "mute", "split")
 # Signals and cuts take a moment to land.
 MARGIN_S = 0.3
-CHURN_S = 8
 
 
 def episode(world: World, rng: random.Random) -> None:
-    # A silent host is timed afresh by each coordinator that restarts or pauses. Unbroken churn
-    # would hold its verdict back for minutes, and the run would see few host faults.
-    while time.time() - world.awaiting_plan_s > CHURN_S and not world.stuck.is_set():
-        time.sleep(0.1)
     rng.choices((minority, outage, rolling, recover), (8, 2, 1, 1))[0](world, rng)
 
 

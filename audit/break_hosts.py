@@ -4,7 +4,6 @@ A host is blameworthy from its fault until the job is whole again. Dead agents, 
 and floods stop no training, so they make nobody blameworthy.
 """
 
-import math
 import random
 import signal
 import time
@@ -116,12 +115,10 @@ def _freeze(world: World, rank: Rank, how: str) -> Callable[[], None]:
 
 
 def _await_plan(world: World, rank: Rank) -> None:
-    world.awaiting_plan_s = time.time()
     world.wait(
         f"a plan that replaces rank {rank.rank} of generation {rank.generation} on {rank.host}",
         lambda: world.api.generation_of(rank.rank) > rank.generation,
     )
-    world.awaiting_plan_s = math.inf
 
 
 def _release_all(world: World) -> bool:

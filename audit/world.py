@@ -1,6 +1,5 @@
 """What the threads of one run share."""
 
-import math
 import threading
 import time
 from collections.abc import Callable
@@ -29,7 +28,6 @@ class World:
         self.ranks = Ranks(folder / "agents", self.history)
         self.short = short
         self.stuck = threading.Event()
-        self.awaiting_plan_s = math.inf
         self.burst = threading.Event()
         # Held while a host's agent is being killed or frozen, so that two faults don't both do it.
         self.agent_locks = {host: threading.Lock() for host in self.cluster.hosts}

@@ -26,8 +26,9 @@ site would run.
 - It killed a rank and then posted a fatal record, and counted one fault. When an outage delayed the
   post by 4 s, two plans followed, rightly. The post is now the whole fault.
 - It waited for every rank to log steps, but only a host's first rank does.
-- Unbroken churn of coordinators left 20 host faults in a run of 502 failures. They now rest once a
-  fault has waited 8 s for its plan, so the audit no longer sees the last finding.
+- Unbroken churn of coordinators left 20 host faults in a run of 502 failures. We let them rest once a
+  fault had waited 8 s for its plan. That was a mistake: it hid the slow verdicts on silent hosts,
+  which were the system's fault. The rests are gone.
 
 As a control on real processes, every coordinator's disk was wiped at once, which no promise covers.
 The `durability`, `agreement`, `freshness`, `epochs`, `replay` and `starts` checks, among others, fired.
