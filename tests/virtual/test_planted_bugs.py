@@ -48,15 +48,14 @@ def plant_in_rules(monkeypatch):
     return plant
 
 
-def test_ordering_by_timestamp(plant_in_rules):
+@pytest.mark.parametrize(("policy", "earliest"), [({}, "h2"), ({"sit_out": False}, "h6")])
+def test_ordering_by_timestamp(plant_in_rules, policy, earliest):
     # Only while the whole job waits does the host with the slow clock report at all.
-    scenario = passing(
-        fault("gpu_hang", "h3"), clock={"pin": {"h6": -900}}, policy={"sit_out": False}
-    )
+    scenario = passing(fault("gpu_hang", "h3"), clock={"pin": {"h6": -900}}, policy=policy)
     plant_in_rules(
         lambda finding, events: replace(finding, hosts=(min(events, key=lambda e: e.wall_ns).host,))
     )
-    assert caught(scenario, "blames h6, which had no fault")
+    assert caught(scenario, f"blames {earliest}, which had no fault")
 
 
 def test_blaming_a_fault_that_came_after_its_symptom(plant_in_rules):
