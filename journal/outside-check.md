@@ -32,3 +32,6 @@ site would run.
 
 As a control on real processes, every coordinator's disk was wiped at once, which no promise covers.
 The `durability`, `agreement`, `freshness`, `epochs`, `replay` and `starts` checks, among others, fired.
+
+With the rests gone, the first run failed: a fault on the three-coordinator cluster had no plan after
+180 s (seed 1167125226). So the earlier fix for silent hosts may not cover all churn. Not yet diagnosed.
