@@ -43,6 +43,7 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     refused: int = 0  # acts of fenced ranks that it has refused
     awaits: tuple[int, ...] = ()
     familiar: bool = False
+    timeout_s: float = 0.0
 
 
 # (rank, generation) -> what that process last published, even if it has since died.

@@ -15,6 +15,7 @@ class Pulse:
         self.period_s = Timing().heartbeat_s
         self.due_at_s = now_s
         self.ledger = 0
+        self.broken = False
 
     def beat(self, orders: Orders | None, healthy: bool, errors: int, now_s: float) -> list[Effect]:
         crew, settings = self._crew, self._settings
@@ -39,5 +40,6 @@ class Pulse:
             refused=crew.refused_by_gone + sum([at.refused for at in published]),
             errors=errors,
             ledger=self.ledger,
+            broken=self.broken,
         )
         return [Broadcast(settings.coordinators, heartbeat)]

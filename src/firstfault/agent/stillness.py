@@ -136,7 +136,7 @@ class Stillness:
         return Position(
             process.rank, process.generation, at.view, at.step, at.enqueued, process.state,
             at.pending, at.done, still_s, self._allowed_s(at),
-            at.noticed or process.ended == "failed", at.awaits, at.familiar,
+            at.noticed or process.ended == "failed", at.awaits, at.familiar, at.timeout_s,
         )  # fmt: skip
 
 

@@ -46,6 +46,7 @@ class PolicyTable(Table):
     observe_only: bool = _JOB.policy.observe_only
     max_strikes: Count = _JOB.policy.max_strikes
     max_full_restarts: Annotated[int, Field(ge=0, le=1000)] = _JOB.policy.max_full_restarts
+    max_restarts: Annotated[int, Field(ge=0)] | None = _JOB.policy.max_restarts
     join_timeout_s: Seconds = _JOB.policy.join_timeout_s
 
     def spec(self) -> Policy:

@@ -38,6 +38,8 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     awaits: tuple[int, ...] = ()
     # Its oldest pending operation has a name that it has completed in that channel before.
     familiar: bool = False
+    # The time-out that the script gave the group of that operation; 0 if it gave none.
+    timeout_s: float = 0.0
 
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):

@@ -52,6 +52,7 @@ class Policy(Struct, frozen=True):
     observe_only: bool = False  # record the plans, but carry none out
     max_strikes: int = 3  # a host is quarantined at this many process failures
     max_full_restarts: int = 3  # with no new checkpoint between them; then plans are held
+    max_restarts: int | None = None  # full restarts of one job in all, as torchrun counts them
     join_timeout_s: float = 120.0  # the job begins without hosts that take longer to appear
 
 

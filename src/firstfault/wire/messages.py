@@ -44,6 +44,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     refused: int = 0  # acts of fenced ranks that this agent and its ranks have refused
     errors: int = 0  # hardware, software, link and symptom lines read since the epoch changed
     ledger: int = 0  # `Orders.ledger` of the ledger that all this is about; 0 before any
+    broken: bool = False  # it has a fatal record, or its latest health check failed
 
 
 class PackedJob(Struct, frozen=True, array_like=True):
