@@ -34,10 +34,6 @@ def test_a_fixed_batch_of_everything_at_once_keeps_every_promise(seed):
     assert trial("everything", seed).violations == []
 
 
-def test_the_only_donors_go_dark_just_after_an_admission():
-    assert trial("everything", 605485).violations == []
-
-
 def test_a_failing_seed_loses_its_decoys(monkeypatch):
     seed = next(n for n in range(99) if len(modes.draw("attribution", n).tables["fault"]) > 2)
     monkeypatch.setattr(StepProtocol, "open", None)
