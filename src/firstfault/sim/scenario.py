@@ -3,19 +3,20 @@
 The system under test is given `Scenario.spec()` and nothing else.
 """
 
+import math
 import random
 import re
 from collections import Counter
 from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from pydantic import AfterValidator, Field, field_validator, model_validator
 
 from firstfault.config import loading
 from firstfault.config.job import PolicyTable, ShapeTable, TimingTable
-from firstfault.config.loading import Table
+from firstfault.config.loading import ConfigError, FilePath, Table
 from firstfault.job.spec import Job
 from firstfault.sim import targets
 from firstfault.sim.faults import (
@@ -31,6 +32,9 @@ from firstfault.sim.faults import (
 STORM_S = 60.0
 MAX_SPARES = 100_000
 MAX_STORM_EVENTS = 1_000_000_000
+DEFAULT_PASSES = 4  # in a step, unless that would make a pass longer than the next figure
+LONGEST_DEFAULT_PASS_S = 1.0  # no pass in the published traces takes longer
+MAX_PASSES = 10_000  # in a step; each rank keeps a list of its step's operations
 
 Problems = Iterator[tuple[str, str]]
 
@@ -60,6 +64,7 @@ class JobTable(ShapeTable):
     coordinators: int = Field(default=3, ge=1, le=9)
     spares: int = Field(default=2, ge=0, le=MAX_SPARES)
     spare_arrivals: list[SpareArrival] = Field(default=[])
+    elastic: bool = True  # false ranks behave as an unchanged script does
 
     @model_validator(mode="before")
     @classmethod
@@ -72,6 +77,37 @@ class JobTable(ShapeTable):
         if self.hosts not in (None, self.places):
             fill = f"{self.ranks} ranks at {self.ranks_per_host} a host fill {self.places} hosts"
             yield "hosts", f"{fill}, not {self.hosts}"
+
+
+class PaceTable(TimingTable):
+    """A scenario's [timing]. The system is told only the keys that `TimingTable` has."""
+
+    pass_s: float | None = Field(default=None, gt=0)
+    trace: FilePath | None = None
+    uneven: Share = 0.0  # the standard deviation of the logarithm of a pass's time
+
+    @property
+    def passes(self) -> int:
+        """How many equal passes make a step, if there is no trace."""
+        pass_s = self.pass_s or min(self.step_s / DEFAULT_PASSES, LONGEST_DEFAULT_PASS_S)
+        # Rounded first, because 2.1 / 0.3 is a little over 7 in binary.
+        return max(1, math.ceil(round(self.step_s / pass_s, 6)))
+
+    def problems(self) -> Problems:
+        if self.step_s > MAX_PASSES * (self.pass_s or LONGEST_DEFAULT_PASS_S):
+            least = f"must be at least {self.step_s / MAX_PASSES:g}"
+            yield "pass_s", f"{least}, since a step can have at most {MAX_PASSES:,} passes"
+
+
+class Pause(Table):
+    """A healthy script's break between steps. A rank is idle in it, with nothing pending."""
+
+    kind: Literal["loader", "evaluation", "checkpoint"]
+    every_steps: int = Field(default=10, ge=1)
+    for_s: Seconds
+    spread: Share = 0.0  # a replica finishes up to this share of `for_s` early
+    declared: bool = False  # the script wraps it in `long_section(for_s)`
+    replica: Count | None = None  # only this one pauses
 
 
 class ClockTable(Table):
@@ -90,12 +126,16 @@ class StormTable(Table):
 
 
 class NetworkTable(Table):
-    """Ordinary imperfection, in virtual time only. Rank messages suffer only the delay."""
+    """Ordinary imperfection. Only `backoff` applies to real processes as well as virtual time."""
 
     delay_ms: float = Field(default=0.3, gt=0, le=60_000)  # one way, give or take half
     loss: Share = 0.0
     duplicate: Share = 0.0
     reorder: Share = 0.0
+    # TCP's back-off, which shows faults that hide in the time after a cut heals. It is off because
+    # it can nearly double a cut, and a scenario's job rides out any cut under its time-out. Turn it
+    # on to test what follows a healed cut. See journal/an-awkward-world.md.
+    backoff: bool = False
 
 
 class ExpectedIncident(Table):
@@ -123,11 +163,12 @@ class Scenario(Table):
     seed: int = 0
     duration_s: float = Field(default=20.0, gt=0, allow_inf_nan=False)
     job: JobTable = Field(default_factory=JobTable)
-    timing: TimingTable = Field(default_factory=TimingTable)
+    timing: PaceTable = Field(default_factory=PaceTable)
     policy: PolicyTable = Field(default_factory=PolicyTable)
     clock: ClockTable = Field(default_factory=ClockTable)
     storm: StormTable = Field(default_factory=StormTable)
     network: NetworkTable = Field(default_factory=NetworkTable)
+    pauses: list[Pause] = Field(default=[], alias="pause")
     faults: list[Fault] = Field(default=[], alias="fault")
     expect: ExpectTable = Field(default_factory=ExpectTable)
 
@@ -199,6 +240,9 @@ class Scenario(Table):
         for index, fault in enumerate(self.faults):
             found = (*self._timing_problems(fault), *self._target_problems(fault, known))
             yield from ((f"fault[{index}].{key}", message) for key, message in found)
+        for index, pause in enumerate(self.pauses):
+            if pause.replica is not None and pause.replica >= self.job.dp:
+                yield f"pause[{index}].replica", f"the job has only {self.job.dp} replicas"
         for replica in self.expect.restarts or ():
             if replica >= self.job.dp:
                 yield f"expect.restarts.{replica}", f"the job has only {self.job.dp} replicas"
@@ -253,4 +297,7 @@ class Scenario(Table):
 
 def load(path: Path) -> Scenario:
     """Raises ConfigError, which lists every problem with its key."""
-    return loading.load(path, Scenario)
+    scenario = loading.load(path, Scenario)
+    if not scenario.model_fields_set:
+        raise ConfigError(str(path), ["it is empty: give at least a [job] table or a [[fault]]"])
+    return scenario

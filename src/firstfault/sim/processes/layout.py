@@ -15,6 +15,7 @@ from typing import Any
 
 import psutil
 
+from firstfault.config.job import TimingTable
 from firstfault.job.topology import Topology
 from firstfault.sim.scenario import Scenario
 from firstfault.wire.peers import Address, Peer
@@ -118,8 +119,8 @@ class Layout:
                 }
                 for name in scenario.coordinators
             ],
-            "job": shape | {"hosts": job.hosts, "spares": job.spares, "elastic": True},
-            "timing": scenario.timing.model_dump(),
+            "job": shape | {"hosts": job.hosts, "spares": job.spares},
+            "timing": scenario.timing.model_dump(include=set(TimingTable.model_fields)),
             "policy": scenario.policy.model_dump(),
             "network": {"addresses": {host: str(self.probe_address(host)) for host in hosts}},
         }
