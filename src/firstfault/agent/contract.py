@@ -44,6 +44,7 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     awaits: tuple[int, ...] = ()
     familiar: bool = False
     timeout_s: float = 0.0
+    checkpoint_trouble: str = ""  # why its latest checkpoint could not be saved
 
 
 # (rank, generation) -> what that process last published, even if it has since died.

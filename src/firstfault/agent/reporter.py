@@ -110,6 +110,13 @@ class Reporter:
             self._asked = True
             self.want("stall" if self._stillness.any_stalled else "moving")
 
+    def refresh(self, now_s: float) -> None:
+        """Reports how long ranks have been still. Every coordinator asks, and one answer serves."""
+        self.look(now_s)
+        if now_s - self._reported_at_s >= self._timing.heartbeat_s / 2:
+            self._asked = True
+            self.want("stall" if self._stillness.any_stalled else "moving")
+
     def want_for_relay(self, now_s: float) -> None:
         """A host that keeps applying steps holds nobody up, so one snapshot in a view says it all.
 

@@ -18,7 +18,10 @@ STALE_HEADER = "Firstfault-Stale"  # set when no majority confirmed that an answ
 Standing = Literal["holding", "spare", "quarantined", "suspect", "evicted", "retired"]
 # later: its error was stored after the verdict, which therefore says nothing of it.
 Relation = Literal["root", "candidate", "chain", "waits", "unrelated", "later"]
-Condition = Literal["waiting", "starting", "training", "stalled", "degraded", "stopping", "ended"]
+# unheard: no host of the job is. held: no rank can make progress, and no plan is allowed.
+Condition = Literal[
+    "waiting", "starting", "training", "stalled", "degraded", "stopping", "ended", "unheard", "held"
+]
 
 
 class IncidentRow(Struct, frozen=True):
@@ -49,6 +52,7 @@ class Status(Struct, frozen=True, kw_only=True):
     headline: str
     attention: tuple[str, ...]  # what needs an operator now
     notes: tuple[str, ...]  # what can wait
+    held: str = ""  # why, if the condition is "held"
     slot: int
     epoch: int
     view: int

@@ -32,6 +32,7 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     moved: dict[int, str] = {}  # place -> holder ("" if vacant), where that is not the first
     stopping: bool = False  # checkpoint at the next step boundary, then exit
     under_way: bool = False  # the lineage has trained, so `restore` is no state to start from
+    first_epoch: int = 0  # in which this job began
     ledger: int = 0  # tells this ledger's views and lineages from those of any other
 
     def trains(self, replica: int) -> bool:

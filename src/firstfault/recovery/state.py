@@ -143,7 +143,8 @@ class JobState:
         self.begun, self.running, self.ended = self.slot, True, ""
         self.job, self.topology = record.job, Topology(record.job)
         self.checkpoint, self.full_restarts = record.restore, 0
-        first = View(number=number, epoch=epoch, regroup=number, lineage=epoch, ledger=self.ledger)
+        first = View(number=number, epoch=epoch, regroup=number, lineage=epoch)
+        first = replace(first, first_epoch=epoch, ledger=self.ledger)
         self.views = [
             replace(first, restore=record.restore, moved=record.moves, parked=record.parked)
         ]
