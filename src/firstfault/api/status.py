@@ -80,6 +80,10 @@ def _headline(state: JobState, live: Live | None, condition: Condition, training
             return "No job has begun."
         case "ended":
             return f"The job has ended ({state.ended})."
+        case "unheard":
+            return "No host of the job is heard."
+        case "held":
+            return "The job is held, and cannot go on."
         case "stopping":
             return "The job is saving a checkpoint, and will then stop."
         case "starting":
