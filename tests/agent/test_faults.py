@@ -46,7 +46,7 @@ def test_whose_fault_an_exit_is(kernel, printed, code, state, cause):
     [
         (f"sample: {XID_79}", 0),
         ("sample: my laptop says Kernel panic - not syncing, what do I do?", 0),
-        ("RuntimeError: CUDA error: uncorrectable ECC error encountered", 1),
+        ("RuntimeError: CUDA error: uncorrectable ECC error encountered", 0),
     ],
 )
 def test_a_rank_that_quotes_a_kernel_record_convicts_nobody(printed, faults):
@@ -63,7 +63,7 @@ def test_a_symptom_that_the_rank_trained_past_does_not_excuse_its_exit():
     driver.do("on_lines", [OWN_ERROR], source=(0, 0))
     driver.do("on_exit", 0, 0, 1)
     (event,) = driver.faults()
-    assert (event.text, event.fault.signature) == (OWN_ERROR, "KeyError: 'shard '")
+    assert (event.text, event.fault.signature) == (OWN_ERROR, "KeyError: shard")
 
 
 def test_a_rank_has_not_finished_until_it_exits():

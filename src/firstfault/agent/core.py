@@ -79,7 +79,8 @@ class Agent:
         self._view = memory.view
         self._fatal_slot = memory.fatal_slot
         self._triage.fatal = memory.fatal_slot is not None
-        self._passed_check = not settings.checks_health
+        # None: the check has not run since the host last had ranks.
+        self._passed_check: bool | None = None if settings.checks_health else True
         self._pulse = Pulse(settings, self._crew, self._recorder, now.mono_s)
         self._pulse.ledger = memory.ledger
         self.wake_at = now.mono_s
@@ -132,6 +133,8 @@ class Agent:
                 self._reporter.watch(now.mono_s)
             if message.report:
                 self._reporter.want_if_moved(now.mono_s)
+            if message.refresh:
+                self._reporter.refresh(now.mono_s)
         else:
             return self._leave(now, look=self._on_orders(message, now))
         return self._leave(now)
@@ -202,7 +205,7 @@ class Agent:
                 self._judge(process, code, now)
             self._obey(now)
             if self._settings.checks_health and self.idle:
-                self._passed_check = False
+                self._passed_check = None
         return self._leave(now, look=True)
 
     def on_health(self, passed: bool, now: Now) -> list[Effect]:
@@ -236,6 +239,8 @@ class Agent:
         if look:
             sound = self._fatal_slot is None and not self._ports.down_at_s
             healthy = sound and (self._passed_check or not self.idle)
+            failed_check = self._passed_check is False and self.idle
+            self._pulse.broken = self._fatal_slot is not None or failed_check
             self._out += self._pulse.beat(self._orders, healthy, self._triage.errors, now_s)
         self.wake_at = min(
             self._pulse.due_at_s,
@@ -300,16 +305,20 @@ class Agent:
     def _judge(self, process: Process, code: int | None, now: Now) -> None:
         self._reporter.look(now.mono_s)
         elastic = bool(self._job and self._job.elastic)
-        ending = process.judge(code, self._triage.recent_kill(now.mono_s), elastic)
+        kill = self._triage.recent_kill(now.mono_s)
+        ending = process.judge(code, kill, elastic, self._settings.host)
         process.ended, self._crew.changed = ending.state, True
         # A dead device takes its rank with it. That is one fault, and it is on record.
         if ending.cause and self._triage.fatal_epoch != self._recorder.epoch:
             fault = Fault(ending.cause, (process.rank,), ending.signature)
             snapshot = self._reporter.snapshot(now)
             self._recorder.urgent(
-                "software", ending.kind, ending.text, now,
-                rank=process.rank, fault=fault, snapshot=snapshot,
+                "hardware" if ending.cause == "device" else "software", ending.kind, ending.text,
+                now, rank=process.rank, fault=fault, snapshot=snapshot,
             )  # fmt: skip
+            if ending.cause == "device":
+                self._triage.fatal, self._triage.fatal_epoch = True, self._recorder.epoch
+                self._fatal_slot = self._recorder.slot
 
     def _testimony(self, now: Now) -> tuple[Event, ...]:
         """For a host that asks on behalf of coordinators that cannot hear this one."""

@@ -135,7 +135,7 @@ class Subprocesses:
             "MASTER_ADDR": probe_address(self._config, next(filter(None, holders))).host,
             "MASTER_PORT": self._config.agent.master_port + view.lineage % MASTER_PORTS,
             "TORCHELASTIC_RUN_ID": job.name,
-            "TORCHELASTIC_RESTART_COUNT": seat.generation,
+            "TORCHELASTIC_RESTART_COUNT": seat.generation - view.first_epoch,
             "TORCHELASTIC_MAX_RESTARTS": job.policy.max_full_restarts,
             "TORCHELASTIC_USE_AGENT_STORE": False,
             "TORCH_NCCL_ASYNC_ERROR_HANDLING": given.get("TORCH_NCCL_ASYNC_ERROR_HANDLING", 1),

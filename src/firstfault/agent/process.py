@@ -1,30 +1,33 @@
 """One rank's process, and whose fault it is when it ends.
 
 - A signal that nobody's failure would send (SIGKILL, SIGSEGV, ...) is this host's doing.
+- A rank that dies of an error that its GPU's runtime raised about the hardware has a dead device.
 - A rank that aborts or exits non-zero after a peer's error or a time-out is a victim.
 - Any other non-zero exit is the rank's own error.
 """
 
-from math import inf
+import signal
+from signal import SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGKILL, SIGSEGV, SIGTERM
 
 from msgspec import Struct
 
 from firstfault.agent.contract import Progress
-from firstfault.evidence.events import SYMPTOM_ROLES, Cause
+from firstfault.agent.last_words import CLUE_SLACK_S, Clue, LastWords
+from firstfault.evidence.events import Cause
 from firstfault.evidence.positions import RankState
 from firstfault.logs.classify import KILLS, Reading, signature
 
-SIGABRT, SIGKILL, SIGSEGV, SIGTERM = 6, 9, 11, 15
+# The signals that a program's own bad instruction brings on it.
+_CRASHES = {
+    SIGSEGV: "a segmentation fault",
+    SIGBUS: "a bus error",
+    SIGILL: "an illegal instruction",
+    SIGFPE: "an arithmetic fault",
+}
 # A wrapping shell reports its child's signal as 128 + the number.
-_THROUGH_A_SHELL = {128 + number: -number for number in (SIGABRT, SIGKILL, SIGSEGV, SIGTERM)}
-# A line can be read a little before the rank's last move is, or just after it.
-CLUE_SLACK_S = 1.0
-
-
-class Clue(Struct, frozen=True, gc=False):
-    reading: Reading
-    line: str
-    at_s: float
+_THROUGH_A_SHELL = {128 + number: -number for number in (SIGABRT, SIGKILL, SIGTERM, *_CRASHES)}
+# An uncaught exception ends Python with status 1, and C++ with an abort. None is not known.
+_UNCAUGHT = (1, -SIGABRT, None)
 
 
 class Ending(Struct, frozen=True):
@@ -46,9 +49,7 @@ class Process:
         self.missing = False  # gone when the agent started; lost, if the orders still want it
         self.stall = 0  # 1 stalled, 2 overdue, 3 expired
         self.stalled_as: RankState | None = None  # its state when `stall` was last reported
-        self._error: Clue | None = None
-        self._symptom_at_s = -inf
-        self._raised_symptom_at_s = -inf
+        self.words = LastWords()
 
     @property
     def state(self) -> RankState:
@@ -56,50 +57,61 @@ class Process:
         published = self.progress.state
         return self.ended or ("running" if published == "finished" else published)
 
-    def note(self, reading: Reading, line: str, now_s: float) -> None:
-        """Takes in a line that this process printed."""
-        if reading.role == "software":
-            self._error = Clue(reading, line, now_s)
-        elif reading.role in SYMPTOM_ROLES:
-            self._symptom_at_s = now_s
-            if "Error: " in line:
-                self._raised_symptom_at_s = now_s
+    def judge(self, code: int | None, kernel: Clue | None, elastic: bool, host: str) -> Ending:
+        """`code` is negative for a signal, and None if the rank's waiter was killed too.
 
-    def judge(self, code: int | None, kernel: Clue | None, elastic: bool) -> Ending:
-        """`code` is negative for a signal, and None if the rank's waiter was killed too."""
+        `kernel` is the kernel's record of having just killed a process.
+        """
         code = _THROUGH_A_SHELL.get(code or 0, code)
         if code == 0 or (code is None and self.progress.state == "finished"):
             return Ending("finished")
         if code == -SIGTERM:
             return Ending("terminated")
-        since_s = self.progress.moved_at_s - CLUE_SLACK_S
+        words, since_s = self.words, self.progress.moved_at_s - CLUE_SLACK_S
         # An elastic rank that notices a peer's error waits for a view. Any other exits.
         gave_up = self.progress.noticed and not elastic
-        error = self._error if self._error and self._error.at_s >= since_s else None
+        error = words.error(self.progress.moved_at_s)
+        if error and error.reading.role == "hardware":
+            if code in _UNCAUGHT and (error.site or words.raised_symptom_at_s <= error.at_s):
+                return Ending("crashed", error.reading.kind, error.line, "device")
+            error = None
         signalled = code is not None and code < 0 and code != -SIGABRT
         if signalled or (error and error.reading.kind in KILLS):
-            return self._killed(code, error, kernel)
+            return self._killed(code, kernel, error)
         if error:
             # A script may wrap its peer's error in one of its own.
-            if gave_up or self._raised_symptom_at_s >= since_s:
+            if gave_up or words.raised_symptom_at_s >= since_s:
                 return Ending("failed")
-            alike = signature(error.reading, error.line)
+            alike = signature(error.reading, error.line, host, error.site)
             return Ending("crashed", error.reading.kind, error.line, "exception", alike)
         if code is None and kernel and not gave_up:
-            return self._killed(code, None, kernel)
-        if self.progress.noticed or self._symptom_at_s >= since_s:
+            return self._killed(code, kernel)
+        if self.progress.noticed or words.symptom_at_s >= since_s:
             return Ending("failed")
         if code is None or code < 0:
-            return self._killed(code, None, kernel)
+            return self._killed(code, kernel)
         text = f"rank {self.rank} exited with status {code}"
         return Ending("crashed", "exit", text, "exception", f"exit status {code}")
 
     def _killed(self, code: int | None, *clues: Clue | None) -> Ending:
+        """A record of a kill counts only if it agrees with the signal, where that is known."""
+        number = -code if code and code < 0 else None
+        fitting = KILLS if number is None else ("oom_kill",) if number == SIGKILL else ()
+        if number in _CRASHES:
+            fitting = ("segfault",)
         for clue in clues:
-            if clue and clue.reading.kind in KILLS:
-                return Ending("crashed", clue.reading.kind, clue.line, "killed")
-        how = f"was killed by signal {-code}" if code else "ended without a word"
-        return Ending("crashed", "killed", f"rank {self.rank} {how}", "killed")
+            if clue and (kind := clue.reading.kind) in fitting:
+                return Ending("crashed", kind, clue.line, "killed", kind)
+        if number is None:
+            kind, how, alike = "vanished", "ended without a word", "no exit status"
+        elif number in _CRASHES:
+            kind, alike = "segfault", "segfault"
+            how = f"crashed with {_CRASHES[signal.Signals(number)]}"
+        elif number == SIGABRT:
+            kind, how, alike = "aborted", "aborted without a word", f"signal {number}"
+        else:
+            kind, how, alike = "killed", f"was killed by signal {number}", f"signal {number}"
+        return Ending("crashed", kind, f"rank {self.rank} {how}", "killed", alike)
 
 
 def is_kill(reading: Reading) -> bool:

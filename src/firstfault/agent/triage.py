@@ -14,8 +14,9 @@ from collections.abc import Callable, Sequence
 from math import inf
 
 from firstfault.agent.contract import METRIC_PREFIX
+from firstfault.agent.last_words import Clue
 from firstfault.agent.ports import Ports
-from firstfault.agent.process import Clue, Process, is_kill
+from firstfault.agent.process import Process, is_kill
 from firstfault.agent.recorder import Recorder
 from firstfault.agent.reporter import Reporter
 from firstfault.effects import Now
@@ -25,9 +26,6 @@ from firstfault.logs.classify import Reading
 
 MAX_URGENT_LINES_PER_S = 16
 KILL_RECORD_S = 5.0  # how long the kernel's record of a kill may precede the exit
-_HOST_LOG_KINDS = frozenset(
-    {"gpu_off_bus", "gpu_fault", "pcie_fatal", "host_memory_error", "mce_fatal", "kernel_panic"}
-)
 
 
 class Triage:
@@ -91,14 +89,13 @@ class Triage:
             reading = classify(line)
             role, kind = reading.role, reading.kind
             errors += role != "benign"
-            if role == "hardware" or kind == "port_up":
+            if witness:
+                witness.words.note(reading, line, now.mono_s)
+            elif rank < 0 and (role == "hardware" or kind == "port_up"):
                 if self._about_hardware(reading, line, rank, now):
                     continue
-            elif role != "benign":
-                if witness:
-                    witness.note(reading, line, now.mono_s)
-                elif rank < 0 and is_kill(reading):
-                    self._kill = Clue(reading, line, now.mono_s)
+            elif rank < 0 and is_kill(reading):
+                self._kill = Clue(reading, line, now.mono_s)
             telling = role != "benign" and not (untroubled and role == "symptom")
             if current and telling and kind not in self._kinds and self._may_hurry(now):
                 self._first_of_its_kind(reading, line, rank, now)
@@ -109,8 +106,6 @@ class Triage:
     def _about_hardware(self, reading: Reading, line: str, rank: int, now: Now) -> bool:
         """Whether the line changed what is known of this host, and so has been recorded."""
         if reading.fields.get("host", self._host) != self._host:
-            return False
-        if rank >= 0 and _is_quoted(reading):
             return False
         fault = None
         if reading.kind in ("port_down", "port_up"):
@@ -161,7 +156,3 @@ class Triage:
             self._allowance, self._allowance_at_s = MAX_URGENT_LINES_PER_S, now.mono_s
         self._allowance -= 1
         return self._allowance >= 0 and not self._recorder.urgent_is_full
-
-
-def _is_quoted(reading: Reading) -> bool:
-    return reading.kind in _HOST_LOG_KINDS or "xid" in reading.fields or "sxid" in reading.fields

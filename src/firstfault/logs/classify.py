@@ -51,7 +51,11 @@ _SIGNALS = {
 }
 _DIGITS = string.digits.encode()
 _TO_WORDS = bytes(byte | 32 if chr(byte) in string.ascii_letters else 32 for byte in range(256))
-_NUMBER = re.compile(r"0x[0-9a-fA-F]+|\d+")
+_MIXED_KINDS = ("exception", "cuda_error")  # each holds many different errors
+_PATH = re.compile(r"""(?<!\w)(?:'[^'/]*/[^']*'|"[^"/]*/[^"]*")|(?<!\S)[^\s/]*/\S+""")
+_QUOTED = re.compile(r"""(?<!\w)(?:'[^']*'|"[^"]*")""")
+_WORD = re.compile(r"\w+(?:[.-]\w+)*")
+_VARIES = re.compile(r"\d|^(?:nan|inf)$")
 _LISTED_NUMBER = re.compile(r"[0-9]{1,9}")
 
 
@@ -161,12 +165,24 @@ def warm() -> None:
             _ = pattern.compiled
 
 
-def signature(reading: Reading, line: str) -> str:
-    """Equal for two ranks that fail in the same way, whatever their prefixes and numbers."""
-    if reading.kind != "exception":
+def signature(reading: Reading, line: str, host: str = "", site: str = "") -> str:
+    """Equal for the same error on any host, rank or batch, and different for different errors.
+
+    It is the message less whatever varies: prefixes, paths, the host's name and every word with
+    a digit. A quoted value may come from the batch, or be all that tells two errors apart. So
+    `site`, where a traceback says that the error was raised, takes its place if it is known.
+    """
+    if reading.kind not in _MIXED_KINDS:
         return reading.kind
     message = strip_colour(line[:MAX_LINE_CHARS])
-    return _NUMBER.sub("", message[message_start(message) :]).strip()[:MAX_SIGNATURE_CHARS]
+    name, _, message = message[message_start(message) :].partition(":")
+    message = _PATH.sub("", message)
+    if host:
+        message = re.sub(rf"\b{re.escape(host)}\b[\w.-]*", "", message)
+    message, quoted = _QUOTED.subn("", message) if site else (message, 0)
+    words = [word for word in _WORD.findall(message) if not _VARIES.search(word)]
+    where = f" at {site}" if site and (quoted or not words) else ""
+    return f"{name}: {' '.join(words)}"[:MAX_SIGNATURE_CHARS].rstrip(": ") + where
 
 
 @cache
