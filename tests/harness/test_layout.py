@@ -51,11 +51,11 @@ def test_a_bad_scenario_lists_every_error_and_starts_nothing(tmp_path):
 
 
 def test_a_folder_that_no_run_made_is_left_alone(tmp_path):
-    (tmp_path / "empty.toml").touch()
+    (tmp_path / "quiet.toml").write_text("duration_s = 1")
     (precious := tmp_path / "machine" / "notes.txt").parent.mkdir()
     precious.write_text("mine")
     result = CliRunner().invoke(
-        main, ["sim", "run", str(tmp_path / "empty.toml"), "--out", str(tmp_path)]
+        main, ["sim", "run", str(tmp_path / "quiet.toml"), "--out", str(tmp_path)]
     )
     assert result.exit_code == 1
     assert "choose another folder" in result.output

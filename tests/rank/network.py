@@ -5,6 +5,7 @@ import itertools
 import random
 from math import inf
 
+from firstfault.config.loading import validate
 from firstfault.effects import Now
 from firstfault.job.spec import Job, Timing
 from firstfault.rank.checkpoints import Learn, Load, MemoryStore, Save
@@ -13,6 +14,9 @@ from firstfault.recovery.state import JobState
 from firstfault.sim.rank import messages, model
 from firstfault.sim.rank.core import Rank
 from firstfault.sim.rank.effects import Applied, Exit, Loaded, Post
+from firstfault.sim.rank.unchanged import JobStorage
+from firstfault.sim.rank.workload import Workload
+from firstfault.sim.scenario import Scenario
 
 
 def make_job(tp=2, pp=2, dp=3, ranks_per_host=2, **rest):
@@ -23,9 +27,12 @@ def make_job(tp=2, pp=2, dp=3, ranks_per_host=2, **rest):
 
 
 class Network:
-    def __init__(self, job, seed=0, latency_s=0.002):
+    def __init__(self, job, seed=0, latency_s=0.002, pauses=(), **pace):
+        tables = {"timing": {"step_s": job.timing.step_s, **pace}, "pause": list(pauses)}
+        self.workload = Workload(validate(tables, Scenario))
         self.job, self.latency_s, self.random = job, latency_s, random.Random(seed)
         self.state, self.store = JobState(), MemoryStore()
+        self._storage = JobStorage(self.store, job.tp * job.cp * job.pp)
         self.time_s = 0.0
         self.ranks = {}
         self.seen = []  # (time, rank, effect), for all but posts
@@ -65,6 +72,7 @@ class Network:
                 self.ranks[number] = rank = Rank(
                     self.job, number, view, generation=view.generation(replica),
                     process=self.random.getrandbits(60), host=self.host(number), now=self.now,
+                    workload=self.workload,
                 )  # fmt: skip
                 self._armed.pop(number, None)
                 self.carry_out(rank, [])
@@ -110,7 +118,7 @@ class Network:
             if isinstance(effect, Exit):
                 del self.ranks[number]
             elif isinstance(effect, Save | Load | Learn):
-                reply = self.store.handle(effect)
+                reply = self._storage.handle(effect)
                 self.at(self.time_s, lambda reply=reply: self.call(number, "on_stored", reply))
         if self.ranks.get(number) is rank and rank.wake_at < self._armed.get(number, inf):
             self._armed[number] = rank.wake_at

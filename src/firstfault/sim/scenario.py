@@ -18,7 +18,7 @@ from firstfault.config import loading
 from firstfault.config.job import PolicyTable, ShapeTable, TimingTable
 from firstfault.config.loading import ConfigError, FilePath, Table
 from firstfault.job.spec import Job
-from firstfault.sim import targets
+from firstfault.sim import targets, traces
 from firstfault.sim.faults import (
     CoordPartition,
     Count,
@@ -207,6 +207,11 @@ class Scenario(Table):
         racks = [hosts[at : at + size] for hosts in groups for at in range(0, len(hosts), size)]
         return {f"rack{number}": hosts for number, hosts in enumerate(racks)}
 
+    @cached_property
+    def recording(self) -> traces.Recording | None:
+        """The trace. It is read when the scenario is checked, so before any process is forked."""
+        return traces.read(self.timing.trace) if self.timing.trace else None
+
     def spec(self) -> Job:
         return self.job.spec(self.hosts, self.spares, self.timing.spec(), self.policy.spec())
 
@@ -240,6 +245,7 @@ class Scenario(Table):
         for index, fault in enumerate(self.faults):
             found = (*self._timing_problems(fault), *self._target_problems(fault, known))
             yield from ((f"fault[{index}].{key}", message) for key, message in found)
+        yield from (("timing.trace", problem) for problem in self._trace_problems())
         for index, pause in enumerate(self.pauses):
             if pause.replica is not None and pause.replica >= self.job.dp:
                 yield f"pause[{index}].replica", f"the job has only {self.job.dp} replicas"
@@ -254,6 +260,21 @@ class Scenario(Table):
             for word in incident.must_leave:
                 if not self._names_hosts(word, known):
                     yield f"{key}.must_leave", f"{word!r} names no host of this scenario"
+
+    def _trace_problems(self) -> Iterator[str]:
+        try:
+            recording, job = self.recording, self.job
+        except traces.TraceError as error:
+            yield f"{self.timing.trace}: {error}"
+            return
+        if recording is None:
+            return
+        if job.pp != recording.stages:
+            yield f"has {recording.stages} stages, but job.pp is {job.pp}"
+        if job.dp > recording.replicas:
+            yield f"has only {recording.replicas} replicas, but job.dp is {job.dp}"
+        if job.ranks_per_host != job.tp * job.cp:
+            yield f"needs one host for each stage: set job.ranks_per_host to {job.tp * job.cp}"
 
     def _timing_problems(self, fault: Fault) -> Problems:
         if self.fault(fault.id) is not fault:

@@ -55,7 +55,7 @@ class RankShell:
         self._core = Rank(
             job, seat.rank, view, generation=seat.generation,
             process=secrets.randbits(62), host=seat.host, now=self._clock.now(),
-            cascade_s=self._scenario.clock.cascade_ms / 1000,
+            workload=around.setting.workload, cascade_s=self._scenario.clock.cascade_ms / 1000,
         )  # fmt: skip
         self._alarm = Alarm(partial(self._apply, self._core.tick))
         self._queued: deque[_Input] | None = None

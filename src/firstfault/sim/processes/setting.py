@@ -14,6 +14,7 @@ from firstfault.sim.physical.physics import Physics
 from firstfault.sim.processes import control
 from firstfault.sim.processes.layout import Layout
 from firstfault.sim.processes.recorder import Cues, Recorder
+from firstfault.sim.rank.workload import Workload
 
 GATHER_S = 0.02
 
@@ -23,6 +24,7 @@ class Setting:
         self.layout, self.scenario, self.job = layout, layout.scenario, layout.job
         self.config, self.folder, self.memory = config, folder, memory
         self.storm_shares = storm.shares(self.scenario)
+        self.workload = Workload(self.scenario)
         self.physics = Physics(self.scenario)  # never changed here, so each child starts afresh
 
     def paths(self, host: str) -> Paths:

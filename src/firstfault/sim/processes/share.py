@@ -20,6 +20,7 @@ from firstfault.agent.setup import SHARED_MEMORY
 from firstfault.config.cluster import load_config
 from firstfault.config.writing import dump_toml
 from firstfault.coordinator.process import allow_many_files, run_coordinator
+from firstfault.job.topology import Topology
 from firstfault.logs.classify import classify
 from firstfault.sim import faults, lines
 from firstfault.sim import history as seen
@@ -194,7 +195,8 @@ class Share:
             run_pack(self._setting, pipe)
         elif role == STORAGE_ROLE:
             folder = self._setting.folder / "checkpoints"
-            storage.serve(self.layout.storage_address, self.config.credentials, folder)
+            shards = Topology(self.layout.job).shards
+            storage.serve(self.layout.storage_address, self.config.credentials, folder, shards)
         else:
             run_coordinator(self.config, role, self._machines[role].seams)
 

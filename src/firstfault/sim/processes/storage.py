@@ -11,6 +11,7 @@ from msgspec import Struct
 from firstfault.rank.checkpoints import Learn, Load, Reply, Request, Save
 from firstfault.rank.directory import DirectoryStore
 from firstfault.sim.processes.fabric import LIMITS
+from firstfault.sim.rank.unchanged import JobStorage
 from firstfault.wire.frames import frame
 from firstfault.wire.network import Accept, Connection, Network
 from firstfault.wire.peers import Address, Peer
@@ -32,8 +33,8 @@ class _Answer(Struct, frozen=True):
     shown: int  # the highest view that the store had been shown
 
 
-def serve(address: Address, credentials: Path | None, folder: Path) -> None:
-    store, shown = DirectoryStore(folder), 0
+def serve(address: Address, credentials: Path | None, folder: Path, shards: int) -> None:
+    store, shown = JobStorage(DirectoryStore(folder), shards), 0
 
     def answer(connection: Connection, call: _Call) -> None:
         nonlocal shown

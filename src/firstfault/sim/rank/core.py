@@ -23,6 +23,8 @@ from firstfault.sim.rank.effects import Effect, Post, Refused, StepPhase
 from firstfault.sim.rank.messages import Message, Reset
 from firstfault.sim.rank.process import Process
 from firstfault.sim.rank.trainer import Trainer
+from firstfault.sim.rank.unchanged import watched_progress
+from firstfault.sim.rank.workload import Workload
 
 MAX_EARLY_PARTS = 1024
 
@@ -47,18 +49,19 @@ class Rank:
         process: int,
         host: str,
         now: Now,
+        workload: Workload,
         cascade_s: float = 0.005,
     ) -> None:
         self.sender = Sender(rank, generation, process)
         self._process = Process(job, self.sender, view, host, now)
         self._protocol = self._process.protocol
         self._device = Device(self._process, cascade_s)
-        self._trainer = Trainer(self._process, self._device)
+        self._trainer = Trainer(self._process, self._device, workload)
         self._resync = self._trainer.resync
         self._work = self._trainer.run()
         self._early: list[Part] = []
         self._known = view  # the latest for which the early parts have been looked at
-        self._deferred = view  # the latest that arrived while the rank was stuck
+        self._deferred = view  # the latest that arrived while the rank was stuck or pausing
 
     @property
     def wake_at(self) -> float:
@@ -92,6 +95,8 @@ class Rank:
 
     def progress(self) -> Progress:
         process, protocol, device = self._process, self._protocol, self._device
+        if not process.job.elastic:
+            return watched_progress(process, device)
         healing = protocol.phase == "healing"
         view = protocol.latest if healing else protocol.view
         return Progress(
@@ -221,6 +226,8 @@ class Rank:
             self._known, early, self._early = self._protocol.latest, self._early, []
             for part in early:
                 self._take(part)
+        if self._deferred.number > self._protocol.latest.number and process.heeds_views:
+            return self.on_view(self._deferred, now)
         return self._flush()
 
     def _flush(self) -> list[Effect]:
@@ -247,9 +254,9 @@ class Rank:
 
     def _learn(self, view: View, now: Now, told_host: str) -> list[Effect]:
         process, protocol = self._process, self._protocol
-        if view.number <= protocol.latest.number or process.exited:
+        if view.number <= protocol.latest.number or process.exited or not process.job.elastic:
             return self._flush()
-        if process.stuck:
+        if not process.heeds_views:
             self._deferred = max(view, self._deferred, key=lambda known: known.number)
             return self._flush()
         process.now = now

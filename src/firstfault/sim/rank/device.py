@@ -1,13 +1,15 @@
 """The simulated accelerator: a queue of operations, run in order, with a watchdog.
 
 1. The CPU enqueues one to three operations ahead, but never past a synchronising one.
-2. A blocked operation is logged at the time-out, and given up one step later.
+2. A blocked operation is logged at the time-out. An elastic rank gives it up one step later.
 3. A peer's reset fails only the operation at the head of the queue, if that needs the peer.
 4. A rank that gives up keeps its position, and resets its own connections in turn.
+5. An unchanged script gives up at once, and its watchdog aborts the process.
 """
 
 from collections.abc import Callable, Sequence
 from math import inf
+from signal import SIGABRT
 from typing import TypeVar, cast
 
 from msgspec import Struct
@@ -42,7 +44,8 @@ class Device:
         self._process, self._cascade_s = process, cascade_s
         self.routes: Routes | None = None
         self.done: dict[str, int] = {}
-        self.enqueued = 0
+        self.enqueued = 0  # of the current queue
+        self.enqueued_ever = 0
         self.mismatches = False  # the next collective that it enqueues is the wrong one
         self._queue: Sequence[Planned] = ()
         self._step = self._head = 0
@@ -85,6 +88,10 @@ class Device:
         self.routes, self.done, self._resets, self._needs = None, {}, {}, ()
         self._head, self.enqueued, self._timed_out, self._long_wait = 0, 0, None, False
 
+    def count_afresh(self) -> None:
+        """Forgets the operations so far, which nobody watching an unchanged script has seen."""
+        self.done, self.enqueued_ever = {}, 0
+
     def deliver(self, part: Part) -> bool:
         """True if this may unblock the head of the queue."""
         parts = self._inbox.setdefault((part.view, part.channel, part.seq), {})
@@ -104,10 +111,8 @@ class Device:
     def await_cpu(self) -> Work[None]:
         """Waits until there is an operation at the head of the queue."""
         process = self._process
-        while process.hung and self._head == self.enqueued:
-            process.wake_at = inf
-            yield
         if self._head == self.enqueued:
+            yield from process.while_hung()
             self._enqueue(self._ahead, synced=True)
             process.move()
 
@@ -162,6 +167,7 @@ class Device:
             if self.mismatches and self._wrong < 0 and _is_collective(planned):
                 self._wrong = self.enqueued
             self.enqueued += 1
+            self.enqueued_ever += 1
 
     def _post(self, to: tuple[Address, ...], key: tuple[int, str, int], value: Value) -> Post:
         post = Post(to, Part(self._process.sender, *key, value))
@@ -221,13 +227,16 @@ class Device:
         process.log(process.printer.timed_out(head, last, timeout_s, process.now.wall_ns))
         process.noticed, self._timed_out = True, head
         process.changes += 1
-        self.deadline_s = now_s + timing.step_s
+        if process.job.elastic:
+            self.deadline_s = now_s + timing.step_s
         return self._watch(missing)
 
     def _give_up(self) -> bool:
         self._process.noticed = self._long_wait = True
         self._process.become("failed")
         self._process.effects.append(self.resets())
+        if not self._process.job.elastic:
+            self._process.exit(-SIGABRT)
         return True
 
 

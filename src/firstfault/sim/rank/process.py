@@ -21,6 +21,8 @@ from firstfault.sim.rank.lines import Printer
 T = TypeVar("T")
 Work = Generator[None, None, T]
 
+START_UP_S = 10.0  # on top of loading, for the other ranks to appear
+
 
 class Process:
     def __init__(self, job: Job, sender: Sender, view: View, host: str, now: Now) -> None:
@@ -35,10 +37,12 @@ class Process:
         self.wake_at = now.mono_s
         self.hung: set[str] = set()  # why the CPU enqueues nothing, and answers nobody
         self.device_dead = False
+        self.pausing = False  # in the script's own code, between steps
         self.exited = False
         # Published for the agent.
         self.state: RankState = "loading"
-        self.moved_at = now.mono_s
+        self.started_at = self.moved_at = now.mono_s
+        self.start_allowance_s = 2 * job.timing.resync_s + START_UP_S
         self.allowed_s = 0.0
         self.noticed = False
         self.changes = 0
@@ -46,6 +50,10 @@ class Process:
     @property
     def stuck(self) -> bool:
         return bool(self.hung) or self.device_dead
+
+    @property
+    def heeds_views(self) -> bool:
+        return not self.stuck and not self.pausing
 
     def move(self) -> None:
         self.moved_at = self.now.mono_s
@@ -73,6 +81,11 @@ class Process:
     def sleep_until(self, mono_s: float) -> Work[None]:
         self.wake_at = mono_s
         while self.now.mono_s < self.wake_at:
+            yield
+
+    def while_hung(self) -> Work[None]:
+        while self.hung:
+            self.wake_at = inf
             yield
 
     def while_stuck(self) -> Work[None]:

@@ -1,9 +1,11 @@
 """The simulated rank's training script: load, regroup, heal, then step until told to stop.
 
-A step is four equal stretches of computing, paced so that it takes `step_s` in all. The forward
-passes follow the first two, the backward passes the third, and the gradient sum the last.
+The workload says which passes a step has, how long each takes, and when the script pauses. An
+unchanged script runs the same loop with no vote, and its one regroup stands for the rendezvous in
+`init_process_group`.
 """
 
+from collections.abc import Sequence
 from math import inf
 from operator import add, or_
 
@@ -15,34 +17,23 @@ from firstfault.rank.routes import Routes
 from firstfault.sim.rank.device import Device, Planned
 from firstfault.sim.rank.effects import Applied, Reached, ResyncBegan, StepPhase
 from firstfault.sim.rank.model import MICROBATCHES, initial_state, mix, sample
+from firstfault.sim.rank.operations import StepOperations, plan_step
 from firstfault.sim.rank.process import Process, Work
 from firstfault.sim.rank.resync import START_SHARE, Resync
+from firstfault.sim.rank.unchanged import NEWEST, pointed_at
+from firstfault.sim.rank.workload import Schedule, Workload
+from firstfault.sim.traces import Worker
 
 CHECKPOINT_STEPS = 10
-STRETCHES = MICROBATCHES + 2
-START_UP_S = 10.0  # on top of loading, for the other ranks to appear
-
-
-def plan_step(routes: Routes) -> list[Planned]:
-    forward = [
-        (routes.from_previous, "recv"),
-        (routes.tensor, "all_reduce"),
-        (routes.to_next, "send"),
-    ]
-    backward = [(routes.from_next, "recv"), (routes.to_previous, "send")]
-    passes = [
-        Planned(route, name, microbatch, MICROBATCHES)
-        for direction in (forward, backward)
-        for microbatch in range(MICROBATCHES)
-        for route, name in direction
-        if route
-    ]
-    return [*passes, Planned(routes.data), Planned(routes.vote, syncs=True)]
 
 
 class Trainer:
-    def __init__(self, process: Process, device: Device) -> None:
-        self._process, self._device = process, device
+    def __init__(self, process: Process, device: Device, workload: Workload) -> None:
+        self._process, self._device, self._workload = process, device, workload
+        self._worker = Worker(process.protocol.replica, process.topology.stage(process.sender.rank))
+        self._operations: StepOperations | None = None
+        self._first_step = 0  # from which sequence numbers count
+        self._paused_after = 0  # the latest step whose pauses are over; a redone step has none
         self.resync = Resync(process)
         self._stored: Reply | None = None
         self._gradient = 0  # the prepared buffer
@@ -69,10 +60,7 @@ class Trainer:
             self._due_s = process.now.mono_s
             self.resync.serve()
         while protocol.phase == "stepping":
-            routes = self._routes()
-            queue = plan_step(routes)
-            while protocol.phase == "stepping" and protocol.view is routes.view:
-                yield from self._step(routes, queue)
+            yield from self._step()
         if protocol.phase == "closing":
             self._device.begin([Planned(self._routes().vote)], protocol.step)
             protocol.close((yield from self._device.run(protocol.last_ballot(), Ballot.merge)))
@@ -92,10 +80,19 @@ class Trainer:
             self._device.routes = routes
         return routes
 
+    def _plan(self, schedule: Schedule) -> StepOperations:
+        process, routes, known = self._process, self._routes(), self._operations
+        if known is None or known.routes is not routes or known.schedule is not schedule:
+            self._operations = known = plan_step(
+                routes, process.sender.rank, schedule,
+                traced=self._workload.traced, votes=process.job.elastic,
+            )  # fmt: skip
+        return known
+
     def _restore(self) -> Work[None]:
         process, view = self._process, self._process.protocol.view
         resync_s = process.job.timing.resync_s
-        process.become("loading", 2 * resync_s + START_UP_S)
+        process.become("loading", process.start_allowance_s)
         if view.lineage:  # the very first start is instant, to keep runs short
             ready_at = process.now.mono_s + resync_s
             yield from process.sleep_until(process.now.mono_s + START_SHARE * resync_s)
@@ -103,11 +100,15 @@ class Trainer:
             yield from process.sleep_until(ready_at)
         yield from process.while_stuck()
         step, weights = 0, initial_state(process.shard)
-        if view.restore:
-            reply = yield from self._use_store(Load(view, view.restore, process.shard))
+        restore = view.restore
+        if view.lineage and not process.job.elastic:
+            restore = pointed_at((yield from self._use_store(Load(view, NEWEST, process.shard))))
+        if restore:
+            reply = yield from self._use_store(Load(view, restore, process.shard))
             if reply.error:
                 yield from self._raise(f"RuntimeError: {reply.error}")
-            step, weights = view.restore.step, int(reply.data)
+            step, weights = restore.step, int(reply.data)
+        self._paused_after = step
         process.load(step, weights)
         process.protocol.restored(step)
 
@@ -118,65 +119,95 @@ class Trainer:
         route = self._routes().regroup
         self._device.begin([Planned(route, per_step=0, patient=True)], 0)
         claims = yield from self._device.run(protocol.claims(), or_)
+        if not process.job.elastic:
+            self._device.count_afresh()
+            self._first_step = protocol.step
         if protocol.open(claims):
             yield from self._apply()
 
-    def _step(self, routes: Routes, queue: list[Planned]) -> Work[None]:
+    def _step(self) -> Work[None]:
         process, protocol, device = self._process, self._process.protocol, self._device
         if protocol.step >= self.raises_at:
             yield from self._raise("FileNotFoundError: [Errno 2] No such file or directory: "
                                    f"'/mnt/corpus/shard-{protocol.step:05d}.idx'")  # fmt: skip
         if protocol.step >= self.stalls_at:
             process.hung.add("storage")
+        schedule, times_s = self._workload.step(protocol.step, self._worker, process.host)
+        operations = self._plan(schedule)
+        device.begin(operations.queue, protocol.step - self._first_step)
+        yield from self._pause()
         self._began_s = process.now.mono_s
-        device.begin(queue, protocol.step)
-        gradient = yield from self._passes(routes)
-        yield from self._compute()
+        gradient = yield from self._passes(operations, times_s)
         if self.holds_at == "allreduce":
             yield from self._hold("allreduce")
         self._gradient = yield from device.run(gradient, add)
-        self._members = routes.members
+        self._members = operations.routes.members
         ballot = protocol.prepare()
         if self.holds_at == "commit":
             yield from self._hold("commit")
-        protocol.commit((yield from device.run(ballot, Ballot.merge)))
+        if process.job.elastic:
+            protocol.commit((yield from device.run(ballot, Ballot.merge)))
+        else:
+            protocol.commit(Ballot())
         yield from self._apply()
 
-    def _passes(self, routes: Routes) -> Work[int]:
-        process, run = self._process, self._device.run
-        outputs, gradient = [], 0
-        for microbatch in range(MICROBATCHES):
-            yield from self._compute()
-            if routes.from_previous:
-                signal = yield from run(0, add)
-            else:
-                signal = sample(process.protocol.step, process.protocol.replica, microbatch)
-            signal = mix(process.weights, signal)
-            if routes.tensor:
-                signal = yield from run(signal, add)
-            if routes.to_next:
-                yield from run(signal, add)
-            outputs.append(signal)
-        yield from self._compute()
-        for output in outputs:
-            signal = (yield from run(0, add)) if routes.from_next else output
-            signal = mix(signal, output)
-            gradient += mix(signal, process.weights)
-            if routes.to_previous:
-                yield from run(signal, add)
+    def _pause(self) -> Work[None]:
+        process, step = self._process, self._process.protocol.step
+        if step <= self._paused_after:
+            return
+        self._paused_after = step
+        for pause, for_s in self._workload.pauses(step, self._worker):
+            yield from process.while_hung()
+            process.pausing = True
+            if pause.declared:
+                process.become("running", pause.for_s)
+                process.move()
+            yield from process.sleep_until(process.now.mono_s + for_s)
+            yield from process.while_hung()
+            if pause.declared:
+                process.become("running")
+                process.move()
+            process.pausing, self._due_s = False, process.now.mono_s
+
+    def _passes(self, operations: StepOperations, times_s: Sequence[float]) -> Work[int]:
+        """Only the first `MICROBATCHES` microbatches count toward the gradient."""
+        process, run, traced = self._process, self._device.run, self._workload.traced
+        outputs: list[int] = []
+        gradient = 0
+        for legs, time_s in zip(operations.passes, times_s, strict=True):
+            if not traced:
+                yield from self._compute(time_s)
+            for leg in legs:
+                if leg.receives:
+                    signal = yield from run(0, add)
+                elif leg.forward:
+                    signal = sample(process.protocol.step, self._worker.replica, leg.microbatch)
+                else:
+                    signal = outputs[leg.microbatch]
+                if traced:
+                    yield from self._compute(time_s)
+                signal = mix(process.weights, signal) if leg.forward else signal
+                total = (yield from run(signal, add)) if leg.reduces else signal
+                if leg.forward:
+                    outputs.append(signal := total)
+                elif leg.microbatch < MICROBATCHES:
+                    signal = mix(signal, outputs[leg.microbatch])
+                    gradient += mix(signal, process.weights)
+                if leg.sends:
+                    yield from run(signal, add)
         return gradient
 
-    def _compute(self) -> Work[None]:
-        process = self._process
+    def _compute(self, time_s: float) -> Work[None]:
+        process, workload = self._process, self._workload
         if self.holds_at == "compute":
             yield from self._hold("compute")
-        if process.hung:
-            yield from self._device.await_cpu()
-        stretch_s = process.job.timing.step_s * self.slowdown / STRETCHES
+        yield from process.while_hung() if workload.computes_unseen else self._device.await_cpu()
         # Communication overlaps computing, up to a point, as it does in a real step.
-        self._due_s = max(self._due_s, process.now.mono_s - 0.75 * stretch_s) + stretch_s
+        began_s = max(self._due_s, process.now.mono_s - workload.overlap_s)
+        self._due_s = began_s + time_s * self.slowdown
         yield from process.sleep_until(self._due_s)
-        process.move()
+        if process.job.elastic and not workload.computes_unseen:
+            process.move()
 
     def _apply(self) -> Work[None]:
         process, protocol = self._process, self._process.protocol

@@ -38,6 +38,7 @@ class RankProcess(Process):
             process=host.rng.getrandbits(62),
             host=host.name,
             now=host.now(),
+            workload=world.workload,
             cascade_s=world.scenario.clock.cascade_ms / 1000,
         )
         self._state = self.core.state

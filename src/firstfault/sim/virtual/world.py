@@ -15,6 +15,8 @@ from firstfault.sim.physical import storm
 from firstfault.sim.physical.injector import Injector
 from firstfault.sim.physical.physics import Physics
 from firstfault.sim.rank.core import Rank
+from firstfault.sim.rank.unchanged import JobStorage
+from firstfault.sim.rank.workload import Workload
 from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.agent import AgentProcess
 from firstfault.sim.virtual.coordinator import CoordinatorMachine, CoordinatorProcess
@@ -42,12 +44,13 @@ class World:
         self.cores = cores or Cores()
         self.job = scenario.spec()
         self.topology = Topology(self.job)
+        self.workload = Workload(scenario)
         self.scheduler = Scheduler()
         self.physics = Physics(scenario)
         self.injector = Injector(scenario, self)
         self.trace = Trace(len(scenario.faults))
         self.state = JobState()  # as clients have seen it so far
-        self.checkpoints = MemoryStore()
+        self.checkpoints = JobStorage(MemoryStore(), self.topology.shards)
         self.stored_view = View()  # the latest that the checkpoint store has been shown
         self.nature = Nature(self)
         self.observer = Observer(self)

@@ -1,0 +1,85 @@
+"""What is different about a rank whose script knows nothing of firstfault.
+
+It publishes only what `torch_watch` could see of it: operations, counted from the process's
+start, in groups whose purpose is unknown. It has its own checkpoints, of which firstfault is never
+told, and resumes from the newest that is complete.
+"""
+
+from collections import defaultdict
+from functools import lru_cache
+
+from firstfault.agent.contract import Progress
+from firstfault.evidence.positions import Op
+from firstfault.job.view import Checkpoint
+from firstfault.rank.checkpoints import CheckpointStore, Load, Reply, Request, Save
+from firstfault.sim.rank.device import Device
+from firstfault.sim.rank.process import Process
+
+# A `Load` of this reads the script's own pointer to its newest complete checkpoint.
+NEWEST = Checkpoint(-1, -1)
+
+# torch.distributed numbers its groups, and pipeline schedules send in the default one.
+_GROUP_NAMES = {"pp": "pg0", "tp": "pg1", "dp": "pg2"}
+_OPERATOR_NAMES = {"all_reduce": "allreduce", "all_gather": "allgather"}
+
+
+def watched_progress(process: Process, device: Device) -> Progress:
+    view, generation = process.protocol.latest, process.sender.generation
+    if process.state == "loading" or not device.enqueued_ever:
+        # Nothing is seen before the first operation, so this is all that an agent can assume.
+        return Progress(
+            view.number, 0, 0, "loading", (), {}, process.started_at, process.start_allowance_s,
+            epoch=generation,
+        )  # fmt: skip
+    return Progress(
+        view=view.number,
+        step=0,
+        enqueued=device.enqueued_ever,
+        state=process.state,
+        pending=tuple(
+            Op(_anonymous(op.channel), op.seq, _OPERATOR_NAMES.get(op.name, op.name))
+            for op in device.pending()
+        ),
+        done={_anonymous(channel): seq for channel, seq in device.done.items()},
+        moved_at_s=process.moved_at,
+        allowed_s=process.allowed_s,
+        noticed=process.state == "failed",
+        epoch=generation,
+        regroup=view.regroup,
+        trained=bool(device.done),
+        familiar=device.familiar(),
+    )
+
+
+@lru_cache(maxsize=1 << 17)
+def _anonymous(channel: str) -> str:
+    purpose, _, members = channel.partition("@")
+    return f"{_GROUP_NAMES[purpose]}@{members}"
+
+
+class JobStorage:
+    """A checkpoint store, and beside it the pointer that an unchanged script keeps."""
+
+    def __init__(self, store: CheckpointStore, shards: int) -> None:
+        self._store, self._shards = store, shards
+        self._saved: dict[Checkpoint, set[int]] = defaultdict(set)
+        self._newest = Checkpoint(0, 0)  # step 0 needs no data
+        # A script's first rank reads the pointer and tells the others, so all get one answer.
+        self._resumed_from: dict[int, Checkpoint] = {}  # by lineage
+
+    def handle(self, request: Request) -> Reply:
+        if isinstance(request, Load) and request.checkpoint == NEWEST:
+            found = self._resumed_from.setdefault(request.view.lineage, self._newest)
+            return Reply(request, b"%d %d" % (found.lineage, found.step))
+        reply = self._store.handle(request)
+        if isinstance(request, Save) and not reply.error:
+            self._saved[request.checkpoint].add(request.shard)
+            if len(self._saved[request.checkpoint]) == self._shards:
+                self._newest = max(self._newest, request.checkpoint)
+        return reply
+
+
+def pointed_at(reply: Reply) -> Checkpoint | None:
+    """Reads the answer to a `Load` of `NEWEST`. None means that the script starts afresh."""
+    found = Checkpoint(*map(int, reply.data.split()))
+    return found if found.step else None
