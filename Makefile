@@ -2,14 +2,19 @@ PYTHON ?= python3
 VENV := .venv
 BIN := $(VENV)/bin
 
+# A small real job keeps about four cores busy while its ranks import torch.
+JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+
 .PHONY: demo test lint
 
 demo: $(VENV)/.installed
 	$(BIN)/firstfault demo
 
 # Clusters of real processes keep real time, so they run one at a time, after the rest.
+# Jobs whose outcome does not depend on timing run side by side.
 test: $(VENV)/.installed-test
-	$(BIN)/pytest -q -n auto --maxprocesses 16 -m "not processes"
+	$(BIN)/pytest -q -n auto --maxprocesses 16 -m "not processes and not job"
+	$(BIN)/pytest -q -n $(JOBS) --dist worksteal -m "job and not processes"
 	$(BIN)/pytest -q -m processes
 
 lint: $(VENV)/.installed-test

@@ -4,8 +4,10 @@ import shutil
 import signal
 import subprocess
 import sys
+import textwrap
 import time
 from contextlib import suppress
+from importlib.util import find_spec
 from pathlib import Path
 
 import psutil
@@ -16,6 +18,27 @@ from firstfault.cli.connect import connect
 from firstfault.recovery import records
 
 PATIENCE_S = 120
+
+needs_torch = pytest.mark.skipif(not find_spec("torch"), reason="needs the torch extra")
+
+# For a script that reads what its own rank has published.
+PRELUDE = """
+import os, time, weakref
+from datetime import timedelta
+import torch, torch.distributed as dist
+import firstfault.watch as watch
+from firstfault.agent.board import BoardFile
+from firstfault.agent.seat import Seat
+
+published = BoardFile(Seat.from_environment().path("board")).read
+RANK = int(os.environ["RANK"])
+"""
+
+
+def script(folder, text):
+    path = folder / "train.py"
+    path.write_text(textwrap.dedent(text))
+    return path
 
 
 def until(find):
@@ -45,6 +68,11 @@ class Run:
     @property
     def output(self):
         return (self.folder / "output").read_text()
+
+    def told(self, start=""):
+        """firstfault's own lines."""
+        lines = self.output.splitlines()
+        return [line for line in lines if line.startswith(f"[firstfault] {start}")]
 
     def pids(self, rank):
         return [int(pid) for pid in re.findall(rf"rank {rank} trains as pid (\d+)", self.output)]

@@ -12,13 +12,7 @@ from click.testing import CliRunner
 from firstfault.cli.main import main
 from firstfault.config.cluster import load_config
 from firstfault.run.local import free_ports
-from tests.run.conftest import until
-
-
-def script(folder, text):
-    path = folder / "train.py"
-    path.write_text(text)
-    return path
+from tests.run.conftest import script, until
 
 
 @pytest.mark.processes

@@ -3,7 +3,7 @@ from itertools import count
 import pytest
 
 from firstfault.agent.contract import Progress
-from firstfault.torch_watch.tracker import Tracker
+from firstfault.torch_watch.tracker import Part, Tracker
 
 
 @pytest.fixture
@@ -23,8 +23,8 @@ def pending(published):
 def test_a_posted_receive_is_pending_only_while_it_is_waited_for_and_then_comes_first(
     tracker, published
 ):
-    tracker.begin("dp", "allreduce", lazy=False)
-    receive = tracker.begin("pp", "recv", lazy=True)
+    tracker.begin([Part("dp", "allreduce")])
+    receive = tracker.begin([Part("pp", "recv")], lazy=True)
     assert pending(published) == [("dp", 1)]
     tracker.block(receive)
     assert pending(published) == [("pp", 1), ("dp", 1)]
@@ -36,9 +36,9 @@ def test_a_failure_keeps_the_operation_and_the_ranks_stillness(tracker, publishe
     def broken():
         raise RuntimeError("Connection closed by peer")
 
-    tracker.begin("dp", "allreduce", lazy=False).poll = broken
+    tracker.begin([Part("dp", "allreduce")]).poll = broken
     moved_at_s = published[-1].moved_at_s
-    tracker.sweep()
+    tracker.sweep(tracker.pending())
     tracker.leave("finished")
     last = published[-1]
     assert (last.state, last.noticed, last.moved_at_s) == ("failed", True, moved_at_s)
@@ -46,8 +46,8 @@ def test_a_failure_keeps_the_operation_and_the_ranks_stillness(tracker, publishe
 
 
 def test_a_refused_call_takes_no_sequence_number(tracker, published):
-    tracker.withdraw(tracker.begin("dp", "allreduce", lazy=False))
-    tracker.begin("dp", "allreduce", lazy=False)
+    tracker.withdraw(tracker.begin([Part("dp", "allreduce")]))
+    tracker.begin([Part("dp", "allreduce")])
     assert pending(published) == [("dp", 1)]
 
 

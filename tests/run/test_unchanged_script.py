@@ -78,19 +78,6 @@ def test_it_sees_the_collectives_that_ddp_issues_from_cpp(run, tmp_path, trouble
     assert any(said in line for line in told)
 
 
-def test_a_script_that_allows_longer_waits_than_were_assumed_is_told_at_once(run, tmp_path):
-    script = tmp_path / "patient.py"
-    script.write_text(
-        "import datetime, torch.distributed as dist\n"
-        "dist.init_process_group('gloo', timeout=datetime.timedelta(hours=2))\n"
-    )
-
-    assumed, told = run(script), run("--collective-timeout=7200", script)
-
-    assert (assumed.wait(), told.wait()) == (1, 0)
-    assert "--collective-timeout=7200" in assumed.output
-
-
 def test_one_machine_with_no_spare_restarts_in_place_and_blames_no_rank_that_waits_to_join(
     run, tmp_path
 ):

@@ -27,7 +27,6 @@ from firstfault.config.writing import dump_toml
 from firstfault.job.spec import Policy
 from firstfault.run import local
 from firstfault.run.session import LocalHost, Session, Terms
-from firstfault.torch_watch import ASSUMED_TIMEOUT
 
 NCCL_TIMEOUT_S, GLOO_TIMEOUT_S = 600.0, 1800.0  # PyTorch's defaults
 LONGEST_START_S = 7 * 86_400.0
@@ -62,7 +61,8 @@ _seconds = click.FloatRange(0, LONGEST_START_S, min_open=True)
 @click.option(
     "--collective-timeout",
     type=_seconds,
-    help="Seconds of stall that the job rides out.  [default: 1800, or 600 with --elastic]",
+    help="Seconds of stall that the job rides out, in a group that the script gave no time-out."
+    "  [default: 1800, or 600 with --elastic]",
 )
 @click.option("--step-time", type=_seconds, default=2.0, help="Seconds in a usual step.")
 @click.option(
@@ -111,7 +111,7 @@ def run(script: str, arguments: tuple[str, ...], **given: Any) -> None:
                 f"logs and evidence are in {path.parent}; see `firstfault status -c {path}`"
             )
         console.ranks_per_host = config.job.ranks_per_host if config.job else 1
-        environment = _environment(path, flags, options, len(hosts) * console.ranks_per_host)
+        environment = _environment(path, flags, len(hosts) * console.ranks_per_host)
         played = [
             LocalHost.of(config, host, _paths(config, host, options), command, environment, console)
             for host in hosts
@@ -245,10 +245,8 @@ def _paths(config: Config, host: str, options: Options) -> Paths:
     return paths
 
 
-def _environment(path: Path, flags: Flags, options: Options, ranks_here: int) -> dict[str, str]:
+def _environment(path: Path, flags: Flags, ranks_here: int) -> dict[str, str]:
     environment = {CONFIG_VARIABLE: str(path.absolute()), "ROLE_NAME": flags.role}
     if "OMP_NUM_THREADS" not in os.environ and ranks_here > 1:
         environment["OMP_NUM_THREADS"] = "1"  # or each rank would start a thread for every core
-    if not options.config and options.collective_timeout is None:
-        environment[ASSUMED_TIMEOUT] = str(GLOO_TIMEOUT_S)
     return environment

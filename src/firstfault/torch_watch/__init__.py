@@ -2,12 +2,18 @@
 
 The agent puts `site/` first on the script's PYTHONPATH. Python imports `sitecustomize` from it
 at start-up, which waits for the script to import torch, and then installs `intercept`.
+
+    intercept   hooks into torch, and hands each operation to the observer
+    observer    follows it from its start to its end
+    groups      names its channel, and knows the time-out that the script gave its group
+    cpu, cuda   see it end, for a backend whose `wait` blocks and for NCCL
+    batch       operations that end together: a coalesced call, or a replayed CUDA graph
+    tracker     turns all that, and the hints of `firstfault.watch`, into a position
+    publisher   decides which of a rank's processes writes that position
+    overwrite   keeps the checkpoints that a restarted script writes over without resuming
 """
 
 import os
-
-# Set to the seconds of stall that the job rides out, if nobody chose them.
-ASSUMED_TIMEOUT = "FIRSTFAULT_ASSUMED_TIMEOUT_S"
 
 
 def with_hook(python_path: str) -> str:

@@ -1,16 +1,13 @@
-"""Sees every operation of torch.distributed, on any backend, without changing what it does.
+"""Hooks into torch.distributed, on any backend, without changing what it does.
 
-Each one passes through a `c10d::` operator in PyTorch's dispatcher, also when C++ issues it, as
-DistributedDataParallel does. A kernel of ours records the call and passes it on. Completion
-comes from the operation's `Work`: from its `wait`, and from a thread that polls the rest.
+Each operation passes through a `c10d::` operator in PyTorch's dispatcher, also when C++ issues
+it, as DistributedDataParallel does. A kernel of ours hands it to the observer. What passes
+through no operator is wrapped in Python: waits, new groups, time-outs, coalescing, aborts and
+CUDA graphs.
 """
 
-import atexit
 import inspect
 import os
-import sys
-import threading
-import time
 from collections.abc import Callable
 from functools import cache, partial, wraps
 from typing import Any
@@ -18,88 +15,23 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
-from firstfault.agent.client import RankClient
-from firstfault.agent.contract import Progress
-from firstfault.agent.seat import VARIABLE, Seat
-from firstfault.job.channels import group_channel, pair_channel
-from firstfault.torch_watch import ASSUMED_TIMEOUT
-from firstfault.torch_watch.tracker import MAX_OPEN, Call, Tracker
-
-SWEEP_S = 0.05
+from firstfault.agent.seat import VARIABLE
+from firstfault.job.channels import group_channel
+from firstfault.torch_watch import cuda, groups, overwrite
+from firstfault.torch_watch.cpu import blocked
+from firstfault.torch_watch.observer import Observer
+from firstfault.torch_watch.publisher import publisher
+from firstfault.torch_watch.tracker import Part
 
 _Key = torch._C.DispatchKey
-_PAIRED = ("send", "recv", "recv_any_source")
+_BACKEND_SELECT, _CUDA, _META = _Key.BackendSelect, _Key.CUDA, _Key.Meta
+_unbox_group = dist.ProcessGroup.unbox
+
+_observer = cache(Observer)
 
 
-class _Watch:
-    """Made at the first operation, so only the process that communicates has one."""
-
-    def __init__(self) -> None:
-        client = RankClient(Seat.from_environment())
-        _, view = client.orders()
-        start = Progress(
-            view.number, 0, 0, "running", (), {}, time.monotonic(),
-            epoch=client.seat.generation, regroup=view.regroup,
-        )  # fmt: skip
-        self.tracker = Tracker(client.publish, time.monotonic, start)
-        self.calls: dict[Any, Call] = {}  # by Work, until it is waited for or completes
-        self._channels: dict[tuple[str, str, int], str] = {}
-        self._pid = os.getpid()
-        self._exiting = threading.Event()
-        self._sweeper = threading.Thread(target=self._sweep, name="firstfault", daemon=True)
-        self._sweeper.start()
-        atexit.register(self._exit)
-
-    def channel(self, group: Any, name: str, peer: int) -> str:
-        key = (group.group_name, name if name in _PAIRED else "", peer)
-        if key not in self._channels:
-            self._channels[key] = _channel(group, name, peer)
-        return self._channels[key]
-
-    def attach(self, call: Call, work: Any, on_device: bool) -> None:
-        if work is None and on_device:
-            # NCCL returns no Work for a blocking call: it runs on the caller's own stream.
-            event = torch.cuda.Event()
-            event.record()
-            call.poll = event.query
-        elif work is None:
-            self.tracker.complete(call)
-        elif on_device:
-            call.poll = work.is_completed  # its `wait` orders streams, and proves nothing
-        else:
-            self.calls[work] = call
-            if len(self.calls) > MAX_OPEN:
-                self.calls.pop(next(iter(self.calls)), None)
-            if not call.lazy:
-                call.poll = partial(self._has_ended, work)
-
-    def _has_ended(self, work: Any) -> bool:
-        if not work.is_completed():
-            return False
-        self.calls.pop(work, None)  # or its tensors would be kept
-        _plain_wait(work)  # returns at once, or raises the operation's error
-        return True
-
-    def _sweep(self) -> None:
-        while not self._exiting.wait(SWEEP_S):
-            self.tracker.sweep()
-            if not dist.is_initialized():
-                self.tracker.leave()
-
-    def _exit(self) -> None:
-        if os.getpid() != self._pid:
-            return
-        self._exiting.set()
-        self._sweeper.join()  # a thread inside torch would abort the interpreter's exit
-        self.tracker.sweep()
-        if hasattr(sys, "last_value"):  # set by an uncaught exception
-            self.tracker.crash()
-        else:
-            self.tracker.leave("finished")
-
-
-_watch = cache(_Watch)
-_plain_wait = dist.Work.wait
+def _has_communicated() -> bool:
+    return bool(_observer.cache_info().currsize)
 
 
 @cache
@@ -114,94 +46,153 @@ def install() -> Any:
             operator = getattr(torch.ops.c10d, name).default
             names = [argument.name for argument in operator._schema.arguments]
             if "process_group" in names:
-                kernel = _kernel(operator, name.strip("_"), names.index("process_group"))
-                library.impl(name, kernel, "BackendSelect", with_keyset=True)
-    dist.Work.wait = wraps(_plain_wait)(_wait)
-    c10d = dist.distributed_c10d
-    c10d._new_process_group_helper = _watch_joining(c10d._new_process_group_helper)
+                kernel = _kernel(operator, name.strip("_"), names)
+                library.impl(name, _hide_from_compiler(kernel), "BackendSelect", with_keyset=True)
+    for owner, name, around in (
+        (dist.Work, "wait", _wait),
+        (dist.distributed_c10d, "_new_process_group_helper", _new_group),
+        (dist.ProcessGroup, "split_group", _split_group),
+        (dist.distributed_c10d, "_set_pg_timeout", _set_timeout),
+        (dist.ProcessGroup, "set_timeout", _set_own_timeout),
+        (dist.ProcessGroup, "_start_coalescing", _start_coalescing),
+        (dist.ProcessGroup, "_end_coalescing", _end_coalescing),
+        (dist.ProcessGroup, "abort", _abort),
+        (cuda.NCCL, "abort", _abort_backend),
+        (torch.cuda.CUDAGraph, "capture_begin", _capture_begin),
+        (torch.cuda.CUDAGraph, "capture_end", _capture_end),
+        (torch.cuda.CUDAGraph, "replay", _replay),
+    ):
+        if hasattr(owner, name):  # several are newer than PyTorch 2.6
+            _wrap(owner, name, around)
+    os.register_at_fork(after_in_child=_observer.cache_clear)  # a child has no sweeping thread
+    if int(os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")):
+        _wrap(torch, "save", overwrite.install().save)
+        _hide_from_compiler(overwrite.Keeper.on_event)
+        torch.serialization.save = torch.save
     return library
 
 
-def _kernel(operator: Any, name: str, group_at: int) -> Callable[..., Any]:
+def _wrap(owner: Any, name: str, around: Callable[..., Any]) -> None:
+    """`around` is given the plain function, and then the caller's arguments."""
+    plain = getattr(owner, name)
+
+    @wraps(plain)
+    def wrapped(*arguments: Any, **options: Any) -> Any:
+        return around(plain, *arguments, **options)
+
+    setattr(owner, name, _hide_from_compiler(wrapped))
+
+
+def _hide_from_compiler(function: Any) -> Any:
+    """`torch.compile` would compile this, and all that it calls, wherever its graph breaks.
+
+    `torch.compiler.disable` does the same, but imports the compiler, which takes seconds.
+    """
+    frames = torch._C._dynamo.eval_frame
+    if hasattr(frames, "set_code_exec_strategy"):  # since PyTorch 2.7
+        skip = frames._FrameAction.SKIP
+        frames.set_code_exec_strategy(function.__code__, frames._FrameExecStrategy(skip, skip))
+    function._torchdynamo_disable = True
+    return function
+
+
+def _kernel(operator: Any, name: str, names: list[str]) -> Callable[..., Any]:
+    group_at = names.index("process_group")
+    # The dispatcher leaves out trailing arguments that have their default values.
+    timeout_at = names.index("timeout") if "timeout" in names else len(names)
+    has_peer = name in ("send", "recv")
+
     def kernel(keys: Any, *arguments: Any, **options: Any) -> Any:
-        onward = keys.remove(_Key.BackendSelect)
-        on_device = keys.has(_Key.CUDA)
-        # Tracing and graph capture call the operator without communicating.
-        if keys.has(_Key.Meta) or (on_device and torch.cuda.is_current_stream_capturing()):
-            return operator.redispatch(onward, *arguments, **options)
-        watch = _watch()
-        peer = arguments[group_at + 1] if name in ("send", "recv") else -1
-        channel = watch.channel(dist.ProcessGroup.unbox(arguments[group_at]), name, peer)
-        call = watch.tracker.begin(channel, name, lazy=name in _PAIRED and not on_device)
-        try:
-            result = operator.redispatch(onward, *arguments, **options)
-        except BaseException:
-            watch.tracker.withdraw(call)
-            raise
-        boxed = result[-1] if isinstance(result, tuple) else result
-        watch.attach(call, None if boxed is None else dist.Work.unbox(boxed), on_device)
-        return result
+        run = partial(operator.redispatch, keys.remove(_BACKEND_SELECT), *arguments, **options)
+        if keys.has(_META):  # tracing calls the operator without communicating
+            return run()
+        return _observer().operate(
+            _unbox_group(arguments[group_at]),
+            name,
+            arguments[group_at + 1] if has_peer else -1,
+            arguments[timeout_at] if timeout_at < len(arguments) else -1,
+            cuda.device_of(arguments[0]) if keys.has(_CUDA) else -1,
+            run,
+        )
 
     return kernel
 
 
-def _wait(work: Any, *arguments: Any, **options: Any) -> Any:
-    call = _watch().calls.pop(work, None) if _watch.cache_info().currsize else None
-    if call is None:
-        return _plain_wait(work, *arguments, **options)
-    return _blocked(_watch().tracker, call, partial(_plain_wait, work, *arguments, **options))
+def _wait(plain: Any, work: Any, *arguments: Any, **options: Any) -> Any:
+    wait = _observer().works.wait if _has_communicated() else plain
+    return wait(work, *arguments, **options)
 
 
-def _watch_joining(join: Callable[..., Any]) -> Callable[..., Any]:
+def _new_group(plain: Any, *arguments: Any, **options: Any) -> Any:
+    given = inspect.signature(plain).bind(*arguments, **options).arguments
+    ranks, timeout = given.get("global_ranks_in_group", ()), given.get("timeout")
+    made = _join(ranks, timeout, partial(plain, *arguments, **options))
+    groups.note_timeout(made[0], timeout)
+    return made
+
+
+def _split_group(plain: Any, parent: Any, *arguments: Any, **options: Any) -> Any:
+    group = plain(parent, *arguments, **options)
+    groups.note_timeout(group, options.get("timeout"))
+    return group
+
+
+def _join(ranks: list[int], timeout: Any, join: Callable[[], Any]) -> Any:
     """A new group's members wait for each other outside any operator, which looks like a hang."""
-
-    @wraps(join)
-    def watched(*arguments: Any, **options: Any) -> Any:
-        given = inspect.signature(join).bind(*arguments, **options).arguments
-        if not dist.is_initialized():
-            _check_timeout(given["timeout"].total_seconds())
-        ranks = sorted(given.get("global_ranks_in_group", ()))
-        if not _watch.cache_info().currsize or int(os.environ["RANK"]) not in ranks:
-            return join(*arguments, **options)
-        tracker = _watch().tracker
-        call = tracker.begin(group_channel("join", ranks), "new_group", lazy=False)
-        return _blocked(tracker, call, partial(join, *arguments, **options))
-
-    return watched
+    if not _has_communicated() or publisher().rank not in ranks:
+        return join()
+    tracker = _observer().tracker
+    part = Part(group_channel("join", sorted(ranks)), "new_group")
+    return blocked(tracker, tracker.begin((part,), groups.passed_s(timeout)), join)
 
 
-def _check_timeout(timeout_s: float) -> None:
-    """Stopping at the start is better than ending the job in a wait that the script allows."""
-    if timeout_s > float(os.environ.get(ASSUMED_TIMEOUT, "inf")):
-        raise ValueError(
-            f"this script allows a wait of {timeout_s:g} s, longer than firstfault assumed; "
-            f"give `firstfault run` --collective-timeout={timeout_s:g}"
-        )
+def _set_timeout(plain: Any, timeout: Any, group: Any = None) -> None:
+    plain(timeout, group)
+    groups.note_timeout(group or dist.group.WORLD, timeout)
 
 
-def _blocked(tracker: Tracker, call: Call, wait: Callable[[], Any]) -> Any:
-    tracker.block(call)
-    try:
-        result = wait()
-    except RuntimeError:
-        tracker.fail(call)
-        raise
-    except BaseException:
-        tracker.withdraw(call)
-        raise
-    tracker.complete(call)
-    return result
+def _set_own_timeout(plain: Any, group: Any, timeout: Any) -> None:
+    plain(group, timeout)
+    groups.note_timeout(group, timeout)
 
 
-def _channel(group: Any, name: str, peer: int) -> str:
-    try:
-        ranks = dist.get_process_group_ranks(group)
-    except (KeyError, ValueError):  # a group made behind torch.distributed's back
-        return group_channel("private", [int(os.environ["RANK"])])
-    own, label = ranks[group.rank()], f"pg{group.group_name}"
-    if name == "send":
-        return pair_channel(label, own, ranks[peer])
-    if name == "recv":
-        return pair_channel(label, ranks[peer], own)
-    # A receive from anyone waits on the whole group, in a sequence of the receiver's own.
-    return group_channel(f"{label}-to-{own}" if name in _PAIRED else label, sorted(ranks))
+def _start_coalescing(plain: Any, group: Any, *arguments: Any, **options: Any) -> None:
+    plain(group, *arguments, **options)
+    _observer().start_coalescing(group)
+
+
+def _end_coalescing(plain: Any, group: Any, *arguments: Any, **options: Any) -> Any:
+    return _observer().end_coalescing(group, partial(plain, group, *arguments, **options))
+
+
+def _abort(plain: Any, group: Any) -> None:
+    if _has_communicated():
+        _observer().abort(group)
+    plain(group)
+
+
+def _abort_backend(plain: Any, backend: Any) -> None:
+    if _has_communicated():
+        for group in groups.all_known():
+            if cuda.serves(backend, group):
+                _observer().abort(group)
+    plain(backend)
+
+
+def _capture_begin(plain: Any, graph: Any, *arguments: Any, **options: Any) -> None:
+    if _has_communicated():
+        _observer().start_capture()
+    plain(graph, *arguments, **options)
+
+
+def _capture_end(plain: Any, graph: Any) -> None:
+    plain(graph)
+    if _has_communicated():
+        _observer().end_capture(graph)
+
+
+def _replay(plain: Any, graph: Any) -> None:
+    if _has_communicated():
+        _observer().replay(graph, partial(plain, graph))
+    else:
+        plain(graph)
