@@ -1,14 +1,12 @@
 """The main job, measured: a long run of faults, one after another, each checked and timed.
 
-Times are the harness's own, from outside. Only the split of lost time into stages is what the
+Times are the harness's own, from outside. Only the split of a recovery into stages is what the
 coordinators say of themselves.
 """
 
 import random
 from collections import defaultdict
 from collections.abc import Sequence
-from itertools import pairwise
-from statistics import median
 from typing import Any, Literal
 
 from firstfault.config.loading import validate
@@ -22,18 +20,20 @@ KINDS = ("gpu_fatal", "rank_crash", "gpu_hang", "host_crash", "host_freeze", "ni
 STAGES = ("notice", "acknowledge", "decide", "commit", "deliver", "regroup")
 CALM_STEPS = 3  # between one recovery and the next fault
 COORDINATOR_OUT_S = 5.0
+LOST_TIME = "lost time"
+REAL_TIMING = {"step_s": 10.0, "collective_timeout_s": 600.0, "resync_s": 15.0}
 
 SIZES: dict[str, dict[str, Any]] = {
     "small": {"job": {"tp": 4, "pp": 2, "dp": 8}, "storm": {"events": 10_000}},
     "medium": {"job": {"tp": 8, "pp": 4, "dp": 32}, "storm": {"events": 100_000}},
     "full": {
         "job": {"tp": 8, "pp": 16, "dp": 192},
-        "timing": {"step_s": 2.0, "collective_timeout_s": 6.0, "resync_s": 15.0},
+        "timing": REAL_TIMING,
         "storm": {"events": 2_400_000, "loud_hosts": 8},
     },
     "huge": {
         "job": {"tp": 8, "pp": 16, "dp": 1024},
-        "timing": {"step_s": 2.0, "collective_timeout_s": 6.0, "resync_s": 15.0},
+        "timing": REAL_TIMING,
         "storm": {"events": 12_800_000, "loud_hosts": 43},
     },
 }
@@ -95,27 +95,24 @@ def samples(
 ) -> dict[str, dict[str, list[float]]]:
     """Fault kind -> what was measured -> one value in seconds for each incident."""
     stages = {each.incident: each.spent_s for each in history.of(Stages)}
-    rejoined = {plan.epoch: plan.rejoined_at_s for plan in outcome.plans}
-    gaps = list(pairwise(outcome.steps_at_s))
-    step_s = median(end - start for start, end in gaps) if gaps else 0.0
     measured: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     for number, verdict in enumerate(outcome.verdicts, 1):
         if (kind := _kind(scenario, outcome, verdict)) is None or verdict.after_s is None:
             continue
-        row, fault_s = measured[kind], verdict.at_s - verdict.after_s
+        row = measured[kind]
         row["verdict"].append(verdict.after_s)
-        if verdict.lost_s is not None:
-            redone_s = fault_s - max((s for s in outcome.steps_at_s if s <= fault_s), default=0.0)
-            row["lost time"].append(verdict.lost_s)
-            row["  less the step redone"].append(verdict.lost_s - redone_s)
-            row["  less that and the verdict"].append(verdict.lost_s - verdict.after_s - redone_s)
         for stage in STAGES:
             if stage in stages.get(number, {}):
                 row[f"  {stage}"].append(stages[number][stage])
-        if (back_s := rejoined.get(verdict.epoch)) is not None:
-            near = (end - start for start, end in gaps if abs(end - back_s) < 1.5 * step_s)
-            row["pause at the rejoin"].append(max(0.0, max(near, default=0.0) - step_s))
+        if verdict.lost_s is not None:
+            row[LOST_TIME].append(verdict.lost_s)
     return measured
+
+
+def dropped(scenario: Scenario, outcome: Outcome, kind: str) -> int:
+    """The replica-steps that the incidents of this kind cost."""
+    alike = (each for each in outcome.verdicts if _kind(scenario, outcome, each) == kind)
+    return sum(verdict.replica_steps_dropped or 0 for verdict in alike)
 
 
 def _kind(scenario: Scenario, outcome: Outcome, verdict: VerdictSeen) -> str | None:

@@ -151,6 +151,21 @@ class Disturbed(_Observation, frozen=True):
     hosts: tuple[str, ...]
 
 
+class Starved(_Observation, frozen=True):
+    """A busy machine did not run these ranks for `for_s`, which ended at `at_s`."""
+
+    ranks: tuple[int, ...]
+    for_s: float
+
+
+class Reported(_Observation, frozen=True):
+    """What `status` said at one coordinator, beside the truth. Seen only in virtual time."""
+
+    coordinator: str
+    condition: str
+    still_s: float  # since any rank of a training replica last moved
+
+
 class Stages(_Observation, frozen=True):
     """How a coordinator splits an incident's lost time. For benchmarks; no check uses it."""
 
@@ -174,7 +189,8 @@ class Finished(_Observation, frozen=True):
 
 Observation = (
     Fired | Lifted | Noticed | Started | Exited | Applied | Offered | Spooled | Acked | ReadBack
-    | Chosen | Accepted | Coordinator | StaleAct | Disturbed | Stages | Trouble | Finished
+    | Chosen | Accepted | Coordinator | StaleAct | Disturbed | Starved | Reported | Stages | Trouble
+    | Finished
 )  # fmt: skip
 
 _O = TypeVar("_O", bound=_Observation)

@@ -1,9 +1,8 @@
 """outcome.json: what the harness observed, on its own clock, and what it found wrong."""
 
+import math
 import shutil
-from itertools import pairwise
 from pathlib import Path
-from statistics import median
 
 import msgspec
 from msgspec import Struct
@@ -12,8 +11,9 @@ from firstfault.attribution import bundle
 from firstfault.attribution.verdict import to_json
 from firstfault.job.hostlist import natural
 from firstfault.sim import history as seen
-from firstfault.sim.checker import state, verdicts, violations
-from firstfault.sim.checker.run import Judgement, Run, count
+from firstfault.sim.checker import state, stops, verdicts, violations
+from firstfault.sim.checker.run import Judgement, Run, Step, count
+from firstfault.sim.lost_time import Lag
 from firstfault.sim.scenario import Scenario
 
 FORMAT = 1
@@ -37,7 +37,9 @@ class VerdictSeen(Struct):
     explains: dict[str, list[str]]
     ranks: list[int]
     after_s: float | None  # since the earliest fault that it answers
-    lost_s: float | None  # the longest gap between steps around it, less one normal step
+    # These two run from that fault to the step after the rejoin, so incidents that overlap share.
+    lost_s: float | None
+    replica_steps_dropped: int | None = None
 
 
 class PlanSeen(Struct):
@@ -63,6 +65,25 @@ class Final(Struct):
     state_ok: bool
 
 
+class Cost(Struct):
+    """For the whole run. Dropping a replica can save time, so read the figures together."""
+
+    lost_s: float | None  # see firstfault.sim.lost_time
+    replica_steps_dropped: int
+    needless_sit_outs: int  # of replicas that had not stopped
+    innocent_hosts: list[str]  # that a verdict blamed
+    normal_step_s: float  # the mean, with no fault
+    overhead_s: float  # the part of that which was measured on this run's undisturbed steps
+
+    def summary(self) -> str:
+        lost = "no step" if self.lost_s is None else f"survivors lost {self.lost_s:z.3f} s in all"
+        return (
+            f"{lost}, with {self.replica_steps_dropped:,} replica-steps dropped, "
+            f"{self.needless_sit_outs:,} needless sit-outs and "
+            f"{len(self.innocent_hosts):,} innocent hosts blamed"
+        )
+
+
 class Outcome(Struct, kw_only=True):
     format: int = FORMAT
     name: str
@@ -75,6 +96,8 @@ class Outcome(Struct, kw_only=True):
     plans: list[PlanSeen]
     restarts: dict[int, int]
     steps_at_s: list[float]
+    step_members: list[int] = []  # like `cost`, absent from the files of 0.1.0
+    cost: Cost | None = None
     events: Events
     final: Final
     violations: list[str]
@@ -84,8 +107,8 @@ class Outcome(Struct, kw_only=True):
         parts = ["no verdict"] if not self.verdicts else []
         if after := [seen.after_s for seen in self.verdicts if seen.after_s is not None]:
             parts.append(f"verdict {max(after):.3f} s after the fault")
-        if lost := [seen.lost_s for seen in self.verdicts if seen.lost_s is not None]:
-            parts.append(f"survivors lost {max(lost):.3f} s")
+        if self.cost:
+            parts.append(self.cost.summary())
         if back := [p.rejoined_at_s - p.at_s for p in self.plans if p.rejoined_at_s is not None]:
             parts.append(f"rejoined {max(back):.1f} s after the plan")
         parts.append(f"{len(self.steps_at_s):,} steps")
@@ -95,6 +118,7 @@ class Outcome(Struct, kw_only=True):
 
 def conclude(scenario: Scenario, history: seen.History) -> Outcome:
     run = Run(scenario, history)
+    lag = Lag(run)
     ends = history.of(seen.Finished)
     fired = sorted(run.faults.values(), key=lambda hit: hit.at_s)
     return Outcome(
@@ -104,10 +128,12 @@ def conclude(scenario: Scenario, history: seen.History) -> Outcome:
         rank_processes=sum(end.rank_processes for end in ends),
         packing=next((end.packing for end in ends if end.packing), ""),
         faults=[FaultSeen(hit.fault.id, list(hit.targets), _round(hit.at_s)) for hit in fired],
-        verdicts=[_verdict(run, judged) for judged in run.judgements],
+        verdicts=[_verdict(run, lag, judged) for judged in run.judgements],
         plans=_plans(run),
         restarts=run.restarts,
         steps_at_s=[_round(step.at_s) for step in run.steps],
+        step_members=[len(step.members) for step in run.steps],
+        cost=_cost(run, lag),
         events=Events(run.offered, count(run.acknowledged), count(run.lost)),
         final=Final(
             len(run.final_replicas),
@@ -133,12 +159,13 @@ def write(scenario: Scenario, history: seen.History, folder: Path) -> Outcome:
     return outcome
 
 
-def _verdict(run: Run, judged: Judgement) -> VerdictSeen:
+def _verdict(run: Run, lag: Lag, judged: Judgement) -> VerdictSeen:
     verdict = judged.verdict
     real = verdicts.causes(run, judged.at_s)
     latest = {host: hit for hit in real for host in hit.targets}
     answered = [latest[host] for host in verdict.hosts if host in latest] or real[-1:]
     began_s = min((hit.at_s for hit in answered), default=None)
+    steps = [] if began_s is None else _incident_steps(run, lag, judged, began_s)
     return VerdictSeen(
         epoch=judged.epoch,
         at_s=_round(judged.at_s),
@@ -149,21 +176,40 @@ def _verdict(run: Run, judged: Judgement) -> VerdictSeen:
         explains=verdicts.explains(run, judged),
         ranks=list(verdict.ranks),
         after_s=None if began_s is None else _round(judged.at_s - began_s),
-        lost_s=None if began_s is None else lost_s(run, began_s, judged.at_s),
+        lost_s=_round(lag.growth_s(steps)) if steps else None,
+        replica_steps_dropped=_dropped(run, steps[1:]) if steps else None,
     )
 
 
-def lost_s(run: Run, from_s: float, to_s: float) -> float | None:
-    """The longest gap between step commits that touches this period, less a normal one."""
-    gaps = list(pairwise(step.at_s for step in run.steps))
-    # One more step, since ranks may finish the one in hand before they regroup.
-    to_s += run.job.timing.step_s
-    around = [end - start for start, end in gaps if end >= from_s and start <= to_s]
-    if not around or gaps[-1][1] < to_s:
-        return None
-    quiet_until_s = min(hit.at_s for hit in run.faults.values())
-    quiet = [end - start for start, end in gaps if end < quiet_until_s]
-    return _round(max(0.0, max(around) - (median(quiet) if quiet else run.job.timing.step_s)))
+def _incident_steps(run: Run, lag: Lag, judged: Judgement, began_s: float) -> list[Step]:
+    """From the last step before the fault to the first after the rejoin; none if none followed."""
+    planned = ((made, plan) for made, plan in run.plans if judged.number in plan.incidents)
+    made, plan = next(planned, (None, None))
+    if made and plan:
+        away = set() if plan.scope == "full" else set(plan.replicas)
+        back = (s for s in run.steps if s.view > made.before.number and away.issubset(s.members))
+    else:
+        away = verdicts.served(run, judged.before, judged.verdict.hosts)
+        back = (s for s in run.steps if s.at_s > judged.at_s and away.issubset(s.members))
+    steps = lag.steps_across(began_s, next((step.at_s for step in back), math.inf))
+    return steps if steps and steps[-1].at_s > judged.at_s else []
+
+
+def _cost(run: Run, lag: Lag) -> Cost:
+    wrong = (named for judged in run.judgements for named in verdicts.wrongly_named(run, judged))
+    total_s = lag.total_s()
+    return Cost(
+        lost_s=None if total_s is None else _round(total_s),
+        replica_steps_dropped=_dropped(run, run.steps),
+        needless_sit_outs=len(stops.needless_sit_outs(run)),
+        innocent_hosts=sorted({host for _, hosts in wrong for host in hosts}, key=natural),
+        normal_step_s=_round(lag.normal_step_s),
+        overhead_s=_round(lag.overhead_s),
+    )
+
+
+def _dropped(run: Run, steps: list[Step]) -> int:
+    return sum(run.job.dp - len(step.members) for step in steps)
 
 
 def _plans(run: Run) -> list[PlanSeen]:

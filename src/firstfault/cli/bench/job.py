@@ -3,6 +3,7 @@
 import secrets
 import tempfile
 from pathlib import Path
+from statistics import fmean
 from typing import get_args
 
 import click
@@ -16,7 +17,8 @@ from firstfault.sim import benchmark as bench
 from firstfault.sim import history, outcome
 from firstfault.sim.processes import layout, run
 from firstfault.sim.processes.director import RunFailed
-from firstfault.sim.scenario import Scenario
+from firstfault.sim.scenario import Scenario, load
+from firstfault.sim.virtual import run as virtual
 
 
 @click.command()
@@ -53,6 +55,7 @@ from firstfault.sim.scenario import Scenario
 )
 @click.option("--seed", type=int, help="Fresh by default.")
 @click.option("--packs", type=click.IntRange(0, 4096), help="As for `sim run`.")
+@click.option("--virtual", "in_virtual_time", is_flag=True, help="As for `sim run`.")
 @click.option("--out", type=FOLDER, help="Keep the run here. [default: nothing is kept]")
 @click.option(
     "--write",
@@ -70,6 +73,7 @@ def job(
     lose: bench.Loss,
     seed: int | None,
     packs: int | None,
+    in_virtual_time: bool,
     out: Path | None,
     write: Path | None,
     report: Path | None,
@@ -79,10 +83,11 @@ def job(
         raise click.UsageError("--report needs --out, the folder of the finished run.")
     with plain_errors(RunFailed):
         if report and out:
-            scenario = validate(read_toml(report), Scenario, str(report))
-            _show(scenario, history.History.load(out / history.FILE_NAME))
+            _show(load(report), history.History.load(out / history.FILE_NAME))
             return
         base = read_toml(like) if like else bench.sized(size)
+        if like and (trace := load(like).timing.trace):
+            base["timing"]["trace"] = str(trace.absolute())  # the drawn scenario lives elsewhere
         seed = secrets.randbits(32) if seed is None else seed
         tables = bench.with_faults(base, kinds, each, lose, seed)
         scenario = validate(tables, Scenario)
@@ -90,16 +95,21 @@ def job(
             write.write_text(dump_toml(tables))
             return
         click.echo(f"{len(kinds) * each} faults over {scenario.duration_s:.0f} s; seed {seed}")
-        with tempfile.TemporaryDirectory(prefix="firstfault-bench-", dir=".") as scratch:
-            here = layout.on_this_machine(scenario, packs)
-            observed = run.run(here, out or Path(scratch), tls=True)
-        if out:
-            outcome.write(scenario, observed, out)
-        _show(scenario, observed)
+        if in_virtual_time:
+            observed = virtual.run(scenario)
+        else:
+            with tempfile.TemporaryDirectory(prefix="firstfault-bench-", dir=".") as scratch:
+                here = layout.on_this_machine(scenario, packs)
+                observed = run.run(here, out or Path(scratch), tls=True)
+        _show(scenario, observed, out)
 
 
-def _show(scenario: Scenario, observed: history.History) -> None:
-    result, shape, timing = outcome.conclude(scenario, observed), scenario.job, scenario.timing
+def _show(scenario: Scenario, observed: history.History, keep_in: Path | None = None) -> None:
+    shape, timing = scenario.job, scenario.timing
+    if keep_in:
+        result = outcome.write(scenario, observed, keep_in)
+    else:
+        result = outcome.conclude(scenario, observed)
     click.echo(
         f"{shape.ranks:,} ranks on {shape.places:,} hosts, in {result.rank_processes:,} processes; "
         f"{shape.coordinators} coordinators; {timing.step_s:g} s steps; "
@@ -108,5 +118,7 @@ def _show(scenario: Scenario, observed: history.History) -> None:
     for kind, rows in sorted(bench.samples(scenario, observed, result).items()):
         click.echo(kind)
         for label, values in rows.items():
-            click.echo(f"  {label:<32}{spread_ms(values)}")
+            mean = f", mean {1000 * fmean(values):.1f} ms" if label == bench.LOST_TIME else ""
+            click.echo(f"  {label:<24}{spread_ms(values)}{mean}")
+        click.echo(f"  {'replica-steps dropped':<24}{bench.dropped(scenario, result, kind):,}")
     conclude(result)

@@ -94,7 +94,8 @@ def _quoted(event: Event) -> str:
 def _show_recovery(result: outcome.Outcome) -> None:
     heading("The recovery")
     if (lost_s := result.verdicts[0].lost_s) is not None:
-        click.echo(f"  The other replicas paused for {words.seconds(lost_s)}, and never restarted.")
+        lost = words.seconds(max(lost_s, 0.0))
+        click.echo(f"  The other replicas lost {lost}, and never restarted.")
     state = "equal to" if result.final.state_ok else "DIFFERENT FROM"
     replicas = words.count(result.final.replicas, "replica")
     click.echo(f"  {replicas} train at the end, in a state {state} an independent recomputation.")

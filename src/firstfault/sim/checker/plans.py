@@ -5,10 +5,10 @@ from collections.abc import Iterator
 from math import inf
 from zlib import crc32
 
-from firstfault.job.view import View
 from firstfault.recovery import records
 from firstfault.sim import faults
 from firstfault.sim.checker.run import Run
+from firstfault.sim.checker.verdicts import served
 from firstfault.sim.history import Accepted, Chosen, Started
 
 # A record that was chosen just before the quorum was lost may reach a client this much later.
@@ -47,9 +47,9 @@ def only_dependents_are_touched(run: Run) -> Iterator[str]:
                 yield f"the full restart of epoch {plan.epoch} has no recorded reason"
             continue
         judged = (each for each in run.judgements if each.number in plan.incidents)
-        roots = set().union(*(_served(run, each.before, each.verdict.hosts) for each in judged))
+        roots = set().union(*(served(run, each.before, each.verdict.hosts) for each in judged))
         if isinstance(made.record, records.Evict):
-            roots |= _served(run, made.before, made.record.hosts)
+            roots |= served(run, made.before, made.record.hosts)
         roots.update(made.before.parked)
         if plan.trigger == "stalled_healing":
             roots.update(made.before.healing)
@@ -116,8 +116,3 @@ def _is_even(partition: faults.CoordPartition, everyone: tuple[str, ...]) -> boo
     rest = len(everyone) - named
     sizes = [len(side) + (rest - 1 if "rest" in side else 0) for side in partition.sides]
     return sum(sizes) == len(everyone) and 2 * max(sizes) <= len(everyone)
-
-
-def _served(run: Run, view: View, hosts: tuple[str, ...]) -> set[int]:
-    places = view.places(run.job)
-    return set().union(*(run.topology.replicas_at(places[h]) for h in hosts if h in places))

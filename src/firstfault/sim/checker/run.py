@@ -17,7 +17,7 @@ from firstfault.recovery.state import JobState
 from firstfault.sim import history as seen
 from firstfault.sim.faults import Fault
 from firstfault.sim.rank import model
-from firstfault.sim.scenario import Scenario
+from firstfault.sim.scenario import Pause, Scenario
 
 
 @dataclass(frozen=True)
@@ -26,6 +26,15 @@ class Injected:
     targets: tuple[str, ...]
     at_s: float
     until_s: float  # infinite for one that was never lifted
+
+
+@dataclass(frozen=True)
+class Paused:
+    """One occurrence of a script's pause. `until_s` is the latest that it can have ended."""
+
+    pause: Pause
+    at_s: float
+    until_s: float
 
 
 @dataclass(frozen=True)
@@ -60,6 +69,7 @@ class Step:
     step: int
     at_s: float
     members: tuple[int, ...]
+    view: int
 
 
 class Run:
@@ -78,6 +88,9 @@ class Run:
             )
             for fired in reversed(history.of(seen.Fired))  # so that the first report wins
         }
+        ends = history.of(seen.Finished)
+        self.virtual = bool(ends) and ends[0].mode == "virtual"
+        self.state = JobState()  # after the last of `decisions`
         self.decisions: list[Decision] = []
         self.views = {0: View()}
         self.view = View()
@@ -88,7 +101,7 @@ class Run:
         first: dict[int, seen.Chosen] = {}
         for chosen in self.history.of(seen.Chosen):
             first.setdefault(chosen.slot, chosen)
-        state = JobState()
+        state = self.state
         while state.slot in first:
             chosen = first[state.slot]
             try:
@@ -100,6 +113,35 @@ class Run:
                 self.unfoldable = f"slot {chosen.slot}: {error}"
                 return
             self.view = self.views[state.view.number] = state.view
+
+    @cached_property
+    def end_s(self) -> float:
+        """When ranks were last watched. Real processes take a while to wind up after that."""
+        last_s = self.steps[-1].at_s if self.steps else 0.0
+        ends = [end.at_s - self.zero_s for end in self.history.of(seen.Finished)]
+        return max(last_s, min([*ends, self.scenario.duration_s]))
+
+    @cached_property
+    def pauses(self) -> list[Paused]:
+        """Pauses that fall on one step follow one another, so each may end as late as the last."""
+        found = []
+        for step in self.steps:
+            due = [pause for pause in self.scenario.pauses if step.step % pause.every_steps == 0]
+            until_s = step.at_s + sum(pause.for_s for pause in due)
+            found += [Paused(pause, step.at_s, until_s) for pause in due]
+        return found
+
+    def pauses_at(self, at_s: float) -> list[Paused]:
+        """Those that had begun, and that the job had not been seen to get past."""
+        return [
+            paused
+            for paused in self.pauses
+            if paused.at_s <= at_s
+            and not any(paused.until_s < step.at_s < at_s for step in self.steps)
+        ]
+
+    def hosts_of(self, replica: int, view: View) -> set[str]:
+        return {view.holder(self.job, place) for place in self.topology.places_of(replica)}
 
     @cached_property
     def plans(self) -> list[tuple[Decision, records.Plan]]:
@@ -123,15 +165,19 @@ class Run:
         """Every shard's state after each (lineage, step), from the steps' members alone."""
         restores = {view.lineage: view.restore for view in self.views.values()}
         states: dict[tuple[int, int], list[int]] = {}
+        reached: dict[int, list[int]] = {}  # by step, in any lineage so far
         for lineage, restore in sorted(restores.items()):
             if restore is None:
                 states[lineage, 0] = model.initial_states(self.job)
             elif (restore.lineage, restore.step) in states:
                 states[lineage, restore.step] = states[restore.lineage, restore.step]
             steps = sorted((s.step, s.members) for s in self.steps if s.lineage == lineage)
+            if steps and not self.job.elastic and (resumed := steps[0][0] - 1) in reached:
+                # An unchanged script resumes from a checkpoint of its own, which no record names.
+                states[lineage, resumed] = reached[resumed]
             for step, members in steps:
                 if before := states.get((lineage, step - 1)):
-                    states[lineage, step] = model.reference_step(
+                    states[lineage, step] = reached[step] = model.reference_step(
                         self.job, before, step - 1, members
                     )
         return states
@@ -143,7 +189,7 @@ class Run:
         for applied in self.history.of(seen.Applied):
             key = applied.lineage, applied.step
             if key not in steps:
-                steps[key] = Step(*key, applied.at_s - self.zero_s, applied.members)
+                steps[key] = Step(*key, applied.at_s - self.zero_s, applied.members, applied.view)
         return list(steps.values())
 
     @cached_property

@@ -9,33 +9,51 @@ from collections.abc import Iterator
 from firstfault.attribution.rules import attribute
 from firstfault.attribution.verdict import Finding, to_json
 from firstfault.evidence.events import Event
+from firstfault.job.view import View
 from firstfault.sim import faults
 from firstfault.sim.checker.run import Injected, Judgement, Run
 from firstfault.sim.history import Disturbed, Noticed
+from firstfault.sim.scenario import LONGEST_DEFAULT_PASS_S, Pause, Scenario
 
-_KILLS = faults.GpuFatal | faults.RankCrash | faults.HostCrash | faults.CollectiveMismatch
-_BLOCKS = (
-    faults.GpuHang | faults.HostFreeze | faults.NicDown | faults.PathBlackhole | faults.SwitchDown
-)
+KILLS = faults.GpuFatal | faults.RankCrash | faults.HostCrash | faults.CollectiveMismatch
+_CUTS = faults.NicDown | faults.PathBlackhole | faults.SwitchDown
+BLOCKS = faults.GpuHang | faults.HostFreeze | _CUTS
 # A disturbance that lasts less than this share of the stall limit is one the job rides out.
 RIDES_OUT = 0.95
+# In the published traces of healthy hosts, one pass takes up to this many times its twins'.
+HEALTHY_SLOWDOWN = 3.0
+
+
+def longest_pass_s(scenario: Scenario) -> float:
+    """How long a healthy rank can go without a move, pauses apart."""
+    timing = scenario.timing
+    if timing.trace:
+        return LONGEST_DEFAULT_PASS_S
+    return timing.step_s / timing.passes * (HEALTHY_SLOWDOWN if timing.uneven else 1.0)
 
 
 def stops_the_job(run: Run, hit: Injected) -> bool:
     """Whether the job cannot ride this fault out, alone or with others that run into it."""
     fault, timing = hit.fault, run.job.timing
     if isinstance(fault, faults.Straggler):
-        return fault.factor * timing.step_s >= timing.stall_limit_s
+        if fault.factor > HEALTHY_SLOWDOWN:
+            return fault.factor * timing.step_s >= timing.stall_limit_s
+        return fault.factor * longest_pass_s(run.scenario) >= RIDES_OUT * timing.stall_limit_s
     if isinstance(fault, faults.CommonCause) and fault.mode == "raise":
         return True
-    if not isinstance(fault, _BLOCKS | faults.CommonCause):
-        return isinstance(fault, _KILLS)
+    if not isinstance(fault, BLOCKS | faults.CommonCause):
+        return isinstance(fault, KILLS)
     start_s, end_s = hit.at_s, hit.until_s
     for other in sorted(run.faults.values(), key=lambda other: abs(other.at_s - hit.at_s)):
         adjoins = other.at_s <= end_s + timing.step_s and start_s <= other.until_s + timing.step_s
-        if isinstance(other.fault, _BLOCKS) and adjoins and other.until_s < math.inf:
+        if isinstance(other.fault, BLOCKS) and adjoins and other.until_s < math.inf:
             start_s, end_s = min(start_s, other.at_s), max(end_s, other.until_s)
-    return end_s - start_s >= RIDES_OUT * timing.stall_limit_s
+    held_s = end_s - start_s
+    if run.scenario.network.backoff and isinstance(fault, _CUTS):
+        held_s *= 2  # the next retransmission can be as far off as the cut was long
+    # The limit runs from the last move. `RIDES_OUT` leaves room for an ordinary pass before it.
+    held_s += max(0.0, longest_pass_s(run.scenario) - LONGEST_DEFAULT_PASS_S)
+    return held_s >= RIDES_OUT * timing.stall_limit_s
 
 
 def causes(run: Run, by_s: float) -> list[Injected]:
@@ -44,20 +62,45 @@ def causes(run: Run, by_s: float) -> list[Injected]:
     return sorted(hits, key=lambda hit: hit.at_s)
 
 
+def served(run: Run, view: View, hosts: tuple[str, ...]) -> set[int]:
+    """The replicas that have ranks on these hosts."""
+    places = view.places(run.job)
+    return set().union(*(run.topology.replicas_at(places[h]) for h in hosts if h in places))
+
+
 def no_innocent_host(run: Run) -> Iterator[str]:
-    disturbed = {host for outside in run.history.of(Disturbed) for host in outside.hosts}
     for judged in run.judgements:
-        real = causes(run, judged.at_s)
-        own = (hit for hit in real if not isinstance(hit.fault, faults.CommonCause))
-        guilty = {host for hit in own for host in hit.targets} | disturbed
-        if not real and not disturbed:
+        long_pauses = _long_pauses(run, judged)
+        if not causes(run, judged.at_s) and not long_pauses and not run.history.of(Disturbed):
             yield f"verdict {judged.number} came with no fault that the job could not ride out"
-        for finding in judged.verdict.findings:
-            innocent = ", ".join(host for host in finding.hosts if host not in guilty)
-            if finding.outcome == "attributed" and innocent:
-                yield f"verdict {judged.number} blames {innocent}, which had no fault"
-            elif finding.outcome == "ambiguous" and guilty.isdisjoint(finding.hosts):
-                yield f"verdict {judged.number} suspects only {innocent}, which had no fault"
+        for finding, innocent in wrongly_named(run, judged):
+            verb = "blames" if finding.outcome == "attributed" else "suspects only"
+            yield f"verdict {judged.number} {verb} {', '.join(innocent)}, which had no fault"
+
+
+def wrongly_named(run: Run, judged: Judgement) -> Iterator[tuple[Finding, list[str]]]:
+    """Each finding that blames an innocent host, or suspects none but innocent ones."""
+    own = (h for h in causes(run, judged.at_s) if not isinstance(h.fault, faults.CommonCause))
+    guilty = {host for hit in own for host in hit.targets}
+    guilty.update(host for outside in run.history.of(Disturbed) for host in outside.hosts)
+    for pause in _long_pauses(run, judged):
+        if pause.replica is not None:  # it cannot be told from a hang
+            guilty |= run.hosts_of(pause.replica, judged.before)
+    for finding in judged.verdict.findings:
+        innocent = [host for host in finding.hosts if host not in guilty]
+        only_innocent = finding.outcome == "ambiguous" and guilty.isdisjoint(finding.hosts)
+        if only_innocent or (finding.outcome == "attributed" and innocent):
+            yield finding, innocent
+
+
+def _long_pauses(run: Run, judged: Judgement) -> list[Pause]:
+    """Undeclared pauses that kept ranks still for the stall limit, the next pass included."""
+    least_s = RIDES_OUT * run.job.timing.stall_limit_s - longest_pass_s(run.scenario)
+    return [
+        paused.pause
+        for paused in run.pauses_at(judged.at_s)
+        if not paused.pause.declared and paused.until_s - paused.at_s >= least_s
+    ]
 
 
 def replay_is_identical(run: Run) -> Iterator[str]:

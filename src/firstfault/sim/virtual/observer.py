@@ -5,6 +5,8 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
+from firstfault.api.history import History as LedgerHistory
+from firstfault.api.status import status
 from firstfault.evidence.batch import Batch
 from firstfault.recovery import records
 from firstfault.sim import history as seen
@@ -15,6 +17,7 @@ if TYPE_CHECKING:
     from firstfault.sim.virtual.world import World
 
 TOGETHER_S = 0.02  # ranks that apply a step this close together share one observation
+ASK_EVERY_S = 2.0  # for the status
 
 _StepKey = tuple[int, int, int, tuple[int, ...]]
 
@@ -31,6 +34,9 @@ class Observer:
         self._scheduler = world.scheduler
         self._injector = world.injector
         self._slots = 0
+        self._ledger = LedgerHistory()
+        self._ask_at_s = 0.0
+        self._moved_s = 0.0
         self._applying: dict[_StepKey, list[tuple[float, int, int, int]]] = {}
         self._recovered: set[tuple[int, int]] = set()
 
@@ -41,6 +47,33 @@ class Observer:
         """Calls one of the injector's methods, whose last positional argument is the time."""
         tell(*what, self._scheduler.now_s, **more)
         self._world.nature.recheck()
+
+    def ask_status(self) -> None:
+        """Asks each coordinator that has a quorum and the whole ledger, as an operator might."""
+        world, now_s = self._world, self._scheduler.now_s
+        if now_s < self._ask_at_s:
+            return
+        self._ask_at_s = now_s + ASK_EVERY_S
+        still_s = now_s - self._last_move_s()
+        for name, machine in world.coordinators.items():
+            if machine.process and machine.backlog is None:
+                core, now = machine.process.core, machine.now()
+                quorum = core.quorum(now)
+                if quorum.has_quorum and len(core.entries) == self._slots:
+                    said = status(self._ledger, core.live(now), quorum, ())
+                    self.add(seen.Reported, name, said.condition, still_s)
+
+    def _last_move_s(self) -> float:
+        """Ranks that are catching up do not count: their moves train nothing."""
+        world = self._world
+        for host in world.hosts.values():
+            for rank, process in host.ranks.items():
+                if world.state.view.trains(world.topology.replica(rank)):
+                    moved_s = host.booted_s + process.core.progress().moved_at_s
+                    self._moved_s = max(self._moved_s, moved_s)
+            if self._scheduler.now_s - self._moved_s < ASK_EVERY_S:
+                break  # recent enough, and a large job has many more ranks
+        return self._moved_s
 
     def next_step(self) -> int:
         """One that no rank has begun. A full restart takes the count back to its checkpoint."""
@@ -57,6 +90,7 @@ class Observer:
         entry = records.decode(value)
         state, view = self._world.state, self._world.state.view
         state.apply(entry)
+        self._ledger.apply(value)
         if state.view is not view:
             self.disturbed_s = self._scheduler.now_s
         if isinstance(entry.record, records.Ruling) or state.view.regroup != view.regroup:

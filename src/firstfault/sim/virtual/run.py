@@ -79,6 +79,7 @@ def _run_while(world: World, unfinished: Callable[[], bool], limit_s: float) -> 
     end_s = scheduler.now_s + limit_s
     while scheduler.now_s < end_s and unfinished():
         scheduler.run_until(min(scheduler.now_s + STRIDE_S, end_s))
+        world.observer.ask_status()
 
 
 def _read_back(world: World) -> None:

@@ -1,0 +1,144 @@
+"""Only what stopped is dropped, and only what is unsound stays set aside.
+
+A replica has *stopped* when one of its hosts is dead, unreachable, hung or frozen, or when it
+pauses alone. So has a replica that a rigid group ties to it. A slow host, a dead agent, a cut of
+the management network and a pause that all replicas share stop nothing.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from firstfault.recovery import records
+from firstfault.sim import faults
+from firstfault.sim.checker.run import Decision, Injected, Run
+from firstfault.sim.checker.verdicts import BLOCKS, HEALTHY_SLOWDOWN, KILLS, RIDES_OUT, served
+from firstfault.sim.history import Disturbed, Starved
+
+# A replica has shown that a fault is behind it once it has committed this many steps. The first
+# may be one that was already decided when the fault began.
+STEPS_TO_SHOW_RECOVERY = 2
+RETURN_S = 60.0  # for a host that is back to pass its health check and be recorded in the pool
+
+_OUTAGES = faults.HostCrash | faults.HostFreeze | faults.NicDown | faults.SwitchDown
+_HIDES_EVIDENCE = faults.ReporterCrash | faults.MgmtPartition | faults.TelemetryLag
+_COORDINATORS = faults.CoordCrash | faults.CoordStall | faults.CoordPartition
+
+
+@dataclass(frozen=True)
+class _Stop:
+    replicas: set[int]
+    at_s: float
+    until_s: float
+
+
+def needless_sit_outs(run: Run) -> list[tuple[Decision, int]]:
+    return [
+        (made, replica)
+        for made in run.decisions
+        if isinstance(made.record, records.SitOut)
+        for replica in sorted(set(made.record.replicas) - _stopped(run, made))
+    ]
+
+
+def only_the_stopped_are_dropped(run: Run) -> Iterator[str]:
+    for made, replica in needless_sit_outs(run):
+        yield f"replica {replica} sat out at {made.at_s:.1f} s, though it had not stopped"
+    for made, plan in run.plans:
+        if plan.trigger in ("operator", "eviction"):
+            continue
+        stopped = _stopped(run, made)
+        if plan.scope == "full":
+            if not stopped:
+                yield f"the job was restarted at {made.at_s:.1f} s, though no replica had stopped"
+            continue
+        for replica in sorted(set(plan.replicas) - stopped - set(made.before.parked)):
+            yield f"replica {replica} was restarted at {made.at_s:.1f} s, though it had not stopped"
+
+
+def no_sound_host_stays_aside(run: Run) -> Iterator[str]:
+    """A suspect is one of a few hosts that the evidence cannot tell apart, so it may be sound."""
+    excused = {host for outside in run.history.of(Disturbed) for host in outside.hosts}
+    for judged in run.judgements:
+        for paused in run.pauses_at(judged.at_s):
+            if paused.pause.replica is not None:  # it cannot be told from a hang
+                excused |= run.hosts_of(paused.pause.replica, judged.before)
+    for host, why in run.state.aside.items():
+        if why.standing == "quarantined" and host not in excused and (sound := _sound(run, host)):
+            yield f"{host} is still quarantined at the end, though {sound}"
+
+
+def _sound(run: Run, host: str) -> str:
+    """Why the host belongs in the pool, or nothing if it may stay aside."""
+    hits = [hit for hit in run.faults.values() if host in hit.targets]
+    own = [hit for hit in hits if _stops_its_hosts(hit) and not faults.is_job_wide(hit.fault)]
+    if not own:
+        return "it had no fault of its own"
+    if any(isinstance(hit.fault, _HIDES_EVIDENCE) for hit in hits):
+        return ""  # unseen, any fault can look like a hang
+    if all(isinstance(hit.fault, faults.RankCrash) for hit in own):
+        few = len(own) < run.job.policy.max_strikes
+        return "only a process of its died, and it has strikes left" if few else ""
+    troubles = [hit for hit in run.faults.values() if isinstance(hit.fault, _COORDINATORS)]
+    judged_s = (each.at_s for each in run.judgements if host in each.verdict.hosts)
+    back_s = max([*(hit.until_s for hit in own + troubles), *judged_s])
+    if len(own) == 1 and isinstance(own[0].fault, _OUTAGES) and back_s + RETURN_S < run.end_s:
+        return f"it was out once, and has been back since {own[0].until_s:.1f} s"
+    return ""
+
+
+def _stopped(run: Run, made: Decision) -> set[int]:
+    """The replicas that had stopped when this was decided, and had not recovered since."""
+    stopped = {
+        replica
+        for stop in _stops(run, made)
+        if stop.at_s <= made.at_s
+        for replica in stop.replicas
+        if not _recovered(run, replica, stop.until_s, made.at_s)
+    }
+    return run.topology.closure(stopped)
+
+
+def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
+    everyone, timeout_s = set(range(run.job.dp)), run.job.timing.collective_timeout_s
+
+    def outlasts_the_time_out(at_s: float, until_s: float) -> bool:
+        return min(until_s, made.at_s) - at_s >= RIDES_OUT * timeout_s
+
+    for hit in run.faults.values():
+        if not faults.is_job_wide(hit.fault):
+            if _stops_its_hosts(hit):
+                until_s = hit.at_s if isinstance(hit.fault, faults.RankCrash) else hit.until_s
+                yield _Stop(served(run, made.before, hit.targets), hit.at_s, until_s)
+        elif isinstance(hit.fault, faults.CommonCause) and hit.fault.mode == "raise":
+            # Every rank that reaches its step raises, until the job is restarted in full.
+            full_s = (each.at_s for each, plan in run.plans if plan.scope == "full")
+            if all(not hit.at_s < at_s < made.at_s for at_s in full_s):
+                yield _Stop(everyone, hit.at_s, math.inf)
+        elif outlasts_the_time_out(hit.at_s, hit.until_s):
+            yield _Stop(everyone, hit.at_s, hit.until_s)
+    for paused in run.pauses:
+        if paused.pause.replica is not None:
+            yield _Stop({paused.pause.replica}, paused.at_s, paused.until_s)
+        elif not paused.pause.declared and outlasts_the_time_out(paused.at_s, paused.until_s):
+            yield _Stop(everyone, paused.at_s, paused.until_s)
+    for outside in run.history.of(Disturbed):
+        yield _Stop(served(run, made.before, outside.hosts), -math.inf, math.inf)
+    for starved in run.history.of(Starved):
+        until_s = starved.at_s - run.zero_s
+        replicas = {run.topology.replica(rank) for rank in starved.ranks}
+        yield _Stop(replicas, until_s - starved.for_s, until_s)
+
+
+def _stops_its_hosts(hit: Injected) -> bool:
+    if isinstance(hit.fault, faults.Straggler):
+        return hit.fault.factor > HEALTHY_SLOWDOWN  # a longer pass cannot be told from a pause
+    return isinstance(hit.fault, KILLS | BLOCKS | faults.CommonCause)
+
+
+def _recovered(run: Run, replica: int, since_s: float, by_s: float) -> bool:
+    """Whether the replica was restarted, or trained again, between these times."""
+    if any(since_s < made.at_s < by_s and replica in plan.replicas for made, plan in run.plans):
+        return True
+    trained = sum(since_s < step.at_s < by_s and replica in step.members for step in run.steps)
+    return trained >= STEPS_TO_SHOW_RECOVERY
