@@ -1,6 +1,7 @@
 # One agent on each training node, in the training image, since it starts the ranks. Unlike under
 # systemd, ranks end with their agent's container, and that counts as a fault of their host.
 # Each node has /etc/firstfault: the configuration, ca.pem, probe.key and its own certificate.
+# Leave [hooks] out of the nodes' copy: only coordinators need it, and ranks can read that file.
 # Set agent.data = "/var/lib/firstfault-agent".
 apiVersion: apps/v1
 kind: DaemonSet

@@ -1,6 +1,7 @@
 # firstfault init --coordinators 'firstfault-[0-4].firstfault.training.svc' ...
-# The ConfigMap holds drain.sh and firstfault.toml, with each `data` under /var/lib/firstfault.
-# The Secret holds ca.pem, the coordinators' certificates and the tokens, and never ca.key.
+# The ConfigMap holds drain.sh. The Secret holds firstfault.toml, whose webhook is a secret, with
+# each `data` under /var/lib/firstfault. It also holds ca.pem, the coordinators' certificates and
+# the tokens, and never ca.key.
 apiVersion: v1
 kind: Service
 metadata: {name: firstfault, namespace: training}
@@ -73,6 +74,7 @@ spec:
               - secret:
                   name: firstfault
                   items:
+                    - {key: firstfault.toml, path: firstfault.toml}
                     - {key: ca.pem, path: credentials/ca.pem}
                     - {key: c0.pem, path: credentials/coordinator/c0.pem}
                     - {key: c1.pem, path: credentials/coordinator/c1.pem}

@@ -20,7 +20,7 @@ class RankClient:
         self._run_dir = Path(seat.run_dir)
         self._bell = files.open_bell(seat.path("bell"))
         self._board = BoardFile(seat.path("board"))
-        self._log = os.open(seat.log_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o666)
+        self._log = os.open(seat.log_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         self._job = files.read_job(self._run_dir)
         self._standing: object = None
         self._epoch: int | None = None

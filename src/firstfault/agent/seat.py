@@ -18,6 +18,7 @@ from msgspec import Struct
 
 from firstfault.job.spec import Job
 from firstfault.job.view import View
+from firstfault.store.disk import open_private
 
 FORMAT = 1
 VARIABLE = "FIRSTFAULT_SEAT"
@@ -59,7 +60,7 @@ def stem(rank: int, generation: int) -> str:
 def replace_file(path: Path, data: bytes, sync: bool = False) -> None:
     """A reader sees the old content or the new, never a part."""
     draft = path.with_name(f"{path.name}.new")
-    with draft.open("wb") as file:
+    with open_private(draft, "wb") as file:
         file.write(data)
         if sync:
             file.flush()

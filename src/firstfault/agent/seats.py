@@ -18,6 +18,7 @@ from firstfault.agent.launch import Launcher, SeesStops
 from firstfault.agent.seat import Seat
 from firstfault.job.spec import Job
 from firstfault.job.view import View
+from firstfault.store.disk import open_private
 
 LOG_GAP_S = 0.02  # a rank's lines gather for this long, so that a storm is read in chunks
 STOP_CHECK_AFTER_S = 0.1  # a rank that is moving is spared the system calls
@@ -89,7 +90,7 @@ class Seats:
         try:
             seat = self._seat(key, self._job or files.read_job(self._run_dir))
             seat.path("board").unlink(missing_ok=True)
-            Path(seat.log_path).write_bytes(b"")
+            open_private(Path(seat.log_path), "wb").close()
             self._hold(key, seat, START)
             self._launcher.start(seat, partial(self._on_exit, key))
         except OSError as error:

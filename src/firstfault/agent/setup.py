@@ -17,6 +17,7 @@ from firstfault.agent.spool import StateError
 from firstfault.config.cluster import Config
 from firstfault.evidence.batch import Batch
 from firstfault.job.hostlist import is_host_name
+from firstfault.store.disk import PRIVATE_FOLDER, SHARED_FOLDER, make_folder
 from firstfault.wire.connection import Gate
 
 SHARED_MEMORY = Path("/dev/shm")
@@ -42,8 +43,12 @@ class Paths:
         return self.state / "logs"
 
     def create(self) -> None:
-        self.logs.mkdir(parents=True, exist_ok=True)
-        self.run.mkdir(0o700, parents=True, exist_ok=True)
+        make_folder(self.state.parent, SHARED_FOLDER)
+        for folder in (self.state, self.logs):
+            folder.mkdir(PRIVATE_FOLDER, exist_ok=True)
+            if folder.stat().st_uid == os.geteuid():
+                folder.chmod(PRIVATE_FOLDER)  # it may exist already, with logs in it
+        self.run.mkdir(PRIVATE_FOLDER, parents=True, exist_ok=True)
         found = self.run.lstat()
         if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.geteuid():
             raise StateError(f"{self.run} is not a folder that this user owns")

@@ -5,6 +5,7 @@ a service's processes reaches the rank and is recorded. It has neither the rank'
 its variables, so nobody who looks for a rank finds its waiter.
 """
 
+import ctypes
 import os
 import signal
 import subprocess
@@ -17,6 +18,14 @@ from typing import NamedTuple
 
 from firstfault.agent import waiter
 from firstfault.agent.seat import Seat, replace_file
+from firstfault.store.disk import open_private
+
+# Some builds of Python, such as conda-forge's, have no `os.pidfd_open`. The system call has this
+# number on every architecture that has GPUs.
+_SYS_PIDFD_OPEN = 434
+_PR_CAP_AMBIENT, _PR_CAP_AMBIENT_CLEAR_ALL = 47, 4  # from linux/prctl.h
+
+_libc = ctypes.CDLL(None, use_errno=True)
 
 
 class Pid(NamedTuple):
@@ -31,7 +40,7 @@ class Pid(NamedTuple):
     def open(self) -> int | None:
         """A descriptor that is readable once it has ended; None if it is gone already."""
         try:
-            descriptor = os.pidfd_open(self.number)
+            descriptor = _pidfd_open(self.number)
         except ProcessLookupError:
             return None
         except OSError:
@@ -62,7 +71,7 @@ def spawn(seat: Seat, command: Sequence[str], environment: Mapping[str, str]) ->
     seat.path("exit").unlink(missing_ok=True)
     reading, writing = os.pipe()
     with open(reading, "rb") as pipe:
-        with open(writing, "wb"), open(seat.log_path, "ab") as log:
+        with open(writing, "wb"), open_private(Path(seat.log_path), "ab") as log:
             child = subprocess.Popen(
                 command,
                 env=environment,
@@ -109,6 +118,8 @@ def _split(pipe: int, exit_path: str) -> None:
 
     So the rank never waits for an interpreter to start, and the agent has its pid at once.
     """
+    # The agent may have been lent CAP_SYSLOG, with which a rank could clear the kernel's log.
+    _libc.prctl(*map(ctypes.c_ulong, (_PR_CAP_AMBIENT, _PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0)))
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
     if pid := os.fork():
         try:
@@ -119,6 +130,13 @@ def _split(pipe: int, exit_path: str) -> None:
             os._exit(1)
     os.setsid()
     signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+
+def _pidfd_open(pid: int) -> int:
+    descriptor: int = _libc.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0)))
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), f"pidfd_open: {os.strerror(ctypes.get_errno())}")
+    return descriptor
 
 
 def _stat(pid: int) -> list[bytes]:

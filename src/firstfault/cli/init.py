@@ -64,6 +64,7 @@ def init(out: Path, add_hosts: tuple[str, ...], **options: Any) -> None:
     from firstfault.config.cluster import Config, load_config
     from firstfault.config.loading import validate
     from firstfault.config.writing import dump_toml
+    from firstfault.store.disk import open_private
 
     path, context = out / DEFAULT_CONFIG, click.get_current_context()
     given = any(
@@ -86,7 +87,7 @@ def init(out: Path, add_hosts: tuple[str, ...], **options: Any) -> None:
         data = _tables(**options)
         config = validate(data, Config, "the configuration that these options give", out)
         _certify(config, more_hosts)
-        with path.open("x", encoding="utf-8") as file:
+        with open_private(path, "x") as file:
             file.write(dump_toml(data))
     except (OSError, ValueError) as error:
         raise Failure(error) from error

@@ -2,6 +2,12 @@
 
 import os
 from pathlib import Path
+from typing import IO, Any
+
+# Logs quote training data, and a configuration may hold a secret. Each file is given its mode,
+# since a umask would pass to the ranks.
+PRIVATE_FILE, PRIVATE_FOLDER = 0o600, 0o700
+SHARED_FOLDER = 0o755  # on the way to a private one: another user's may lie beside that
 
 
 class Disk:
@@ -29,8 +35,16 @@ def sync_folder(folder: Path) -> None:
         os.close(fd)
 
 
-def make_folder(folder: Path) -> None:
+def make_folder(folder: Path, mode: int = PRIVATE_FOLDER) -> None:
     if not folder.is_dir():
-        make_folder(folder.parent)
-        folder.mkdir(exist_ok=True)
+        make_folder(folder.parent, SHARED_FOLDER)
+        folder.mkdir(mode, exist_ok=True)
         sync_folder(folder.parent)
+
+
+def open_private(path: Path, mode: str) -> IO[Any]:
+    """Like `open`, in UTF-8 for text, but a file that it creates is its owner's alone."""
+    encoding = None if "b" in mode else "utf-8"
+    return open(
+        path, mode, encoding=encoding, opener=lambda name, flags: os.open(name, flags, PRIVATE_FILE)
+    )

@@ -16,7 +16,14 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-from firstfault.store.disk import REAL_DISK, Disk, make_folder, sync_folder
+from firstfault.store.disk import (
+    PRIVATE_FILE,
+    REAL_DISK,
+    Disk,
+    make_folder,
+    open_private,
+    sync_folder,
+)
 
 VERSION = 1
 _MAGIC = b"ffaultlg"
@@ -111,7 +118,7 @@ class LogFile:
             self._rewrite()
         elif not found.marker:
             self.size_bytes = 0  # the header goes out with the first records
-        self._fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_CLOEXEC, 0o640)
+        self._fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_CLOEXEC, PRIVATE_FILE)
         try:
             if os.fstat(self._fd).st_size > self.size_bytes:
                 os.ftruncate(self._fd, self.size_bytes)
@@ -166,7 +173,7 @@ class LogFile:
         """Gives what was salvaged a new header. The damaged file is kept beside it."""
         data = self._encode(self.recovered, with_header=True)
         draft, kept = self.path.with_suffix(".new"), self.path.with_suffix(".damaged")
-        with draft.open("wb") as file:
+        with open_private(draft, "wb") as file:
             file.write(data)
             file.flush()
             os.fsync(file.fileno())
