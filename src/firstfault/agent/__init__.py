@@ -3,16 +3,18 @@
 The core, in the order that a log line passes through it:
 
     contract, core             what goes in and comes out, and how the parts are composed
-    triage, ports              reads the line, and chooses its lane
+    triage                     reads the line, and chooses its lane
+    hardware, ports            what trusted records say, and whether the job depends on it
     reporter, stillness, pace  where the ranks are, and when to say so
     recorder, outbox           events, batches, and their way to a majority
     pulse, probes              heartbeats, and probes of other hosts
-    crew, process              the ranks that the orders put here, and why each one ended
+    crew, process, last_words  the ranks that the orders put here, and why each one ended
 
 The shell:
 
     service, setup, host       the process, its settings, and its event loop
     follow, inotify, health    what it reads of the host
+    inventory                  which processes, GPUs and adapters are the job's
     spool, links, datagrams    its disk and its sockets
     seats, launch              its hold on each rank
     spawn, waiter              rank processes that outlive it

@@ -1,7 +1,9 @@
 """A rank's side of its agent. It has no thread and no event loop, and needs no live agent."""
 
 import os
+import time
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from firstfault.agent import seat as files
@@ -11,6 +13,10 @@ from firstfault.agent.seat import Seat
 from firstfault.job.spec import Job
 from firstfault.job.view import View
 
+# An agent puts back a run folder that was removed within a second, or as soon as it restarts.
+FOLDER_WAIT_S = 30.0
+FOLDER_POLL_S = 0.05
+
 
 class RankClient:
     """Calls must not overlap: a rank with several threads holds a lock around `publish`."""
@@ -18,10 +24,14 @@ class RankClient:
     def __init__(self, seat: Seat) -> None:
         self.seat = seat
         self._run_dir = Path(seat.run_dir)
+        deadline_s = time.monotonic() + FOLDER_WAIT_S
+        while not (self._run_dir / "view").exists() and time.monotonic() < deadline_s:
+            time.sleep(FOLDER_POLL_S)
         self._bell = files.open_bell(seat.path("bell"))
         self._board = BoardFile(seat.path("board"))
         self._log = os.open(seat.log_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         self._job = files.read_job(self._run_dir)
+        self._view = files.read_view(self._run_dir)
         self._standing: object = None
         self._epoch: int | None = None
 
@@ -31,7 +41,9 @@ class RankClient:
 
     def orders(self) -> tuple[Job, View]:
         files.silence(self._bell)
-        return self._job, files.read_view(self._run_dir)
+        with suppress(FileNotFoundError):  # the agent rings once it has put the folder back
+            self._view = files.read_view(self._run_dir)
+        return self._job, self._view
 
     def publish(self, progress: Progress) -> None:
         """Costs no system call, unless it has news that should not wait for a heartbeat."""

@@ -1,6 +1,7 @@
 """What goes into the agent's core, and the effects that come out."""
 
 from collections.abc import Callable
+from typing import Literal, Protocol
 
 from msgspec import Struct
 
@@ -51,6 +52,34 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
 Board = Callable[[int, int], Progress | None]
 
 
+Use = Literal["used", "unused", "unknown"]  # by this host's ranks
+
+
+class Inventory(Protocol):
+    """What the host can tell of a process or a device that a record names."""
+
+    def process(self, pid: int, name: str) -> Use: ...
+
+    def device(self, name: str) -> Use:
+        """`name` is a PCI address or a GPU's index. A GPU that is only perhaps in use is unused."""
+
+
+class NoInventory:
+    def process(self, pid: int, name: str) -> Use:
+        return "unknown"
+
+    def device(self, name: str) -> Use:
+        return "unknown"
+
+
+class Record(Struct, frozen=True, array_like=True):
+    """A hardware record, and how many ledger records the agent knew of when it read it."""
+
+    kind: str
+    line: str
+    slot: int
+
+
 class Started(Struct, frozen=True, array_like=True):
     rank: int
     generation: int
@@ -67,6 +96,7 @@ class Memory(Struct, frozen=True, kw_only=True):
     view: View = View()
     started: tuple[Started, ...] = ()
     fatal_slot: int | None = None  # set by a fatal record; a later release clears it
+    deferred: Record | None = None  # a hardware fault that the running job does not depend on
     ports_down_at_s: dict[str, float] = {}
     ledger: int = 0  # that all this is about; 0 before any orders
 

@@ -1,8 +1,9 @@
 """The agent's core: inputs and a time in, effects out.
 
-It composes the parts of this package. `triage` reads lines, `reporter` takes snapshots,
-`recorder` turns both into batches, `crew` carries out the orders, and `pulse` sends
-heartbeats. The core itself notices its own pauses, and records the faults behind exits.
+It composes the parts of this package. `triage` reads lines, `hardware` weighs the host's records,
+`reporter` takes snapshots, `recorder` turns lines and snapshots into batches, `crew` carries out
+the orders, and `pulse` sends heartbeats. The core itself notices its own pauses, and records the
+faults behind exits.
 """
 
 from collections.abc import Callable, Collection, Iterable, Sequence
@@ -14,7 +15,9 @@ from firstfault.agent.contract import (
     Board,
     Datagram,
     Effect,
+    Inventory,
     Memory,
+    NoInventory,
     Ping,
     Pong,
     Remember,
@@ -23,6 +26,7 @@ from firstfault.agent.contract import (
     StartRank,
 )
 from firstfault.agent.crew import Crew
+from firstfault.agent.hardware import Hardware
 from firstfault.agent.pace import Pace
 from firstfault.agent.ports import Ports
 from firstfault.agent.probes import Prober
@@ -40,8 +44,6 @@ from firstfault.job.spec import Job, Timing
 from firstfault.logs.classify import Reading, classify
 from firstfault.wire.messages import Ack, Ask, Orders
 
-UNKNOWN_SLOT = -1  # a fatal record came before any orders, so no release so far can be of it
-
 
 class Agent:
     def __init__(
@@ -55,14 +57,16 @@ class Agent:
         alive: Collection[tuple[int, int]] = (),
         spooled: Iterable[Batch] = (),
         classify: Callable[[str], Reading] = classify,
+        inventory: Inventory | None = None,
     ) -> None:
         """After a restart, `alive` lists the (rank, generation) of processes that still run."""
-        memory = memory or Memory()
+        memory, inventory = memory or Memory(), inventory or NoInventory()
         self._settings = settings
         self._out: list[Effect] = []
         self._pauses = Pauses()
         self._crew = Crew(settings.host, board)
-        self._ports = Ports(memory.ports_down_at_s, now.mono_s)
+        self._ports = Ports(memory.ports_down_at_s, inventory, now.mono_s)
+        self._hardware = Hardware(inventory, memory)
         self._prober = Prober(self._pauses, self._out)
         self._recorder = Recorder(settings, incarnation, self._prober.relayed, self._out)
         self._reporter = Reporter(
@@ -74,11 +78,11 @@ class Agent:
             Pace(settings.host),
             now.mono_s,
         )
-        self._triage = Triage(settings.host, classify, self._recorder, self._reporter, self._ports)
+        self._triage = Triage(
+            settings.host, classify, self._recorder, self._reporter, self._ports, self._hardware
+        )
         self._orders: Orders | None = None
         self._view = memory.view
-        self._fatal_slot = memory.fatal_slot
-        self._triage.fatal = memory.fatal_slot is not None
         # None: the check has not run since the host last had ranks.
         self._passed_check: bool | None = None if settings.checks_health else True
         self._pulse = Pulse(settings, self._crew, self._recorder, now.mono_s)
@@ -101,6 +105,15 @@ class Agent:
         """Whose orders it follows. Another ledger's need a new core, made from `legacy`."""
         return self._pulse.ledger
 
+    @property
+    def skipped(self) -> dict[str, int]:
+        """The counts of skipped lines that no event gives yet."""
+        return dict(self._recorder.skipped)
+
+    def is_released_by(self, orders: Orders) -> bool:
+        """If so, pass on the host's logs to their ends first: the release is of those lines too."""
+        return orders.released.get(self._settings.host, 0) > self._recorder.slot
+
     def legacy(self, ledger: int) -> Memory:
         """All that holds under another ledger: the ports, and ranks that have yet to be stopped."""
         held = self._crew.processes.values()
@@ -108,7 +121,7 @@ class Agent:
         return Memory(
             job=self._job,
             started=tuple(Started(p.rank, p.generation, stopping=True) for p in running),
-            ports_down_at_s=dict(self._ports.down_at_s),
+            ports_down_at_s=self._ports.down_at_s,
             ledger=ledger,
         )
 
@@ -170,10 +183,16 @@ class Agent:
         now: Now,
         source: tuple[int, int] | None = None,
         epoch: int | None = None,
+        *,
+        monitor: bool = False,
     ) -> list[Effect]:
-        """`source` is a (rank, generation), or None for the host's own logs."""
+        """`source` is a (rank, generation), or None for the kernel's log or a `monitor`'s."""
         self._enter(now)
-        process = self._crew.processes.get(source) if source else None
+        if source is None:
+            epoch = self._recorder.epoch if epoch is None else epoch
+            self._triage.read_host(lines, epoch, now, self.idle, monitor)
+            return self._leave(now, look=self._hardware.changed or self._ports.changed)
+        process = self._crew.processes.get(source)
         untroubled = False
         if process and not process.ended:
             # Not stored: the look that finds a move must be the one that reports it.
@@ -183,16 +202,16 @@ class Agent:
             if published.view > self._reporter.view:
                 self._reporter.look(now.mono_s)
         if epoch is None:
-            fallback = source[1] if source else self._recorder.epoch
-            epoch = process.progress.epoch if process else fallback
+            epoch = process.progress.epoch if process else source[1]
         live = process if process and not process.stopping else None
-        rank = source[0] if source else -1
-        self._triage.read(lines, rank, live, epoch, now, untroubled=untroubled)
-        broke = self._triage.fatal and self._fatal_slot is None
-        if broke:
-            self._fatal_slot = self._orders.slot if self._orders else UNKNOWN_SLOT
-            self._remember(sync=False)  # a sync would hold up the fault's own batch
-        return self._leave(now, look=broke or self._ports.changed)
+        self._triage.read_rank(lines, source[0], live, epoch, now, untroubled)
+        return self._leave(now)
+
+    def on_skipped(self, what: str, count: int, now: Now) -> list[Effect]:
+        """So many lines will never be recorded. `what` follows their number in an event."""
+        self._enter(now)
+        self._recorder.skip(what, count, now)
+        return self._leave(now)
 
     def on_exit(self, rank: int, generation: int, code: int | None, now: Now) -> list[Effect]:
         """`code` is negative for a signal, and None if unknown. Pass on the last lines first."""
@@ -234,13 +253,13 @@ class Agent:
             reporter.look(now_s)
         reporter.send_if_due(now)
         self._recorder.tick(now_s)
-        if self._crew.changed or self._ports.changed:
-            self._remember(sync=False)
+        if self._crew.changed or self._ports.changed or self._hardware.changed:
+            self._remember(sync=False)  # a sync would hold up a fault's own batch
         if look:
-            sound = self._fatal_slot is None and not self._ports.down_at_s
+            sound = not self._hardware.broken and not self._ports.down_at_s
             healthy = sound and (self._passed_check or not self.idle)
             failed_check = self._passed_check is False and self.idle
-            self._pulse.broken = self._fatal_slot is not None or failed_check
+            self._pulse.broken = self._hardware.broken or failed_check
             self._out += self._pulse.beat(self._orders, healthy, self._triage.errors, now_s)
         self.wake_at = min(
             self._pulse.due_at_s,
@@ -258,6 +277,7 @@ class Agent:
         self._job, self._pulse.period_s = job, timing.heartbeat_s
         self._reporter.set_timing(timing)
         self._reporter.pace.set_job(job)
+        self._ports.job = job
         self._triage.hosts = job.hosts if job else ()
 
     def _on_orders(self, orders: Orders, now: Now) -> bool:
@@ -270,18 +290,21 @@ class Agent:
             if orders.job is None:
                 return False  # the next heartbeat tells the sender that the job is needed
             self._set_job(orders.job.unpack())
+        released, is_first = self.is_released_by(orders), self._recorder.slot == 0
         self._pulse.ledger = orders.ledger
         self._orders, self._view, self._recorder.slot = orders, orders.view, orders.slot
         if self._job and (not held or held.view != orders.view or held.begun != orders.begun):
             self._out.append(Announce(self._job, orders.view))
         self._reporter.learn(orders.view, now.mono_s)
-        if self._fatal_slot == UNKNOWN_SLOT:
-            self._fatal_slot = orders.slot
-            self._remember(sync=False)
-        released = orders.released.get(self._settings.host, 0)
-        if self._fatal_slot is not None and released > self._fatal_slot:
-            self._fatal_slot, self._triage.fatal, self._triage.fatal_epoch = None, False, None
-            self._remember(sync=False)
+        if released:
+            self._hardware.release(orders.released[self._settings.host])
+        if is_first:
+            self._crew.changed = True  # so that even a spare's successor knows a slot
+            # A new agent reads no backlog, so its records came after any release. Coordinators
+            # would take their slot of 0 to say otherwise.
+            for event in list(self._recorder.faults) if released else ():
+                if event.incarnation == self._recorder.incarnation and event.role == "hardware":
+                    self._triage.convict(event.kind, event.text, now)
         self._obey(now)
         return True
 
@@ -301,24 +324,27 @@ class Agent:
             # A start is synced first, or a reboot could start this generation a second time.
             self._remember(sync=any(isinstance(effect, StartRank) for effect in effects))
         self._out.extend(effects)
+        deferred = self._hardware.deferred
+        if deferred and self._orders.running and not self._crew.processes:
+            self._triage.convict(deferred.kind, deferred.line, now)
 
     def _judge(self, process: Process, code: int | None, now: Now) -> None:
         self._reporter.look(now.mono_s)
         elastic = bool(self._job and self._job.elastic)
-        kill = self._triage.recent_kill(now.mono_s)
-        ending = process.judge(code, kill, elastic, self._settings.host)
+        kill, device = self._triage.recent_kill(now.mono_s), self._hardware.suspect(now.mono_s)
+        ending = process.judge(code, kill, device, elastic, self._settings.host)
         process.ended, self._crew.changed = ending.state, True
-        # A dead device takes its rank with it. That is one fault, and it is on record.
-        if ending.cause and self._triage.fatal_epoch != self._recorder.epoch:
+        if self._hardware.fatal_epoch == self._recorder.epoch:
+            return  # a dead device takes its rank with it. That is one fault, and it is on record
+        if ending.cause == "device":
+            self._triage.convict(ending.kind, ending.text, now, process.rank)
+        elif ending.cause:
             fault = Fault(ending.cause, (process.rank,), ending.signature)
             snapshot = self._reporter.snapshot(now)
             self._recorder.urgent(
-                "hardware" if ending.cause == "device" else "software", ending.kind, ending.text,
-                now, rank=process.rank, fault=fault, snapshot=snapshot,
+                "software", ending.kind, ending.text, now,
+                rank=process.rank, fault=fault, snapshot=snapshot,
             )  # fmt: skip
-            if ending.cause == "device":
-                self._triage.fatal, self._triage.fatal_epoch = True, self._recorder.epoch
-                self._fatal_slot = self._recorder.slot
 
     def _testimony(self, now: Now) -> tuple[Event, ...]:
         """For a host that asks on behalf of coordinators that cannot hear this one."""
@@ -329,14 +355,15 @@ class Agent:
         return tuple(replace(event, relayed=()) for event in events)
 
     def _remember(self, sync: bool) -> None:
-        self._crew.changed = self._ports.changed = False
+        self._crew.changed = self._ports.changed = self._hardware.changed = False
         memory = Memory(
             slot=self._recorder.slot,
             job=self._job,
             view=self._view,
             started=self._crew.started(),
-            fatal_slot=self._fatal_slot,
-            ports_down_at_s=dict(self._ports.down_at_s),
+            fatal_slot=self._hardware.fatal_slot,
+            deferred=self._hardware.deferred,
+            ports_down_at_s=self._ports.down_at_s,
             ledger=self.ledger,
         )
         self._out.append(Remember(memory, sync))

@@ -13,20 +13,25 @@ from contextlib import suppress
 from pathlib import Path
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from firstfault.agent.inotify import Notifier
 from firstfault.agent.seat import EPOCH_PREFIX
 
 CHUNK_BYTES = 64 << 10  # also the longest line; a longer one is passed on in pieces
-MAX_DRAIN_CHUNKS = 1024
+# This much of a rank's log is read at once when it ends, which takes about a tenth of a second.
+ENDING_BYTES = 1 << 20
+MAX_SEARCH_BYTES = 1 << 30  # for its last traceback, at several GB a second
 POLL_S = 0.05  # for a file that cannot be watched, or is being rotated
 CHECK_S = 2.0  # for one that is watched: a network file system sends no notices
 TRIM_BYTES = 1 << 20  # disk is given back in multiples of this
 KMSG_RECORD_BYTES = 8192
 KMSG_RECORDS_A_TURN = 500
+MAX_KMSG_TURNS = 1024  # more records than the largest ring holds, so a live flood cannot hold us
 
 Sink = Callable[[list[str], int | None], None]  # lines, and their epoch if the log has said
 
+_CRASH_REPORTS = (b"Traceback (most recent call last)", b"terminate called after throwing")
 _EPOCH = re.compile(rf"{EPOCH_PREFIX}([0-9]{{1,9}})")
 
 
@@ -34,6 +39,7 @@ class Cursor(Struct, frozen=True, array_like=True):
     inode: int
     offset: int  # in the kernel's buffer: the sequence number of the next record
     epoch: int | None = None
+    end: int | None = None  # for a stretch of a file that was put off: where it ends
 
 
 START = Cursor(0, 0)
@@ -52,6 +58,7 @@ class FileFollower:
         self._inode = self._offset = self._trimmed = 0
         self._partial = b""
         self._epoch = cursor.epoch if cursor else None
+        self._end = cursor.end if cursor else None
         self._rotating = False
         self._busy = True  # a read is coming soon, whatever the notices say
         if (size := self._open()) is not None:
@@ -63,15 +70,40 @@ class FileFollower:
 
     @property
     def cursor(self) -> Cursor:
-        return Cursor(self._inode, self._offset - len(self._partial), self._epoch)
+        return Cursor(self._inode, self._offset - len(self._partial), self._epoch, self._end)
+
+    @property
+    def finished(self) -> bool:
+        """Whether it has read all of its stretch."""
+        return self._end is not None and not self._unread_bytes()
 
     def drain(self, last: bool = False) -> None:
-        """Reads to the end now. If the writer is gone, an unfinished line is a line too."""
-        for _ in range(MAX_DRAIN_CHUNKS):
-            if not self._read() and not self._reopen():
-                break
+        """Reads what the file holds now. If the writer is gone, an unfinished line is one too."""
+        self._read_bytes(self._unread_bytes())
+        if not self._unread_bytes() and self._reopen():
+            self._read_bytes(self._unread_bytes())
         if last:
             self._finish_line()
+
+    def read_ending(self) -> list[Cursor]:
+        """The writer is gone. Reads its last traceback and its last lines now, however far behind.
+
+        Returns the stretches that it passed over, which other followers must read.
+        """
+        end, stretches = self._offset + self._unread_bytes(), []
+        if end - self._offset > 2 * ENDING_BYTES:
+            if (report := self._find_last(_CRASH_REPORTS, end)) is not None:
+                stretches += self._leap(report)
+                self._read_bytes(ENDING_BYTES)
+            stretches += self._leap(end - ENDING_BYTES)
+        self.drain(last=True)
+        return stretches
+
+    def count_unread(self) -> int:
+        """How many lines it has yet to pass on."""
+        end = self._offset + self._unread_bytes()
+        starts = range(self._offset, end, ENDING_BYTES)
+        return sum(self._peek(at, min(ENDING_BYTES, end - at)).count(b"\n") for at in starts)
 
     def keep_last(self, size: int) -> None:
         """Frees the disk under all but the last `size` bytes read, if the file system can.
@@ -109,15 +141,44 @@ class FileFollower:
             delay_s = CHECK_S if self._unwatch and not self._rotating else POLL_S
         self._timer = self._loop.call_later(delay_s, self._turn)
 
+    def _unread_bytes(self) -> int:
+        size = 0 if self._descriptor is None else os.fstat(self._descriptor).st_size
+        return max(0, min(size, self._end or size) - self._offset)
+
+    def _peek(self, offset: int, size: int) -> bytes:
+        return b"" if self._descriptor is None else os.pread(self._descriptor, size, offset)
+
+    def _find_last(self, marks: tuple[bytes, ...], end: int) -> int | None:
+        """Where the last of them begins, in what is unread."""
+        floor, overlap = max(self._offset, end - MAX_SEARCH_BYTES), max(map(len, marks))
+        for start in reversed(range(floor, end, ENDING_BYTES)):
+            data = self._peek(start, ENDING_BYTES + overlap)
+            if (found := max(map(data.rfind, marks))) >= 0:
+                return start + found
+        return None
+
+    def _leap(self, offset: int) -> list[Cursor]:
+        """Goes on from the start of the line at `offset`, if that is ahead."""
+        before = max(0, offset - CHUNK_BYTES)
+        offset = before + self._peek(before, offset - before).rfind(b"\n") + 1
+        if offset <= self._offset:
+            return []
+        stretch = replace(self.cursor, end=offset)
+        self._offset, self._partial, self._epoch = offset, b"", None
+        return [stretch]
+
+    def _read_bytes(self, size: int) -> None:
+        while size > 0 and (read := self._read()):
+            size -= read
+
     def _read(self) -> int:
-        if self._descriptor is None:
-            return 0
-        data = os.pread(self._descriptor, CHUNK_BYTES, self._offset)
+        left = CHUNK_BYTES if self._end is None else max(0, self._end - self._offset)
+        data = self._peek(self._offset, min(left, CHUNK_BYTES))
         if data:
             self._offset += len(data)
             held = self._partial + data
             end = max(held.rfind(b"\n"), held.rfind(b"\r")) + 1
-            if len(held) - end >= CHUNK_BYTES:
+            if len(held) - end >= CHUNK_BYTES or self._offset == self._end:
                 end = len(held)
             self._partial = held[end:]
             self._pass_on(held[:end])
@@ -125,6 +186,8 @@ class FileFollower:
 
     def _reopen(self) -> bool:
         """At the end of the open file: whether there is another beginning to read from."""
+        if self._end is not None:
+            return False
         try:
             found = self._path.stat()
             if self._descriptor is not None and found.st_ino == self._inode:
@@ -197,7 +260,7 @@ class KernelFollower:
         return Cursor(0, self._next)
 
     def drain(self, last: bool = False) -> None:
-        for _ in range(MAX_DRAIN_CHUNKS):
+        for _ in range(MAX_KMSG_TURNS):
             if not self._turn():
                 break
 
@@ -222,7 +285,7 @@ class KernelFollower:
         while len(lines) < KMSG_RECORDS_A_TURN:
             try:
                 record = os.read(self._descriptor, KMSG_RECORD_BYTES)
-            except BrokenPipeError:  # records were overwritten; the next read gives the oldest left
+            except BrokenPipeError:  # some were overwritten, as the next record's number shows
                 continue
             except BlockingIOError:
                 break

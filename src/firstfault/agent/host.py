@@ -11,10 +11,9 @@ import secrets
 import shutil
 import time
 from collections.abc import Callable, Collection, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from math import inf
-from pathlib import Path
 
 import structlog
 from msgspec import Struct
@@ -25,9 +24,10 @@ from firstfault.agent import seat as files
 from firstfault.agent.contract import Effect, Memory, Ping, Pong
 from firstfault.agent.core import Agent
 from firstfault.agent.datagrams import ProbeSocket
-from firstfault.agent.follow import Cursor, Follower, follow
+from firstfault.agent.follow import Cursor, Follower, KernelFollower, follow
 from firstfault.agent.health import HealthCheck
-from firstfault.agent.launch import Launcher
+from firstfault.agent.inventory import HostInventory
+from firstfault.agent.launch import Launcher, SeesProcesses
 from firstfault.agent.links import Links
 from firstfault.agent.seats import Key, Seats
 from firstfault.agent.setup import Paths, Seams, settings_for
@@ -38,12 +38,17 @@ from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Lane
 from firstfault.logs.classify import Classifier, classify
+from firstfault.logs.kernel import Numbering
 from firstfault.wire.messages import Ack, Ask, Orders
 from firstfault.wire.network import Network
 from firstfault.wire.peers import Peer
 
 BOOKMARK_S = 1.0  # at most this much reading is repeated after a crash
 MAX_BOOKMARK_AGE_S = 300.0  # an idle host's older records are from before any job of ours
+ACK_POLL_S = 0.02
+# What follows the number in a `skipped` event.
+OVERWRITTEN = "kernel records were overwritten before they were read"
+ABANDONED = "lines of a rank that had ended were not recorded before the agent stopped"
 
 _log = structlog.get_logger()
 
@@ -65,9 +70,13 @@ class HostAgent:
         self._config, self._paths, self._seams = config, paths, seams or Seams()
         self._settings = settings_for(config, host, spare)
         self._seats = Seats(host, paths.run, paths.logs, launcher, self._on_lines, self._on_exit)
+        real = isinstance(launcher, SeesProcesses)
+        self._inventory = HostInventory(self._seats.pids, self._seams.root) if real else None
         self._health = HealthCheck(config.agent, self._on_health)
         self._logs: dict[str, Follower] = {}
         self._cursors: dict[str, Cursor] = {}
+        self._numbering = Numbering(None)
+        self._bell: int | None = None
         self._cleanup = ExitStack()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at_s = inf
@@ -83,6 +92,16 @@ class HostAgent:
             self._open = False
             self._cleanup.close()
             raise
+
+    async def finish(self, timeout_s: float) -> None:
+        """For an agent that will have no successor: stores or counts every line, if it can."""
+        if count := self._seats.abandon_stretches():
+            self.apply(partial(self._core.on_skipped, ABANDONED, count))
+        deadline_s = time.monotonic() + timeout_s
+        self.apply(self._core.flush)
+        while self.unacknowledged and time.monotonic() < deadline_s:
+            await asyncio.sleep(ACK_POLL_S)
+            self.apply(self._core.flush)
 
     def close(self) -> None:
         if self._open:
@@ -101,13 +120,8 @@ class HostAgent:
         """How many sealed batches still wait for a majority."""
         return len(self._spool.waiting)
 
-    def follow(self, path: Path) -> None:
-        """Reads one more log of the host's, from where an earlier agent stopped or else its end."""
-        log = self._logs[str(path)] = follow(path, self.feed, self._cursors.get(str(path)))
-        self._cleanup.callback(log.close)
-
     def feed(self, lines: Sequence[str], epoch: int | None = None) -> None:
-        """Takes lines as if the host had logged them."""
+        """Takes lines as if the kernel had logged them."""
         self.apply(lambda now: self._core.on_lines(lines, now, None, epoch))
 
     def apply(self, step: Input) -> None:
@@ -138,12 +152,17 @@ class HostAgent:
         memory = self._spool.memory() or Memory()
         found = self._adopt(memory)
         self._core = self._new_core(memory, found)
-        for path in filter(None, (self._paths.kernel_log, *self._config.agent.logs)):
-            self.follow(path)
-        self._listen_for_ranks()
+        self._follow_host_logs()
+        later(self._close_bell)
+        self._open_bell()
         self._links = Links(self._config, network, self._on_message, self._on_connected)
         later(self._links.close)
         self._open = True
+        if marks := self._spool.bookmarks:
+            for rank, generation, stretch in marks.stretches:
+                self._seats.read_later((rank, generation), stretch)
+            for what, count in marks.skipped.items():
+                self.apply(partial(self._core.on_skipped, what, count))
         self._bookmark()
         # With no word from its launcher, a rank is judged by its board and logs alone.
         for key in [key for key, watched in found.items() if not watched]:
@@ -154,6 +173,7 @@ class HostAgent:
             self._settings, secrets.randbits(63), self._seats.progress,
             Now(time.monotonic(), self._seams.wall_ns()), memory=memory, alive=alive,
             spooled=list(self._spool.waiting.values()), classify=self._classify,
+            inventory=self._inventory,
         )  # fmt: skip
 
     def _join(self, ledger: int) -> None:
@@ -186,19 +206,60 @@ class HostAgent:
                 found[key] = running
         return found
 
-    def _listen_for_ranks(self) -> None:
+    def _follow_host_logs(self) -> None:
+        """Each is read from where an earlier agent stopped, or else from its end."""
+        sinks = dict.fromkeys(self._config.agent.logs, self._on_monitor_lines)
+        if self._paths.kernel_log:
+            sinks.setdefault(self._paths.kernel_log, self._on_kernel_lines)
+        for path, sink in sinks.items():
+            log = self._logs[str(path)] = follow(path, sink, self._cursors.get(str(path)))
+            self._cleanup.callback(log.close)
+            if isinstance(log, KernelFollower):
+                self._numbering = Numbering(log.cursor.offset)
+
+    def _open_bell(self) -> None:
         def rung() -> None:
             files.silence(bell)
             self.apply(self._core.on_progress)
 
-        bell = files.open_bell(self._paths.run / files.AGENT_BELL)
-        self._cleanup.callback(os.close, bell)
+        bell = self._bell = files.open_bell(self._paths.run / files.AGENT_BELL)
         self._loop.add_reader(bell, rung)
-        self._cleanup.callback(self._loop.remove_reader, bell)
+
+    def _close_bell(self) -> None:
+        if self._bell is not None:
+            self._loop.remove_reader(self._bell)
+            os.close(self._bell)
+            self._bell = None
+
+    def _keep_run_folder(self) -> None:
+        """By default, logind empties /dev/shm of a user's files when that user logs out."""
+        if (self._paths.run / files.AGENT_BELL).exists() and self._seats.announced:
+            return
+        _log.warning("the run folder was removed; putting it back", folder=str(self._paths.run))
+        with suppress(FileNotFoundError):  # it is still being removed, so the next look will do
+            self._paths.create()
+            self._close_bell()
+            self._open_bell()
+            self._seats.put_back()
+
+    def _on_kernel_lines(self, lines: list[str], epoch: int | None) -> None:
+        if missing := self._numbering.missing(lines):
+            self.apply(partial(self._core.on_skipped, OVERWRITTEN, missing))
+        self.feed(lines, epoch)
+
+    def _on_monitor_lines(self, lines: list[str], epoch: int | None) -> None:
+        self.apply(lambda now: self._core.on_lines(lines, now, None, epoch, monitor=True))
+
+    def _drain_host_logs(self) -> None:
+        for log in self._logs.values():
+            log.drain()
 
     def _on_message(self, coordinator: str, message: Orders | Ask | Ack) -> None:
-        if isinstance(message, Orders) and self._core.ledger not in (0, message.ledger):
-            self._join(message.ledger)
+        if isinstance(message, Orders):
+            if self._core.ledger not in (0, message.ledger):
+                self._join(message.ledger)
+            if self._core.is_released_by(message):
+                self._drain_host_logs()
         self.apply(partial(self._core.on_message, coordinator, message))
 
     def _on_connected(self, coordinator: str, lane: Lane) -> None:
@@ -221,8 +282,7 @@ class HostAgent:
     def _on_exit(self, key: Key, code: int | None) -> None:
         if not self._open:
             return
-        for log in self._logs.values():
-            log.drain()
+        self._drain_host_logs()
         self._seats.drain(key)
         self.apply(partial(self._core.on_exit, *key, code))
 
@@ -249,13 +309,16 @@ class HostAgent:
         now_s = time.monotonic()
         self._bookmark_at_s = now_s + BOOKMARK_S
         cursors = {path: log.cursor for path, log in self._logs.items()} | self._seats.cursors()
-        marks = self._spool.bookmarks
-        if marks and marks.cursors == cursors and 0 <= now_s - marks.at_s < MAX_BOOKMARK_AGE_S / 2:
+        stretches, marks = self._seats.stretches(), self._spool.bookmarks
+        fresh = marks and 0 <= now_s - marks.at_s < MAX_BOOKMARK_AGE_S / 2
+        where = (cursors, self._core.skipped, stretches)
+        if marks and fresh and (marks.cursors, marks.skipped, marks.stretches) == where:
             self.apply(self._core.tick)
         else:
             self.apply(self._core.flush)
-            self._spool.add(Bookmarks(boot_id(), now_s, cursors))
+            self._spool.add(Bookmarks(boot_id(), now_s, *where))
             self._seats.trim_logs()
+        self._keep_run_folder()
         self._check_health()
 
     def _check_health(self) -> None:
@@ -278,12 +341,14 @@ class HostAgent:
                 case contract.Datagram():
                     self._probes.send(effect.to, effect.message)
                 case contract.Announce():
+                    self._keep_run_folder()
                     self._seats.announce(effect.job, effect.view)
                 case contract.Remember():
                     self._spool.remember(effect.memory, effect.sync)
                     self._seats.keep_only({(s.rank, s.generation) for s in effect.memory.started})
                     self._check_health()
                 case contract.StartRank():
+                    self._keep_run_folder()
                     self._seats.start((effect.rank, effect.generation))
                 case contract.StopRank():
                     self._seats.stop((effect.rank, effect.generation))

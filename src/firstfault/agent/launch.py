@@ -10,7 +10,7 @@ from typing import Protocol, runtime_checkable
 from firstfault.agent import seat as files
 from firstfault.agent.datagrams import probe_address
 from firstfault.agent.seat import Seat
-from firstfault.agent.spawn import Spawned, exit_status, find, spawn
+from firstfault.agent.spawn import Spawned, exit_status, find, search, spawn, write_down
 from firstfault.config.cluster import Config
 from firstfault.torch_watch import with_hook
 
@@ -36,7 +36,15 @@ class Launcher(Protocol):
 
 
 @runtime_checkable
-class SeesStops(Protocol):
+class SeesProcesses(Protocol):
+    """A launcher whose ranks are processes of this machine."""
+
+    def pid(self, seat: Seat) -> int | None:
+        """Known until the exit has been told."""
+
+    def trace(self, seat: Seat) -> int | None:
+        """The run folder was removed. Writes the rank down there again, and gives its pid."""
+
     def is_stopped(self, seat: Seat) -> bool:
         """Whether a signal or a debugger holds the process."""
 
@@ -51,6 +59,7 @@ class Subprocesses:
         self._command = command
         self._environment = {**os.environ, **(environment or {})}
         self._running: dict[Seat, tuple[Spawned, int]] = {}  # with the descriptor being watched
+        self._pids: dict[Seat, int] = {}
         self._shutting_down = False
 
     def start(self, seat: Seat, on_exit: OnExit) -> None:
@@ -69,6 +78,15 @@ class Subprocesses:
         # A fenced rank has nothing worth saving, and its successor is waiting for the device.
         if seat in self._running:
             self._running[seat][0].rank.signal_group(signal.SIGKILL)
+
+    def pid(self, seat: Seat) -> int | None:
+        return self._pids.get(seat)
+
+    def trace(self, seat: Seat) -> int | None:
+        spawned = self._running[seat][0] if seat in self._running else search(seat)
+        if spawned:
+            write_down(seat, spawned)
+        return spawned.rank.number if spawned else None
 
     def is_stopped(self, seat: Seat) -> bool:
         return seat in self._running and self._running[seat][0].rank.is_stopped()
@@ -102,10 +120,12 @@ class Subprocesses:
 
         def tell() -> None:
             on_exit(-signal.SIGTERM if self._shutting_down else exit_status(seat))
+            if seat not in self._running:  # or the next rank has been started in it already
+                self._pids.pop(seat, None)
 
         loop = asyncio.get_running_loop()
         if (descriptor := (spawned.rank if waited else spawned.waiter).open()) is not None:
-            self._running[seat] = (spawned, descriptor)
+            self._running[seat], self._pids[seat] = (spawned, descriptor), spawned.rank.number
             loop.add_reader(descriptor, ended)
         elif waited:
             loop.call_soon(tell)

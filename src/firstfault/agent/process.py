@@ -15,7 +15,7 @@ from firstfault.agent.contract import Progress
 from firstfault.agent.last_words import CLUE_SLACK_S, Clue, LastWords
 from firstfault.evidence.events import Cause
 from firstfault.evidence.positions import RankState
-from firstfault.logs.classify import KILLS, Reading, signature
+from firstfault.logs.classify import KILLS, signature
 
 # The signals that a program's own bad instruction brings on it.
 _CRASHES = {
@@ -28,6 +28,7 @@ _CRASHES = {
 _THROUGH_A_SHELL = {128 + number: -number for number in (SIGABRT, SIGKILL, SIGTERM, *_CRASHES)}
 # An uncaught exception ends Python with status 1, and C++ with an abort. None is not known.
 _UNCAUGHT = (1, -SIGABRT, None)
+_OF_CUDA = ("cuda_error", "illegal_address")  # how a GPU's fault reaches a process
 
 
 class Ending(Struct, frozen=True):
@@ -57,10 +58,13 @@ class Process:
         published = self.progress.state
         return self.ended or ("running" if published == "finished" else published)
 
-    def judge(self, code: int | None, kernel: Clue | None, elastic: bool, host: str) -> Ending:
+    def judge(
+        self, code: int | None, kernel: Clue | None, device: Clue | None, elastic: bool, host: str
+    ) -> Ending:
         """`code` is negative for a signal, and None if the rank's waiter was killed too.
 
-        `kernel` is the kernel's record of having just killed a process.
+        `kernel` is the kernel's record of having just killed a process. `device` is a recent
+        record of a GPU's fault that could not be tied to this job until now.
         """
         code = _THROUGH_A_SHELL.get(code or 0, code)
         if code == 0 or (code is None and self.progress.state == "finished"):
@@ -71,6 +75,8 @@ class Process:
         # An elastic rank that notices a peer's error waits for a view. Any other exits.
         gave_up = self.progress.noticed and not elastic
         error = words.error(self.progress.moved_at_s)
+        if device and error and error.reading.kind in _OF_CUDA:
+            return Ending("crashed", device.reading.kind, device.line, "device")
         if error and error.reading.role == "hardware":
             if code in _UNCAUGHT and (error.site or words.raised_symptom_at_s <= error.at_s):
                 return Ending("crashed", error.reading.kind, error.line, "device")
@@ -112,7 +118,3 @@ class Process:
         else:
             kind, how, alike = "killed", f"was killed by signal {number}", f"signal {number}"
         return Ending("crashed", kind, f"rank {self.rank} {how}", "killed", alike)
-
-
-def is_kill(reading: Reading) -> bool:
-    return reading.role == "software" and reading.kind in KILLS

@@ -9,7 +9,7 @@
   recorded once there is room. Reading never stops, since a fatal record may be the next line.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from math import inf
 
@@ -31,6 +31,7 @@ MAX_URGENT_SPOOL_BYTES = 8 << 20
 MAX_RELAYED_FAULTS = 4
 URGENT_RESEND_S = 1.0
 BULK_RESEND_S = 2.0
+SPOOL_FULL = "lines were not recorded while the spool was full"
 
 
 class _Stream:
@@ -65,7 +66,7 @@ class Recorder:
         self._bulk = _Stream(Outbox(names, BULK_RESEND_S, settings.max_spool_bytes, out))
         self._streams = {"urgent": self._urgent, "bulk": self._bulk}
         self._order = 0
-        self._skipped = 0
+        self.skipped = Counter[str]()  # by what became of them; no event gives these yet
         self.clock = HybridClock()
         self.slot = 0
         self.epoch = 0
@@ -92,7 +93,7 @@ class Recorder:
     def bulk(self, role: Role, kind: str, text: str, rank: int, epoch: int, now: Now) -> None:
         stream = self._bulk
         if stream.outbox.full:
-            self._skipped += 1
+            self.skipped[SPOOL_FULL] += 1
             return
         stream.seq += 1
         self._order += 1
@@ -138,10 +139,12 @@ class Recorder:
 
     def on_ack(self, coordinator: str, ack: Ack, now: Now) -> None:
         self._streams[ack.lane].outbox.on_ack(coordinator, ack, now.mono_s)
-        if self._skipped and not self._bulk.outbox.full:
-            text = f"{self._skipped} lines were not recorded while the spool was full"
-            self._skipped = 0
-            self.bulk("report", "skipped", text, -1, self.epoch, now)
+        if self.skipped:
+            self._tell_skipped(now)
+
+    def skip(self, what: str, count: int, now: Now) -> None:
+        self.skipped[what] += count
+        self._tell_skipped(now)
 
     def on_connected(self, coordinator: str, lane: Lane) -> None:
         self._streams[lane].outbox.on_connected(coordinator)
@@ -156,6 +159,11 @@ class Recorder:
     def flush(self, now_s: float) -> None:
         self._seal(self._urgent, now_s)
         self._seal(self._bulk, now_s)
+
+    def _tell_skipped(self, now: Now) -> None:
+        while self.skipped and not self._bulk.outbox.full:
+            what, count = self.skipped.popitem()
+            self.bulk("report", "skipped", f"{count} {what}", -1, self.epoch, now)
 
     def _append(self, stream: _Stream, event: Event, now_s: float) -> None:
         if stream.open and stream.open[0].epoch != event.epoch:

@@ -85,10 +85,7 @@ class Reporter:
             at = process.progress
             if at.view > self.view:  # ranks gossip views, so they can be ahead of their agent
                 self._learn(at.view, at.regroup, at.epoch, now_s)
-        step = None
-        if self._ports.down_at_s and all(process.state == "running" for process in current):
-            step = min((process.progress.step for process in current), default=None)
-        if self._ports.look(step, self._timing, now_s):
+        if self._ports.look(current, self._timing, now_s):
             self.want("stall")
         if self._settled_at_s <= now_s:
             self._settled_at_s = inf

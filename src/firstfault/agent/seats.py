@@ -14,8 +14,9 @@ from firstfault.agent import seat as files
 from firstfault.agent.board import BoardFile
 from firstfault.agent.contract import Progress
 from firstfault.agent.follow import START, Cursor, FileFollower
-from firstfault.agent.launch import Launcher, SeesStops
+from firstfault.agent.launch import Launcher, SeesProcesses
 from firstfault.agent.seat import Seat
+from firstfault.agent.spawn import family, open_files
 from firstfault.job.spec import Job
 from firstfault.job.view import View
 from firstfault.store.disk import open_private
@@ -33,6 +34,13 @@ class _Held(NamedTuple):
     seat: Seat
     board: BoardFile
     log: FileFollower
+    bell: int | None = None  # held open only if the rank listens to one that has lost its name
+
+    def close(self) -> None:
+        self.board.close()
+        self.log.close()
+        if self.bell is not None:
+            os.close(self.bell)
 
 
 class Seats:
@@ -47,9 +55,11 @@ class Seats:
     ) -> None:
         self._host, self._run_dir, self._log_dir = host, run_dir, log_dir
         self._launcher, self._on_lines, self._on_exit = launcher, on_lines, on_exit
-        self._stops = launcher if isinstance(launcher, SeesStops) else None
+        self._processes = launcher if isinstance(launcher, SeesProcesses) else None
         self._held: dict[Key, _Held] = {}
+        self._stretches: list[tuple[Key, FileFollower]] = []  # of ended ranks' logs, still unread
         self._job: Job | None = None
+        self._view: View | None = None
 
     def progress(self, rank: int, generation: int) -> Progress | None:
         held = self._held.get((rank, generation))
@@ -62,20 +72,46 @@ class Seats:
         return found
 
     def _is_stopped(self, seat: Seat, progress: Progress) -> bool:
-        if self._stops is None or time.monotonic() - progress.moved_at_s < STOP_CHECK_AFTER_S:
+        if self._processes is None or time.monotonic() - progress.moved_at_s < STOP_CHECK_AFTER_S:
             return False
-        return self._stops.is_stopped(seat)
+        return self._processes.is_stopped(seat)
 
     def cursors(self) -> dict[str, Cursor]:
         return {held.seat.log_path: held.log.cursor for held in self._held.values()}
+
+    def pids(self) -> set[int]:
+        see = self._processes
+        pids = (see.pid(held.seat) for held in self._held.values()) if see else ()
+        return {pid for pid in pids if pid}
 
     def announce(self, job: Job, view: View) -> None:
         if job is not self._job:
             self._job = job
             files.announce(self._run_dir, job)
+        self._view = view
         files.announce(self._run_dir, view)
         for held in self._held.values():
-            files.ring(held.seat.path("bell"))
+            files.ring(held.seat.path("bell") if held.bell is None else _reopening(held.bell))
+
+    @property
+    def announced(self) -> bool:
+        """Whether the run folder still has what was last announced."""
+        names = ("job", "view") if self._job else ()
+        return all((self._run_dir / name).exists() for name in names)
+
+    def put_back(self) -> None:
+        """Fills a run folder that was removed. Ranks keep the files that they have open."""
+        for key, held in self._held.items():
+            kept = self._kept_by_rank(held.seat)
+            if held.bell is None and "bell" in kept:
+                held = held._replace(bell=files.open_bell(kept["bell"]))
+            if "board" not in kept and held.board.read() is None:  # its rank will open a new one
+                held.board.close()
+                held = held._replace(board=BoardFile(held.seat.path("board")))
+            self._held[key] = held
+        job, self._job = self._job, None
+        if job and self._view:
+            self.announce(job, self._view)
 
     def disown(self) -> None:
         """Puts a blank board in the place of each rank's, so that no agent reads them again."""
@@ -102,9 +138,10 @@ class Seats:
     def adopt(self, key: Key, job: Job, cursors: dict[str, Cursor]) -> bool | None:
         """Whether its exit will be told; None if there is no trace of it, as after a reboot."""
         seat = self._seat(key, job)
-        if not seat.path("board").exists():
+        kept = {} if seat.path("board").exists() else self._kept_by_rank(seat)
+        if not any(seat.path(suffix).exists() for suffix in ("board", "pid", "exit")):
             return None
-        self._hold(key, seat, cursors.get(seat.log_path, START))
+        self._hold(key, seat, cursors.get(seat.log_path, START), **kept)
         return self._launcher.adopt(seat, partial(self._on_exit, key))
 
     def stop(self, key: Key) -> None:
@@ -113,7 +150,26 @@ class Seats:
 
     def drain(self, key: Key) -> None:
         if held := self._held.get(key):
-            held.log.drain(last=True)
+            for stretch in held.log.read_ending():
+                self.read_later(key, stretch)
+
+    def read_later(self, key: Key, stretch: Cursor) -> None:
+        log = FileFollower(self._log_path(key), partial(self._on_lines, key), stretch)
+        self._stretches.append((key, log))
+
+    def stretches(self) -> tuple[tuple[int, int, Cursor], ...]:
+        """Those that are still unread. It closes the rest."""
+        for key, log in [each for each in self._stretches if each[1].finished]:
+            log.close()
+            self._stretches.remove((key, log))
+        return tuple((*key, log.cursor) for key, log in self._stretches)
+
+    def abandon_stretches(self) -> int:
+        """Returns how many lines they held."""
+        count = sum(log.count_unread() for _, log in self._stretches)
+        while self._stretches:
+            self._stretches.pop()[1].close()
+        return count
 
     def keep_only(self, keys: set[Key]) -> None:
         """Lets go of ranks that the core has forgotten, and of all but the newest old logs."""
@@ -128,8 +184,9 @@ class Seats:
                     path.unlink(missing_ok=True)
 
     def trim_logs(self) -> None:
-        for held in self._held.values():
-            held.log.keep_last(MAX_LOG_BYTES)
+        unread = {key for key, _ in self._stretches}
+        for key in self._held.keys() - unread:
+            self._held[key].log.keep_last(MAX_LOG_BYTES)
 
     @property
     def empty(self) -> bool:
@@ -137,17 +194,17 @@ class Seats:
 
     def close(self) -> None:
         self._launcher.close()
-        for _, board, log in self._held.values():
-            board.close()
-            log.close()
+        for held in self._held.values():
+            held.close()
         self._held.clear()
+        while self._stretches:
+            self._stretches.pop()[1].close()
 
     def _let_go(self, key: Key) -> None:
-        seat, board, log = self._held.pop(key)
-        board.close()
-        log.close()
+        held = self._held.pop(key)
+        held.close()
         for suffix in ("board", "bell", "pid", "exit"):
-            seat.path(suffix).unlink(missing_ok=True)
+            held.seat.path(suffix).unlink(missing_ok=True)
 
     def _seat(self, key: Key, job: Job) -> Seat:
         return Seat(
@@ -156,9 +213,31 @@ class Seats:
             local_rank=key[0] % job.ranks_per_host,
             generation=key[1],
             run_dir=str(self._run_dir),
-            log_path=str(self._log_dir / f"{files.stem(*key)}.log"),
+            log_path=str(self._log_path(key)),
         )
 
-    def _hold(self, key: Key, seat: Seat, cursor: Cursor) -> None:
+    def _log_path(self, key: Key) -> Path:
+        return self._log_dir / f"{files.stem(*key)}.log"
+
+    def _hold(
+        self,
+        key: Key,
+        seat: Seat,
+        cursor: Cursor,
+        board: Path | None = None,
+        bell: Path | None = None,
+    ) -> None:
         log = FileFollower(Path(seat.log_path), partial(self._on_lines, key), cursor, LOG_GAP_S)
-        self._held[key] = _Held(seat, BoardFile(seat.path("board")), log)
+        ringer = files.open_bell(bell) if bell else None
+        self._held[key] = _Held(seat, BoardFile(board or seat.path("board")), log, ringer)
+
+    def _kept_by_rank(self, seat: Seat) -> dict[str, Path]:
+        """Paths that open the removed board and bell which a running rank still holds."""
+        pid = self._processes.trace(seat) if self._processes else None
+        names = {f"{seat.path(suffix).resolve()} (deleted)": suffix for suffix in ("board", "bell")}
+        held = (file for each in family([pid] if pid else []) for file in open_files(each))
+        return {names[name]: path for path, name in held if name in names}
+
+
+def _reopening(descriptor: int) -> Path:
+    return Path(f"/proc/self/fd/{descriptor}")

@@ -10,14 +10,16 @@ import os
 import signal
 import subprocess
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
+import psutil
+
 from firstfault.agent import waiter
-from firstfault.agent.seat import Seat, replace_file
+from firstfault.agent.seat import VARIABLE, Seat, replace_file
 from firstfault.store.disk import open_private
 
 # Some builds of Python, such as conda-forge's, have no `os.pidfd_open`. The system call has this
@@ -84,11 +86,15 @@ def spawn(seat: Seat, command: Sequence[str], environment: Mapping[str, str]) ->
         if not (told := pipe.read()):
             raise OSError(f"rank {seat.rank}'s waiter ended with status {child.wait()}")
     spawned = Spawned(Pid.of(int(told)), Pid.of(child.pid), child)
-    with suppress(OSError):  # it runs all the same, though no successor could adopt it
+    write_down(seat, spawned)
+    return spawned
+
+
+def write_down(seat: Seat, spawned: Spawned) -> None:
+    with suppress(OSError):  # it runs all the same, though a successor must search for it
         replace_file(
             seat.path("pid"), "{} {} {} {}".format(*spawned.rank, *spawned.waiter).encode()
         )
-    return spawned
 
 
 def find(seat: Seat) -> Spawned | None:
@@ -98,6 +104,39 @@ def find(seat: Seat) -> Spawned | None:
         return Spawned(Pid(int(rank), rank_born), Pid(int(parent), parent_born))
     except (OSError, ValueError):
         return None
+
+
+def search(seat: Seat) -> Spawned | None:
+    """The same, by the variables of this user's processes, for when the run folder was removed."""
+    for process in psutil.process_iter():
+        with suppress(psutil.Error, OSError):
+            if os.getsid(process.pid) != process.pid or process.uids().real != os.getuid():
+                continue
+            if process.environ().get(VARIABLE) == seat.environment()[VARIABLE]:
+                parent = psutil.Process(process.ppid())
+                if waiter.__file__ in parent.cmdline():
+                    return Spawned(Pid.of(process.pid), Pid.of(parent.pid))
+    return None
+
+
+def family(pids: Collection[int]) -> set[int]:
+    """These processes, and all that descend from them."""
+    children: dict[int, list[int]] = {}
+    for pid in psutil.pids() if pids else ():
+        if fields := _stat(pid):
+            children.setdefault(int(fields[1]), []).append(pid)
+    found = list(pids)
+    for pid in found:
+        found += children.pop(pid, ())
+    return set(found)
+
+
+def open_files(pid: int) -> Iterator[tuple[Path, str]]:
+    """For each descriptor, a path that opens it again, and what it was opened as."""
+    with suppress(OSError):
+        for entry in list(os.scandir(f"/proc/{pid}/fd")):
+            with suppress(OSError):
+                yield Path(entry.path), os.readlink(entry.path)
 
 
 def exit_status(seat: Seat) -> int | None:

@@ -34,6 +34,8 @@ class Bookmarks(Struct, frozen=True, array_like=True, tag="bookmarks"):
     boot: str
     at_s: float  # on that boot's monotonic clock
     cursors: dict[str, Cursor]  # by path
+    skipped: dict[str, int] = {}  # lines before the cursors that no spooled event counts
+    stretches: tuple[tuple[int, int, Cursor], ...] = ()  # still unread, by rank and generation
 
 
 class _Done(Struct, frozen=True, array_like=True, tag="done"):

@@ -6,26 +6,30 @@ so are the lines of a fenced rank or an earlier epoch, and the symptoms of an un
 In a large job, first symptoms are spread out. Only the fatal record is exempt from the
 limit on urgent lines, so no flood can queue ahead of it.
 
-A job may print any text, a sample of its training data for one. So in a rank's log, what only
-the kernel or a GPU monitor could know is a quotation, and no fault.
+Only the kernel and the configured monitors are trusted about hardware, ports and kills. A rank's
+lines are recorded, and kept for the judging of its own exit. They change nothing else.
 """
 
 from collections.abc import Callable, Sequence
 from math import inf
 
 from firstfault.agent.contract import METRIC_PREFIX
+from firstfault.agent.hardware import ADAPTER_FAULT, DRAIN_ADVISED, Hardware
 from firstfault.agent.last_words import Clue
 from firstfault.agent.ports import Ports
-from firstfault.agent.process import Process, is_kill
+from firstfault.agent.process import Process
 from firstfault.agent.recorder import Recorder
 from firstfault.agent.reporter import Reporter
 from firstfault.effects import Now
 from firstfault.evidence.events import SYMPTOM_ROLES, Fault
 from firstfault.evidence.positions import Outage
-from firstfault.logs.classify import Reading
+from firstfault.logs.classify import KILLS, Reading
+from firstfault.logs.kernel import is_from_a_program
 
 MAX_URGENT_LINES_PER_S = 16
 KILL_RECORD_S = 5.0  # how long the kernel's record of a kill may precede the exit
+# With the hardware role, these are the lines that change what is known of the host.
+_OF_THE_HOST = frozenset({"port_up", DRAIN_ADVISED, *KILLS})
 
 
 class Triage:
@@ -36,12 +40,14 @@ class Triage:
         recorder: Recorder,
         reporter: Reporter,
         ports: Ports,
+        hardware: Hardware,
     ) -> None:
         self._host = host
         self._classify = classify
         self._recorder = recorder
         self._reporter = reporter
         self._ports = ports
+        self._hardware = hardware
         self._view = 0
         self._kinds: set[str] = set()  # seen in that view
         self._had_symptom = False
@@ -50,8 +56,6 @@ class Triage:
         self._kill: Clue | None = None
         self._errors = (0, 0)  # an epoch, and the lines read in it that were not benign
         self.hosts: tuple[str, ...] = ()  # the job's
-        self.fatal = False
-        self.fatal_epoch: int | None = None
 
     @property
     def errors(self) -> int:
@@ -61,80 +65,106 @@ class Triage:
     def recent_kill(self, now_s: float) -> Clue | None:
         return self._kill if self._kill and now_s - self._kill.at_s <= KILL_RECORD_S else None
 
-    def read(
+    def read_rank(
         self,
         lines: Sequence[str],
         rank: int,
         process: Process | None,
         epoch: int,
         now: Now,
-        *,
-        untroubled: bool = False,
+        untroubled: bool,
     ) -> None:
-        """`rank` is -1 for the host's own logs. `process` is None for those and a fenced rank.
+        """`process` is None for a fenced rank.
 
         An `untroubled` rank has noticed nothing wrong, so its symptoms explain nothing.
         """
         classify, bulk = self._classify, self._recorder.bulk
-        current = epoch >= self._recorder.epoch and (rank < 0 or process is not None)
+        current = epoch >= self._recorder.epoch and process is not None
         # A rank that has yet to hear of a new epoch still dies of what it prints now.
-        witness = process if process and epoch >= process.progress.epoch else None
-        if self._view != self._reporter.view:
-            self._view, self._kinds, self._had_symptom = self._reporter.view, set(), False
+        words = process.words if process and epoch >= process.progress.epoch else None
         errors = self.errors
         for line in lines:
             if line.startswith(METRIC_PREFIX):
                 bulk("metric", "step", line, rank, epoch, now)
                 continue
             reading = classify(line)
-            role, kind = reading.role, reading.kind
-            errors += role != "benign"
-            if witness:
-                witness.words.note(reading, line, now.mono_s)
-            elif rank < 0 and (role == "hardware" or kind == "port_up"):
-                if self._about_hardware(reading, line, rank, now):
-                    continue
-            elif rank < 0 and is_kill(reading):
-                self._kill = Clue(reading, line, now.mono_s)
-            telling = role != "benign" and not (untroubled and role == "symptom")
-            if current and telling and kind not in self._kinds and self._may_hurry(now):
-                self._first_of_its_kind(reading, line, rank, now)
-            else:
-                bulk(role, kind, line, rank, epoch, now)
+            if words:
+                words.note(reading, line, now.mono_s)
+            errors += reading.role != "benign"
+            telling = current and not (untroubled and reading.role == "symptom")
+            self._record(reading, line, rank, epoch, now, telling)
         self._errors = (self._recorder.epoch, errors)
 
-    def _about_hardware(self, reading: Reading, line: str, rank: int, now: Now) -> bool:
+    def read_host(
+        self, lines: Sequence[str], epoch: int, now: Now, idle: bool, monitor: bool
+    ) -> None:
+        """Lines of the kernel's log, or of a `monitor`'s. An `idle` host has no ranks."""
+        current, errors = epoch >= self._recorder.epoch, self.errors
+        for line in lines:
+            reading = self._classify(line)
+            of_the_host = reading.role == "hardware" or reading.kind in _OF_THE_HOST
+            if of_the_host and not monitor and is_from_a_program(line):
+                self._recorder.bulk("benign", "quoted", line, -1, epoch, now)
+                continue
+            errors += reading.role != "benign"
+            if not (of_the_host and self._take_in(Clue(reading, line, now.mono_s), idle, now)):
+                self._record(reading, line, -1, epoch, now, current)
+        self._errors = (self._recorder.epoch, errors)
+
+    def convict(self, kind: str, line: str, now: Now, rank: int = -1) -> None:
+        """Records the host's fatal record."""
+        fault = Fault("device", (rank,) if rank >= 0 else ())
+        snapshot = self._reporter.snapshot(now)
+        self._hardware.convict(self._recorder.slot, self._recorder.epoch)
+        self._kinds.add(kind)
+        self._recorder.urgent(
+            "hardware", kind, line, now, rank=rank, fault=fault, snapshot=snapshot
+        )
+
+    def _take_in(self, clue: Clue, idle: bool, now: Now) -> bool:
         """Whether the line changed what is known of this host, and so has been recorded."""
+        reading = clue.reading
         if reading.fields.get("host", self._host) != self._host:
             return False
-        fault = None
-        if reading.kind in ("port_down", "port_up"):
-            if not self._port_changed(reading, now.mono_s):
-                return False
-            if not self._may_hurry(now):
-                self._reporter.want("stall")
-                return False
-        elif self.fatal:
+        if reading.kind in KILLS:
+            if not self._hardware.is_anothers(reading):
+                self._kill = clue
             return False
-        else:
-            fault = Fault("device", (rank,) if rank >= 0 else ())
-        self._kinds.add(reading.kind)
+        if reading.kind not in ("port_down", "port_up"):
+            if self._hardware.weigh(clue, idle, self._recorder.slot):
+                self.convict(reading.kind, clue.line, now)
+                return True
+            # An adapter that has failed is a port that stays down: the ranks show if they need it.
+            if reading.kind != ADAPTER_FAULT or self._hardware.fatal_slot is not None:
+                return False
+        if not self._port_changed(clue):
+            return False
+        if not self._may_hurry(now):
+            self._reporter.want("stall")
+            return False
         snapshot = self._reporter.snapshot(now)
-        if fault:
-            self.fatal, self.fatal_epoch = True, self._recorder.epoch
-        self._recorder.urgent(
-            reading.role, reading.kind, line, now, rank=rank, fault=fault, snapshot=snapshot
-        )
+        self._kinds.add(reading.kind)
+        self._recorder.urgent(reading.role, reading.kind, clue.line, now, snapshot=snapshot)
         return True
 
-    def _port_changed(self, reading: Reading, now_s: float) -> bool:
-        device = str(reading.fields.get("device", ""))
-        if reading.kind == "port_down":
-            return self._ports.went_down(device, now_s)
-        down_s = self._ports.came_up(device, now_s)
+    def _port_changed(self, clue: Clue) -> bool:
+        if clue.reading.kind != "port_up":
+            return self._ports.went_down(clue.reading, clue.line, clue.at_s)
+        down_s = self._ports.came_up(clue.reading, clue.line, clue.at_s)
         if down_s is not None:
-            self._reporter.ended(Outage("port_down", down_s), now_s)
+            self._reporter.ended(Outage("port_down", down_s), clue.at_s)
         return down_s is not None
+
+    def _record(
+        self, reading: Reading, line: str, rank: int, epoch: int, now: Now, telling: bool
+    ) -> None:
+        if telling and reading.role != "benign":
+            if self._view != self._reporter.view:
+                self._view, self._kinds, self._had_symptom = self._reporter.view, set(), False
+            if reading.kind not in self._kinds and self._may_hurry(now):
+                self._first_of_its_kind(reading, line, rank, now)
+                return
+        self._recorder.bulk(reading.role, reading.kind, line, rank, epoch, now)
 
     def _first_of_its_kind(self, reading: Reading, line: str, rank: int, now: Now) -> None:
         self._kinds.add(reading.kind)

@@ -20,8 +20,10 @@ def wait(pid: int, path: str) -> None:
         os.killpg(pid, SIGKILL)  # such as data loaders, which would be orphans
     finally:
         code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
-        with open(path, "wb") as file:
-            file.write(b"%d\n" % code)
+        folder = os.path.dirname(path)
+        os.makedirs(folder, 0o700, exist_ok=True)  # it may have been removed
+        if os.lstat(folder).st_uid == os.geteuid():
+            os.write(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), b"%d\n" % code)
 
 
 if __name__ == "__main__":
