@@ -1,6 +1,6 @@
 import pytest
 
-from firstfault.config.loading import ConfigError
+from firstfault.config.loading import ConfigError, validate
 from firstfault.sim import scenario as scenarios
 from firstfault.sim import targets
 from tests.virtual.scenes import fault, scene
@@ -75,3 +75,24 @@ def test_each_follower_is_another_live_coordinator():
     sides = [["leader", "follower"], ["follower"], ["rest"]]
     resolved = targets.coordinators(sides, everyone, live=everyone[1:], troubled={"c2"})
     assert resolved == (("c1", "c3"), ("c4",), ("c0", "c2"))
+
+
+@pytest.mark.parametrize("text", ["", "\ufeff\r\n", "# to be written\n"])
+def test_an_empty_file_is_refused(tmp_path, text):
+    (tmp_path / "empty.toml").write_text(text)
+    with pytest.raises(ConfigError, match="it is empty"):
+        scenarios.load(tmp_path / "empty.toml")
+
+
+@pytest.mark.parametrize(
+    ("tables", "words"),
+    [
+        ({"timing": {"pass_s": 1e-9}}, "timing.pass_s: must be at least 5e-05"),
+        ({"timing": {"pass_s": 0}}, "timing.pass_s: should be greater than 0"),
+        ({"pause": [{"kind": "loader"}]}, r"pause\[0\].for_s: is required"),
+        ({"pause": [{"kind": "loader", "for_s": 1, "replica": 4}]}, "has only 4 replicas"),
+    ],
+)
+def test_an_impossible_pace_is_refused(tables, words):
+    with pytest.raises(ConfigError, match=words):
+        validate(tables, scenarios.Scenario)

@@ -13,8 +13,6 @@ from firstfault.sim.history import Observation
 from firstfault.sim.physical.injector import Arrival, Change
 from firstfault.sim.physical.stale import Life
 
-STEPS_UNSEEN = 2  # ranks may have begun a step beyond the last that the director has heard of
-
 Signal = Literal["stop", "continue", "kill"]
 Moment = Literal["launched", "step", "symptom", "told", "acked", "resync", "recovered", "reached"]
 
@@ -50,7 +48,8 @@ class Directive(_Message, frozen=True):
     at_s: float  # on the director's clock
     body: Phase | Change | Arrival
     next_step: int  # one that no rank has begun
-    view: View  # the latest, for zombies to aim at
+    step: int  # the latest step and view, for zombies to aim at
+    view: View
 
 
 class Done(_Message, frozen=True):

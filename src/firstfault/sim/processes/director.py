@@ -20,6 +20,7 @@ from firstfault.sim import faults
 from firstfault.sim import history as seen
 from firstfault.sim.physical.injector import Arrival, Change, Injector
 from firstfault.sim.processes import control
+from firstfault.sim.rank.workload import MAX_UNEVEN_FACTOR
 from firstfault.sim.scenario import Scenario
 from firstfault.wire import tls
 
@@ -28,6 +29,7 @@ END_LIMIT_S = 300.0  # for a share to drain or to finish; a machine may be gone 
 LONG_POLL_S = 5.0
 ASK_S = 3.0
 RETRY_S = 0.05
+NEWS_S = 1.0  # ample for news of a step to come here, or for a directive to reach every rank
 
 
 class RunFailed(RuntimeError):
@@ -47,6 +49,7 @@ class Director:
         self._answered: set[str] = set()
         self._donors: dict[int, str] = {}  # by place
         self._step = (0, 0)
+        self._stepped_at_s = -math.inf
         self._done: dict[str, set[int]] = {"drain": set(), "finish": set()}
         self._timer: asyncio.TimerHandle | None = None
         self._over = False
@@ -79,7 +82,8 @@ class Director:
         if not await self._until(lambda: len(self._answered) == len(names), START_LIMIT_S):
             raise RunFailed(self._failure or "the coordinators did not all start")
         self._direct(control.Phase("boot"))
-        limit_s = START_LIMIT_S + self._scenario.timing.resync_s
+        timing = self._scenario.timing
+        limit_s = START_LIMIT_S + timing.resync_s + MAX_UNEVEN_FACTOR * timing.step_s
         await self._until(lambda: self._injector.origin_s is not None, limit_s)
         if (origin_s := self._injector.origin_s) is not None:
             self._failure = ""
@@ -124,7 +128,8 @@ class Director:
             case "launched":
                 injector.launched(cue.at_s)
             case "step":
-                self._step = max(self._step, (cue.epoch, cue.step))
+                if (cue.epoch, cue.step) > self._step:
+                    self._step, self._stepped_at_s = (cue.epoch, cue.step), cue.at_s
                 if injector.origin_s is None:
                     injector.first_step(cue.at_s)
                     self._direct(control.Phase("training"))
@@ -180,8 +185,11 @@ class Director:
         view, (lineage, step) = self._state.view, self._step
         if view.lineage > lineage:  # a full restart has gone back, and taken no step yet
             step = view.restore.step if view.restore else 0
-        next_step = step + control.STEPS_UNSEEN
-        directive = control.Directive(len(self.script), time.monotonic(), body, next_step, view)
+        # Unless the step under way has long to go, the next may begin before ranks hear of this.
+        now_s = time.monotonic()
+        in_time = now_s + NEWS_S < self._stepped_at_s + self._scenario.timing.step_s
+        next_step = step + (1 if in_time else 2)
+        directive = control.Directive(len(self.script), now_s, body, next_step, step, view)
         self.script.append(directive)
         for send in list(self.shares.values()):
             send(directive)

@@ -5,6 +5,7 @@ Like TCP over a bad link, it holds what a fault blocks, and delivers it in order
 
 import asyncio
 import errno
+import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -12,6 +13,7 @@ from functools import partial
 from msgspec import Struct
 
 from firstfault.rank.routes import Address as Seat
+from firstfault.sim.physical.held import Held, Stream
 from firstfault.sim.physical.physics import Physics
 from firstfault.sim.processes.layout import Layout
 from firstfault.sim.rank.messages import Message, Part, Reset
@@ -21,7 +23,6 @@ from firstfault.wire.network import Accept, Connection, Link, Listener, Network
 from firstfault.wire.peers import Address, Peer
 
 MAX_UNSENT_BYTES = 64 << 20  # for one peer that is down, frozen or slow
-MAX_HELD = 1 << 20  # messages that faults block
 MAX_DELIVERIES_A_TURN = 256  # so that what they send leaves while the rest are delivered
 REBIND_S = 0.02
 LIMITS = Limits(MAX_UNSENT_BYTES, 1e9, 1e12, MAX_UNSENT_BYTES, 1024)
@@ -37,7 +38,7 @@ class _Packet(Struct, frozen=True, array_like=True, gc=False):
 class Fabric:
     def __init__(self, layout: Layout, physics: Physics, network: Network) -> None:
         self.ranks: dict[Seat, Callable[[Message], None]] = {}  # those that run in this process
-        self._layout, self._physics, self._network = layout, physics, network
+        self._layout, self._network = layout, network
         self._loop = asyncio.get_running_loop()
         self._own: _Endpoint | None = None
         self._listening: asyncio.Task[Listener] | None = None
@@ -45,7 +46,7 @@ class Fabric:
         self._links: dict[_Endpoint, Link] = {}
         self._outgoing: dict[_Endpoint, list[_Packet]] = {}
         self._arrived: deque[_Packet] = deque()
-        self._held: deque[tuple[str, Seat, Message]] = deque(maxlen=MAX_HELD)
+        self._held = Held[tuple[Seat, Message]](physics, layout.scenario.network.backoff)
         self._last: dict[Connection, _Packet] = {}
         self._scheduled = False
 
@@ -57,10 +58,11 @@ class Fabric:
             self._listening.add_done_callback(lambda task: task.result())
 
     def post(self, source: str, to: Sequence[Seat], message: Message) -> None:
-        physics, packets = self._physics, dict[_Endpoint, _Packet]()
+        held, packets = self._held, dict[_Endpoint, _Packet]()
         for seat in to:
-            if physics.cut and not physics.training_open(source, seat[0]):
-                self._held.append((source, seat, message))
+            if held.in_the_way and held.holds(
+                source, seat[0], message, (seat, message), time.monotonic()
+            ):
                 continue
             if (endpoint := self._endpoints.get(seat)) is None:
                 endpoint = self._endpoints[seat] = self._layout.rank_endpoint(*seat)
@@ -77,9 +79,13 @@ class Fabric:
 
     def release(self) -> None:
         """Tries again all that faults have held."""
-        for _ in range(len(self._held)):
-            source, seat, message = self._held.popleft()
-            self.post(source, [seat], message)
+        now_s = time.monotonic()
+        for at_s, stream in self._held.retries(now_s):
+            self._loop.call_later(at_s - now_s, self._retry, stream)
+
+    def _retry(self, stream: Stream) -> None:
+        for seat, message in self._held.retry(stream):
+            self.post(stream.source, [seat], message)
 
     def _schedule(self) -> None:
         if not self._scheduled:

@@ -136,7 +136,7 @@ class Kernel:
         seats = [s for s in host.first_seats if s.generation < view.generation(replica(s.rank))]
         if seats:
             life = Life(host.name, [seat.rank for seat in seats], seats[0].generation)
-            zombies, step = self._tenant(host, None), directive.next_step - control.STEPS_UNSEEN
+            zombies, step = self._tenant(host, None), directive.step
             zombies.pipe.send(control.Haunt(zombies.number, act.fault.id, life, view, step))
 
     def _power_off(self, host: _Host) -> None:

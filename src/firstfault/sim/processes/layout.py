@@ -17,7 +17,8 @@ import psutil
 
 from firstfault.config.job import TimingTable
 from firstfault.job.topology import Topology
-from firstfault.sim.scenario import Scenario
+from firstfault.sim.rank.workload import Workload
+from firstfault.sim.scenario import DEFAULT_PASSES, Scenario
 from firstfault.wire.peers import Address, Peer
 
 FIRST_PORT = 10_000  # below any kernel's range for outgoing connections
@@ -27,7 +28,7 @@ MAX_GATEWAYS = 4
 
 # What a rank costs in a process of its own, and in a pack. See docs/harness.md.
 PROCESS_BYTES = 12 << 20
-PROCESS_CPU_S_PER_STEP = 0.003
+PROCESS_CPU_S_PER_PASS = 0.00075
 ALWAYS_UNPACKED_RANKS = 64
 SHARE_OF_MACHINE = 0.5  # the rest is for coordinators, agents and the storm
 MAX_HOSTS_PER_PACK = 256  # a host holds about 60 file descriptors
@@ -179,7 +180,9 @@ def packs_needed(scenario: Scenario) -> int:
     """0 if this machine has the cores and the memory for one process a rank."""
     ranks, cores = scenario.job.ranks, usable_cores()
     hosts = len(scenario.hosts) + len(scenario.all_spares)
-    busy_cores = ranks * PROCESS_CPU_S_PER_STEP / scenario.timing.step_s
+    # A step of fewer passes than the default still has all of the default's messages.
+    passes = max(Workload(scenario).passes, DEFAULT_PASSES)
+    busy_cores = ranks * passes * PROCESS_CPU_S_PER_PASS / scenario.timing.step_s
     memory = psutil.virtual_memory().available
     fits = max(busy_cores / cores, (ranks + hosts) * PROCESS_BYTES / memory) <= SHARE_OF_MACHINE
     if fits or ranks <= ALWAYS_UNPACKED_RANKS:

@@ -10,7 +10,7 @@ from itertools import cycle, islice
 
 from firstfault.job.topology import Topology
 from firstfault.sim.rank.model import MICROBATCHES
-from firstfault.sim.scenario import LONGEST_DEFAULT_PASS_S, Pause, Scenario
+from firstfault.sim.scenario import DEFAULT_PASSES, LONGEST_DEFAULT_PASS_S, Pause, Scenario
 from firstfault.sim.traces import Direction, Recording, Worker
 
 # For each pass of a step, the microbatches that go through the stage in it.
@@ -34,8 +34,15 @@ class Workload:
         self.traced = self._recording is not None
         # A script with one pass a step enqueues nothing until it has computed, as on a CPU.
         self.computes_unseen = passes == 1 and not self.traced
-        overlapped_s = min(self._timing.step_s / max(passes, 4), LONGEST_DEFAULT_PASS_S)
+        overlapped_s = min(
+            self._timing.step_s / max(passes, DEFAULT_PASSES), LONGEST_DEFAULT_PASS_S
+        )
         self.overlap_s = 0.0 if self.traced else OVERLAP_SHARE * overlapped_s
+
+    @property
+    def passes(self) -> int:
+        """How many a step has."""
+        return len(self.step(0, Worker(0, 0), self._scenario.hosts[0])[0])
 
     def step(self, step: int, worker: Worker, host: str) -> tuple[Schedule, Sequence[float]]:
         """The passes of the step after `step` applied ones, and how long each takes."""

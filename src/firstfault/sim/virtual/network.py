@@ -1,7 +1,7 @@
 """The two networks.
 
 Rank messages are reliable and in order between two hosts, as over TCP: a cut holds them, and
-they arrive when it ends, unless their sender has lost power. Probes and management messages are
+they arrive after it ends, unless their sender has lost power. Probes and management messages are
 lost in a cut, and otherwise as the scenario's [network] table says.
 """
 
@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING
 
 from firstfault.agent.contract import Ping, Pong
 from firstfault.evidence.batch import Batch
+from firstfault.sim.physical.held import Held, Stream
 from firstfault.sim.rank.messages import Message
 
 if TYPE_CHECKING:
@@ -34,7 +35,7 @@ class Network:
         self._delay_s = self._table.delay_ms / 1000
         self._random = world.random("network").random
         self._last_arrival_s: dict[tuple[str, str, bool], float] = {}
-        self._held: dict[tuple[str, str], list[_Parcel]] = {}
+        self._held = Held[_Parcel](world.physics, self._table.backoff)
 
     def post(
         self, source: Host, sender: str, to: Iterable[tuple[str, int]], message: Message
@@ -52,17 +53,19 @@ class Network:
 
     def release(self) -> None:
         """Lets through whatever is held on paths that are open again."""
-        for source, name in list(self._held):
-            if self._physics.training_open(source, name):
-                for parcel in self._held.pop((source, name)):
-                    self._arrive(source, self._world.hosts[name], parcel)
+        now_s = self._scheduler.now_s
+        for at_s, stream in self._held.retries(now_s):
+            if at_s > now_s:
+                self._scheduler.at(at_s, self._world.nature, self._retry, stream)
+            else:
+                self._retry(stream)
 
     def holding(self) -> set[str]:
         """The hosts whose messages are being held."""
-        return {source for source, _ in self._held}
+        return self._held.senders()
 
     def forget(self, source: str) -> None:
-        self._held = {path: held for path, held in self._held.items() if path[0] != source}
+        self._held.forget(source)
 
     def probe(self, source: str, name: str, message: Ping | Pong | None) -> None:
         """Sends a datagram between agents. None is the kernel's answer that no agent listens."""
@@ -107,9 +110,16 @@ class Network:
             self._scheduler.at(again_s, target, target.receive, source, message, sent)
 
     def _arrive(self, source: str, target: Host, parcel: _Parcel) -> None:
-        if self._physics.cut and not self._physics.training_open(source, target.name):
-            self._held.setdefault((source, target.name), []).append(parcel)
-        elif target.backlog is None:
+        held, now_s = self._held, self._scheduler.now_s
+        if not (held.in_the_way and held.holds(source, target.name, parcel[1], parcel, now_s)):
+            self._hand_over(target, parcel)
+
+    def _retry(self, stream: Stream) -> None:
+        for parcel in self._held.retry(stream):
+            self._hand_over(self._world.hosts[stream.destination], parcel)
+
+    def _hand_over(self, target: Host, parcel: _Parcel) -> None:
+        if target.backlog is None:
             target.deliver(*parcel)
         else:
             target.kernel.soon(target.deliver, *parcel)
