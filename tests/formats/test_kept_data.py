@@ -76,12 +76,24 @@ def test_incidents_and_events_are_listed(kept):
     assert len(firstfault("events", "--limit=0", *source).splitlines()) == expected(kept)["events"]
 
 
-def test_each_verdict_is_explained_and_replays_byte_for_byte(kept):
+def test_each_verdict_is_explained_and_replays_to_the_same_answer(kept):
     source = ("--data-dir", kept / "coordinator")
     for number, roots in enumerate(expected(kept)["roots"], 1):
         assert f"attributed {roots[0]}" in firstfault("explain", number, *source)
         firstfault("export", number, "--out", out := kept / f"incident-{number}", *source)
-        assert firstfault("replay", out, "--json") == (out / "verdict.json").read_text()
+        result = CliRunner().invoke(main, ["replay", str(out), "--json"], catch_exceptions=False)
+        replayed, stored = json.loads(result.stdout), json.loads((out / "verdict.json").read_text())
+        assert result.exit_code == 0
+        if stored["rules_version"] == bundles.RULES_VERSION:
+            assert result.stdout == (out / "verdict.json").read_text()
+        else:
+            assert "rule version differs" in result.stderr and stored["summary"] in result.stderr
+            assert answer(replayed) == answer(stored)
+
+
+def answer(verdict):
+    findings = [(each["rule"], each["trouble"], each["chain"]) for each in verdict["findings"]]
+    return verdict["outcome"], verdict["hosts"], verdict["ranks"], findings
 
 
 @pytest.mark.parametrize("shape", [{"tp": 0}, {"dp": 1 << 62}, {"hosts": ("h0",)}])

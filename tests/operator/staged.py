@@ -45,7 +45,7 @@ class Ledger:
         self.values, self.posted = [], []
         self.proposer, self.state = "c0", "voting"
         self.frozen, self.stores = False, ()
-        self.live = Live(slot=0, step=8, waiting_for="", suspects=(), stalled=(), unheard_s={},
+        self.live = Live(slot=0, step=8, waiting_for="", suspects=(), stalled=(), unheard_s={}, moving=True,
                          ready_spares=(), phases={}, refused=0, spent_s={})  # fmt: skip
 
     def add(self, record, **more):
@@ -66,7 +66,9 @@ class Ledger:
         scene.events[-1] = replace(scene.events[-1], text=HOSTILE)
         self.add(records.Begin(replace(scene.job, spares=("spare0", "spare1"))))
         self.add(records.Healed((0, 1, 2)))
+        aside = {"h2": records.Aside("quarantined", scene.verdict().summary, 1)}
         plan = records.Plan(epoch=1, scope="partial", trigger="failure", reason="h2 failed",
+                            closings=(records.Closing(1, "confirmed", "by its own record", aside),),
                             replicas=(1,), moves={2: "spare0", 3: "spare1"}, incidents=(1,))  # fmt: skip
         data = bundle.encode(scene.bundle())
         self.add(records.Ruling(scene.verdict(), data, plan, spent_s={"decide": 0.004}))

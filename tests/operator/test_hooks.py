@@ -39,7 +39,10 @@ def add_ruling(ledger, host, summary="", **entry):
     ruling = ledger.records(records.Ruling)[0]
     finding = replace(ruling.verdict.findings[0], hosts=(host,), summary=summary)
     verdict = replace(ruling.verdict, hosts=(host,), summary=summary, findings=(finding,))
-    ledger.add(records.Ruling(verdict, ruling.bundle), **entry)
+    number = len(ledger.records(records.Ruling)) + 1
+    aside = {host: records.Aside("quarantined", summary, number)}
+    closing = records.Closing(number, "confirmed", "by its own record", aside)
+    ledger.add(records.Ruling(verdict, ruling.bundle, closings=(closing,)), **entry)
 
 
 def test_a_webhook_outlives_the_coordinator_that_owed_it(tmp_path, ledger, webhook):

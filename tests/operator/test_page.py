@@ -65,7 +65,7 @@ def test_the_grid_finds_one_host_in_16384(page, tmp_path):
     ledger.add(records.Begin(Job(tp=8, pp=16, dp=1024, hosts=hosts, layout="stage_major")))
     ledger.add(records.Healed(tuple(range(1024))))
     suspect = Suspect(("gpu03072",), "all waiting ends here")  # stage 3 of replica 0
-    ledger.live = replace(ledger.live, stalled=hosts, suspects=(suspect,))
+    ledger.live = replace(ledger.live, moving=False, stalled=hosts, suspects=(suspect,))
     with serving(tmp_path, ledger) as url:
         page.goto(url)
         expect(page.locator("h1")).to_contain_text("waiting on gpu03072")

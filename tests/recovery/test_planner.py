@@ -11,8 +11,9 @@ from firstfault.recovery.planner import Hold, Planner, Supply, begin
 from firstfault.recovery.state import JobState
 
 
-def verdict(*hosts, outcome="attributed", sound=False):
-    finding = Finding("rule", outcome, hosts, (), "summary", (), sound_hardware=sound)
+def verdict(*hosts, outcome="attributed", sound=False, trouble="broken"):
+    trouble = "crashed" if sound else trouble
+    finding = Finding("rule", outcome, hosts, (), "summary", (), trouble=trouble)
     return Verdict(outcome, hosts, (), "summary", (finding,), (), 1)
 
 
@@ -32,7 +33,9 @@ class Cluster:
         self.state.apply(records.decode(records.encode(entry)))
 
     def planner(self, verdicts, **supply):
-        return Planner(self.state, Supply(self.state.pool(), **supply), verdicts)
+        return Planner(
+            self.state, Supply(self.state.pool(), **{"timed_out": set(verdicts)} | supply), verdicts
+        )
 
     def fail(self, verdict, **supply):
         plan = self.planner({len(self.state.incidents) + 1: verdict}, **supply).for_failure()
@@ -182,9 +185,7 @@ def test_any_run_of_failures_leaves_each_running_place_one_sound_holder(data):
 
 def test_a_job_that_cannot_run_without_a_hung_host_gives_it_strikes_instead():
     cluster = Cluster(elastic=False)
-    hang = Verdict(
-        "attributed", ("h3",), (), "", (Finding("hang", "attributed", ("h3",), (), "", ()),), (), 1
-    )
+    hang = verdict("h3", trouble="stuck")
     assert [isinstance(cluster.fail(hang), Hold) for _ in range(3)] == [False, False, True]
     assert (cluster.state.aside, cluster.state.strikes) == ({}, {"h3": 2})
 

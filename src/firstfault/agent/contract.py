@@ -46,6 +46,7 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     familiar: bool = False
     timeout_s: float = 0.0
     checkpoint_trouble: str = ""  # why its latest checkpoint could not be saved
+    refusal: str = ""  # why it is about to exit, where no restart could help
 
 
 # (rank, generation) -> what that process last published, even if it has since died.

@@ -275,9 +275,8 @@ class Agent:
     def _set_job(self, job: Job | None) -> None:
         timing = job.timing if job else Timing()
         self._job, self._pulse.period_s = job, timing.heartbeat_s
-        self._reporter.set_timing(timing)
-        self._reporter.pace.set_job(job)
         self._ports.job = job
+        self._reporter.set_job(job)
         self._triage.hosts = job.hosts if job else ()
 
     def _on_orders(self, orders: Orders, now: Now) -> bool:

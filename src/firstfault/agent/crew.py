@@ -103,19 +103,11 @@ class Crew:
         held = self.processes.values()
         return tuple(Started(p.rank, p.generation, p.ended, p.stopping) for p in held)
 
-    def duties(self) -> tuple[Duty, ...]:
-        least: dict[tuple[int, int], tuple[int, int, int]] = {}
+    def duties(self, now_s: float) -> tuple[Duty, ...]:
+        parts: dict[tuple[int, int], list[Process]] = {}
         for process in self.processes.values():
-            key = (process.replica, process.generation)
-            progress = process.progress
-            own = (_LEAST_ADVANCED_FIRST.index(_phase(process)), progress.view, progress.step)
-            other = least.setdefault(key, own)
-            if other != own:
-                least[key] = (min(own[0], other[0]), min(own[1], other[1]), min(own[2], other[2]))
-        return tuple(
-            Duty(replica, generation, _LEAST_ADVANCED_FIRST[phase], view, step)
-            for (replica, generation), (phase, view, step) in least.items()
-        )
+            parts.setdefault((process.replica, process.generation), []).append(process)
+        return tuple(_duty(*key, processes, now_s) for key, processes in parts.items())
 
     def _wanted(self, job: Job, view: View) -> dict[tuple[int, int], int]:
         """(rank, generation) -> replica."""
@@ -152,6 +144,21 @@ class Crew:
     def _list(self) -> None:
         listed = (self.processes[key] for key in sorted(self.processes))
         self.current = [p for p in listed if not p.stopping and not p.missing]
+
+
+def _duty(replica: int, generation: int, processes: list[Process], now_s: float) -> Duty:
+    published = [process.progress for process in processes]
+    moves_s = [at.moved_at_s for at in published]
+    return Duty(
+        replica,
+        generation,
+        phase=min(map(_phase, processes), key=_LEAST_ADVANCED_FIRST.index),
+        view=min([at.view for at in published]),
+        step=min([at.step for at in published]),
+        moving=not all(process.stall for process in processes),
+        least_still_s=now_s - max(moves_s),
+        most_still_s=now_s - min(moves_s),
+    )
 
 
 def _phase(process: Process) -> Phase:

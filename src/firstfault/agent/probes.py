@@ -6,6 +6,8 @@
   job's time-out, so that the age of its silence carries across views.
 - A silent target gets a last ping just before its silence, or a wait on this host, reaches the
   stall limit. So an outage that has ended is not timed out.
+- A target that answers after a silence is *recovering*, and is probed on, for as long as TCP may
+  take to try the path again. TCP doubles its wait, so that is about as long as the cut lasted.
 - A report is due when the results are first all in, when one changes, and when one that is not
   an answer passes the stall limit or the time-out. So it is when probing ends, or the host's
   latest snapshot would vouch for a target for ever.
@@ -22,6 +24,7 @@ from firstfault.evidence.positions import Probe
 from firstfault.job.spec import Timing
 
 MAX_TARGETS = 128  # with all that they relay, a report still fits in one batch
+MAX_BACK_OFF_S = 120.0  # Linux's TCP_RTO_MAX
 
 Result = Literal["answered", "refused", "silent"]
 
@@ -35,6 +38,7 @@ class _Target:
         self.result: Result | None = None
         self.since_s = 0.0
         self.crossed = 0
+        self.recovered_at_s: float | None = None  # set while it is recovering
         self.relayed: tuple[Event, ...] = ()  # its latest answer to a relay
 
 
@@ -102,6 +106,9 @@ class Prober:
         for host, target in list(self._targets.items()):
             silent = target.result == "silent"
             lingers = silent and now_s < target.asked_at_s + 2 * self.timing.collective_timeout_s
+            if target.recovered_at_s is not None and now_s >= target.recovered_at_s:
+                target.recovered_at_s, report = None, True
+            lingers |= target.recovered_at_s is not None
             if not lingers and not self._lasts(target.asked_at_s, now_s):
                 del self._targets[host]
                 report |= target.result is not None
@@ -120,7 +127,12 @@ class Prober:
 
     def results(self, now_s: float) -> tuple[Probe, ...]:
         return tuple(
-            Probe(host, target.result, self._pauses.awake_s(target.since_s, now_s))
+            Probe(
+                host,
+                target.result,
+                self._pauses.awake_s(target.since_s, now_s),
+                recovering=target.recovered_at_s is not None,
+            )
             for host, target in sorted(self._targets.items())
             if target.result
         )
@@ -160,7 +172,11 @@ class Prober:
     def _set(self, target: _Target, result: Result, since_s: float) -> bool:
         if target.result == result:
             return False
-        changed = target.result is not None
+        changed, target.recovered_at_s = target.result is not None, None
+        if target.result == "silent":
+            # Probing starts only once ranks have waited, so the cut is older than the silence.
+            cut_s = since_s - target.since_s + 2 * self.timing.settle_s
+            target.recovered_at_s = since_s + min(cut_s, MAX_BACK_OFF_S)
         target.result, target.since_s, target.crossed = result, since_s, 0
         target.relayed = ()  # a host that has stopped answering may have moved on
         if self._first_results_due and all(other.result for other in self._targets.values()):

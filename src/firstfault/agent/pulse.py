@@ -19,9 +19,11 @@ class Pulse:
 
     def beat(self, orders: Orders | None, healthy: bool, errors: int, now_s: float) -> list[Effect]:
         crew, settings = self._crew, self._settings
-        duties = crew.duties()
+        duties = crew.duties(now_s)
         slot, begun = (orders.slot, orders.begun) if orders else (0, 0)
-        standing = (healthy, begun, [(d.replica, d.generation, d.phase) for d in duties])
+        phases = [(duty.replica, duty.generation, duty.phase) for duty in duties]
+        refusal = max([process.progress.refusal for process in crew.current], default="")
+        standing = (healthy, self.broken, begun, phases, refusal)
         if now_s < self.due_at_s and standing == self._standing:
             return []
         self._standing, self.due_at_s = standing, now_s + self.period_s
@@ -41,5 +43,7 @@ class Pulse:
             errors=errors,
             ledger=self.ledger,
             broken=self.broken,
+            checkpoint_trouble=max([at.checkpoint_trouble for at in published], default=""),
+            refusal=refusal,
         )
         return [Broadcast(settings.coordinators, heartbeat)]

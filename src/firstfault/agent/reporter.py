@@ -16,7 +16,7 @@ from firstfault.agent.recorder import Recorder
 from firstfault.agent.stillness import COALESCE_S, PAST_S, Pauses, Stillness
 from firstfault.effects import Now
 from firstfault.evidence.positions import Outage, Snapshot
-from firstfault.job.spec import Timing
+from firstfault.job.spec import Job, Timing
 from firstfault.job.view import View
 
 _TEXTS = {
@@ -47,6 +47,8 @@ class Reporter:
         self._regroup = -1
         self._regroup_at_s = now_s
         self._settled_at_s = inf  # when the view is old enough for laggards to stand out
+        self._port_was_down = False
+        self._port_settles_at_s = inf  # when probes have had time to find that it is back
         self.pace = pace
         self._wanted = ""
         self._turn_at_s = inf  # for a routine report
@@ -59,7 +61,8 @@ class Reporter:
 
     @property
     def look_at(self) -> float:
-        return min(self._stillness.wake_at, self._ports.wake_at, self._settled_at_s)
+        settles_at_s = min(self._settled_at_s, self._port_settles_at_s)
+        return min(self._stillness.wake_at, self._ports.wake_at, settles_at_s)
 
     @property
     def report_at(self) -> float:
@@ -69,9 +72,10 @@ class Reporter:
         soonest_s = self._reported_at_s + COALESCE_S
         return max(soonest_s, self._turn_at_s) if self._turn_at_s < inf else soonest_s
 
-    def set_timing(self, timing: Timing) -> None:
-        self._timing = self._prober.timing = timing
-        self._stillness.set_timing(timing)
+    def set_job(self, job: Job | None) -> None:
+        self._stillness.job = job or Job(hosts=())
+        self._timing = self._prober.timing = self._stillness.job.timing
+        self.pace.set_job(job)
 
     def learn(self, view: View, now_s: float) -> None:
         self._learn(view.number, view.regroup, view.epoch, now_s)
@@ -87,6 +91,7 @@ class Reporter:
                 self._learn(at.view, at.regroup, at.epoch, now_s)
         if self._ports.look(current, self._timing, now_s):
             self.want("stall")
+        self._follow_port(now_s)
         if self._settled_at_s <= now_s:
             self._settled_at_s = inf
             if self._stillness.any_stalled:
@@ -128,6 +133,8 @@ class Reporter:
         told = asked_before and latest and latest.snapshot and latest.snapshot.view == self.view
         if not told or now_s - self._steps[1] >= settle_s:
             self.want_if_moved(now_s, older_than_s=settle_s / 2 if asked_before else 0.0)
+        if self._stillness.any_stalled and now_s - self._reported_at_s >= 2 * settle_s:
+            self.refresh(now_s)  # coordinators that are not heard here cannot ask for that
 
     def ended(self, outage: Outage, now_s: float) -> None:
         """A disturbance is over. It matters only if it outlasted the stall limit."""
@@ -151,6 +158,14 @@ class Reporter:
         """For an urgent event that the caller records next."""
         self.look(now.mono_s)
         return self._take(now)
+
+    def _follow_port(self, now_s: float) -> None:
+        was_down, self._port_was_down = self._port_was_down, self._ports.down_s(now_s) is not None
+        if was_down and not self._port_was_down:
+            self._port_settles_at_s = now_s + self._timing.settle_s
+        elif self._port_settles_at_s <= now_s:
+            self._port_settles_at_s = inf
+            self.want("probe")
 
     def _is_routine(self, now: Now) -> bool:
         """Whether nobody has asked, and waiting cannot end here."""
@@ -179,6 +194,7 @@ class Reporter:
             port_down_s=self._ports.down_s(now_s),
             probes=self._prober.results(now_s),
             outage=self._stillness.outage,
+            port_just_back=self._port_settles_at_s < inf,
         )
 
     def _learn(self, number: int, regroup: int, epoch: int, now_s: float) -> None:

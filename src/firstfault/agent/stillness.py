@@ -1,9 +1,10 @@
 """How long each rank has held still, and when that calls for a report.
 
-A rank is *stalled* after `settle_s`, or as soon as it fails or ends; *overdue* after the stall
-limit; *expired* after the job's time-out. Stillness declared in advance is added to each, and
-time for which the agent itself was paused never counts. A `ready` rank asks its donor for each
-step, so it is allowed at least one.
+A rank is *stalled* once it has been still for longer than is usual for it (see `rhythm`), or as
+soon as it fails or ends; *overdue* after the stall limit; *expired* after its group's time-out.
+Stillness declared in advance is added to each, and time for which the agent itself was paused never
+counts. A `ready` rank asks its donor for each step, so it is allowed at least one. The allowance
+for loading does not cover waiting for other ranks, and no allowance outlives a process.
 
 A rank that was waiting for others was not at fault for that time. So if it then fails to follow
 a view that takes effect at once, its stillness counts from when the host learned of that view.
@@ -18,8 +19,9 @@ from typing import Literal
 from firstfault.agent.contract import Progress
 from firstfault.agent.crew import Crew
 from firstfault.agent.process import Process
+from firstfault.agent.rhythm import Rhythm
 from firstfault.evidence.positions import Outage, Position
-from firstfault.job.spec import Timing
+from firstfault.job.spec import Job
 
 COALESCE_S = 0.03  # ranks that cross a threshold this close together share one report
 MAX_PAUSES = 256
@@ -56,11 +58,8 @@ class Stillness:
         self.outage: Outage | None = None
         self.wake_at = inf
         self.overdue_at_s = inf  # when the next stalled rank will be overdue
-        self.set_timing(Timing())
-
-    def set_timing(self, timing: Timing) -> None:
-        self._limits_s = (timing.settle_s, timing.stall_limit_s, timing.collective_timeout_s)
-        self._step_s = timing.step_s
+        self._rhythms: dict[tuple[int, int], Rhythm] = {}  # by rank and generation
+        self.job = Job(hosts=())
 
     @property
     def any_stalled(self) -> bool:
@@ -72,8 +71,11 @@ class Stillness:
         crossings_s = []
         hung_s, self.overdue_at_s = 0.0, inf
         for process in self._crew.current:
-            before = process.progress
+            before, rhythm = process.progress, self._rhythm(process, now_s)
             progress = process.progress = before if process.ended else self._crew.peek(process)
+            if progress.moved_at_s != before.moved_at_s:
+                still_s = self._pauses.awake_s(before.moved_at_s, progress.moved_at_s)
+                rhythm.moved(before, progress, still_s)
             if before.pending and not progress.pending and progress.moved_at_s == before.moved_at_s:
                 self._freed_at_s[process.rank] = now_s
             if process.stall and _spot(progress) != _spot(before):
@@ -82,10 +84,11 @@ class Stillness:
                 process.stall, report = 0, report or "moving"
             state = process.state
             since_s = self._still_since_s(process)
-            over_s = self._pauses.awake_s(since_s, now_s) - self._allowed_s(progress)
-            stall = bisect_right(self._limits_s, over_s)
-            if stall < len(self._limits_s):
-                crossings_s.append(now_s + self._limits_s[stall] - over_s)
+            over_s = self._pauses.awake_s(since_s, now_s) - self._allowed_s(process)
+            limits_s = self._limits_s(rhythm.usual_s(progress), progress.timeout_s)
+            stall = bisect_right(limits_s, over_s)
+            if stall < len(limits_s):
+                crossings_s.append(now_s + limits_s[stall] - over_s)
             if stall == OVERDUE - 1:
                 self.overdue_at_s = min(self.overdue_at_s, crossings_s[-1])
             if not stall and state not in ("running", "loading", "ready"):
@@ -119,8 +122,26 @@ class Stillness:
     def positions(self, now_s: float) -> tuple[Position, ...]:
         return tuple(self._position(process, now_s) for process in self._crew.current)
 
-    def _allowed_s(self, at: Progress) -> float:
-        return max(at.allowed_s, self._step_s) if at.state == "ready" else at.allowed_s
+    def _rhythm(self, process: Process, now_s: float) -> Rhythm:
+        key = process.rank, process.generation
+        if key not in self._rhythms:
+            live = self._crew.processes
+            self._rhythms = {each: known for each, known in self._rhythms.items() if each in live}
+            self._rhythms[key] = Rhythm(self.job, now_s)
+        return self._rhythms[key]
+
+    def _limits_s(self, usual_s: float, timeout_s: float) -> tuple[float, float, float]:
+        """When a rank is stalled, overdue and expired."""
+        timing = self.job.timing
+        overdue_s = timing.overdue_after_s(usual_s, timeout_s)
+        expired_s = max(overdue_s, timeout_s or timing.collective_timeout_s)
+        return timing.settled_after_s(usual_s, timeout_s), overdue_s, expired_s
+
+    def _allowed_s(self, process: Process) -> float:
+        at = process.progress
+        if process.ended or (at.state == "loading" and at.pending):
+            return 0.0
+        return max(at.allowed_s, self.job.timing.step_s) if at.state == "ready" else at.allowed_s
 
     def _still_since_s(self, process: Process) -> float:
         at = process.progress
@@ -131,12 +152,13 @@ class Stillness:
         return max(at.moved_at_s, self._freed_at_s.get(process.rank, -inf))
 
     def _position(self, process: Process, now_s: float) -> Position:
-        at = process.progress
+        at, rhythm = process.progress, self._rhythm(process, now_s)
         still_s = self._pauses.awake_s(self._still_since_s(process), now_s)
         return Position(
             process.rank, process.generation, at.view, at.step, at.enqueued, process.state,
-            at.pending, at.done, still_s, self._allowed_s(at),
+            at.pending, at.done, still_s, self._allowed_s(process),
             at.noticed or process.ended == "failed", at.awaits, at.familiar, at.timeout_s,
+            0.0 if process.ended else rhythm.usual_s(at), rhythm.pauses(now_s),
         )  # fmt: skip
 
 

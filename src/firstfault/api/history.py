@@ -11,8 +11,8 @@ from firstfault.api import words
 from firstfault.api.models import HistoryRow
 from firstfault.job import hostlist
 from firstfault.recovery import records
-from firstfault.recovery.records import Entry
-from firstfault.recovery.state import Aside, JobState
+from firstfault.recovery.records import Aside, Entry
+from firstfault.recovery.state import JobState
 
 
 class Course(Struct):
@@ -72,8 +72,7 @@ class History:
 
     def _sat_out(self, ruling: records.Ruling) -> int | None:
         state = self.state
-        places = (state.places[host] for host in ruling.verdict.hosts if host in state.places)
-        replicas = {replica for place in places for replica in state.topology.replicas_at(place)}
+        replicas = state.replicas_on(ruling.verdict.hosts)
         if replicas and replicas.issubset(state.sitting):
             return max(self._sat_out_wall_ns[replica] for replica in replicas)
         return None
@@ -99,7 +98,8 @@ class History:
     def _describe(self, entry: Entry) -> str:
         plan = records.plan_of(entry.record)
         text = _record_text(entry.record, len(self.state.incidents))
-        return f"{text}; {words.plan_line(plan)}" if plan else text
+        closings = map(words.closing_line, records.closings_of(entry.record))
+        return "; ".join(filter(None, [text, words.plan_line(plan) if plan else "", *closings]))
 
 
 def _standing(aside: Aside | None) -> str:
@@ -117,8 +117,10 @@ def _record_text(record: records.Record, incidents: int) -> str:
             )
         case records.Replan(plan):
             return plan.reason
-        case records.Dismiss(numbers):
-            return f"the job moved again, so incident {words.numbers(numbers)} needs no plan"
+        case records.Dismiss() | records.Close():
+            return ""
+        case records.Return(hosts):
+            return f"{hostlist.brief(hosts)} sound again, and back in the spare pool"
         case records.SitOut(replicas, reason):
             return f"{words.replicas(replicas)} sitting out: {reason}"
         case records.Regroup(reason):
@@ -143,7 +145,7 @@ def _record_text(record: records.Record, incidents: int) -> str:
             return "the job is to checkpoint and stop"
         case records.End(reason, checkpoint):
             saved = f", with a checkpoint of step {checkpoint.step}" if checkpoint else ""
-            return f"the job ended ({reason}){saved}"
+            return f"the job ended ({reason}){saved}{record.failure and ': '}{record.failure}"
         case records.Note(topic, text):
             return f"{topic}: {text}"
 

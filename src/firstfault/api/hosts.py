@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 
-from firstfault.api import words
+from firstfault.api import incidents, words
 from firstfault.api.history import Course, History
 from firstfault.api.models import Grid, HostRow, Layout, Mention, Standing, Why
 from firstfault.decider.live import Live
@@ -10,6 +10,13 @@ from firstfault.job import hostlist
 from firstfault.recovery.state import Incident, JobState
 
 MAX_MENTIONS = 50
+ASIDE = {
+    "quarantined": "quarantined",
+    "suspect": "set aside as a suspect",
+    "evicted": "evicted",
+    "absent": "absent, and returns to the pool by itself once it is sound",
+    "held": "out of the job, but not quarantined or drained, as so many hosts just were",
+}
 
 
 def activity(live: Live | None) -> dict[str, str]:
@@ -24,7 +31,7 @@ def activity(live: Live | None) -> dict[str, str]:
 
 
 def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[HostRow]:
-    state, doing = history.state, activity(live)
+    state, doing, strikes = history.state, activity(live), history.state.strikes
     for host in names:
         place, aside = state.places.get(host), state.aside.get(host)
         standing: Standing = "spare" if host in state.known else "retired"
@@ -39,7 +46,7 @@ def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[
             place=place,
             replicas=() if place is None else tuple(sorted(state.topology.replicas_at(place))),
             doing=doing.get(host, usual) if live else "",
-            strikes=state.strikes.get(host, 0),
+            strikes=strikes.get(host, 0),
             reason=aside.reason if aside else "",
         )
 
@@ -61,9 +68,8 @@ def why(history: History, live: Live | None, host: str) -> Why:
 
 def _answer(row: HostRow, mentions: list[Mention], suspicions: list[str]) -> str:
     host = row.host
-    if row.standing in ("quarantined", "suspect", "evicted"):
-        standing = "set aside as a suspect" if row.standing == "suspect" else row.standing
-        return f"{host} is {standing}: {row.reason or 'no reason was given'}"
+    if row.standing in ASIDE:
+        return f"{host} is {ASIDE[row.standing]}: {row.reason or 'no reason was given'}"
     if suspicions:
         return f"{host} is not blamed, but the job waits on it now: {suspicions[0]}"
     if named := [m.incident for m in mentions if m.part in ("root", "candidate")]:
@@ -75,8 +81,9 @@ def _answer(row: HostRow, mentions: list[Mention], suspicions: list[str]) -> str
 
 def _mentions(host: str, incident: Incident, course: Course) -> list[Mention]:
     number, verdict, plan = incident.number, incident.verdict, incident.plan
+    closed = f". Closed: {closing}" if (closing := incidents.row(incident).closing) else ""
     found = [
-        Mention(number, "candidate" if f.outcome == "ambiguous" else "root", f.summary)
+        Mention(number, "candidate" if f.outcome == "ambiguous" else "root", f.summary + closed)
         for f in verdict.findings
         if host in f.hosts
     ]

@@ -21,7 +21,18 @@ def row(incident: Incident) -> IncidentRow:
         summary=verdict.summary,
         status=incident.status,
         action=_action(incident),
+        closed=incident.closing.how if incident.closing else "",
+        closing=_closing(incident),
+        cleared_by=incident.cleared_by,
     )
+
+
+def _closing(incident: Incident) -> str:
+    closing = incident.closing
+    text = f"{closing.how} ({closing.reason})" if closing else ""
+    if incident.cleared_by:
+        text += f"; its host is cleared by incident {incident.cleared_by}"
+    return text
 
 
 def _action(incident: Incident) -> str:
@@ -32,10 +43,8 @@ def _action(incident: Incident) -> str:
     if incident.status == "held":
         return f"no plan yet: {incident.held}"
     if incident.status == "dismissed":
-        return "no plan: the job moved again before its time-out"
-    return (
-        f"no plan before the job ended: {incident.held}" if incident.held else "no plan was needed"
-    )
+        return "no plan: the job moved again in time"
+    return f"no plan was made: {incident.held}" if incident.held else "no plan was needed"
 
 
 def detail(

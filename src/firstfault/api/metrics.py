@@ -12,6 +12,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from firstfault.api.hooks import OUTCOMES
+from firstfault.api.hosts import ASIDE
 from firstfault.api.incidents import STAGES
 from firstfault.api.models import Condition
 from firstfault.api.reports import Reports
@@ -64,8 +65,7 @@ def _gauges(reports: Reports) -> Iterator[Metric]:
     about = "1 for the job's condition."
     yield _family("job", about, "condition", get_args(Condition), {status.condition: 1})
     aside = Counter[str](row.standing for row in status.aside)
-    standings = ("quarantined", "suspect", "evicted")
-    yield _family("hosts_aside", "Hosts that may hold no place.", "standing", standings, aside)
+    yield _family("hosts_aside", "Hosts that may hold no place.", "standing", ASIDE, aside)
     spent_s = state.incidents[-1].spent_s if state.incidents else {}
     spent_s = spent_s | (reports.live.spent_s.get(status.incidents, {}) if reports.live else {})
     about = "Where the latest incident's lost time went."
@@ -76,6 +76,9 @@ def _counters(reports: Reports, event_counts: Mapping[str, int]) -> Iterator[Met
     history = reports.history
     outcomes = Counter[str](incident.verdict.outcome for incident in history.state.incidents)
     yield _family("verdicts_total", "Committed verdicts.", "outcome", get_args(Outcome), outcomes)
+    closed = Counter[str](each.closing.how for each in history.state.incidents if each.closing)
+    ways = ("resumed", "replaced", "confirmed")
+    yield _family("verdicts_closed", "Verdicts, by how they last closed.", "how", ways, closed)
     scopes = Counter[str](plan.scope for plan in history.state.plans)
     yield _family("plans_total", "Committed plans.", "scope", ("partial", "full"), scopes)
     yield _family("hooks_total", "Finished hooks.", "outcome", OUTCOMES, history.hook_outcomes)

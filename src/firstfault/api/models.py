@@ -15,7 +15,9 @@ MAX_PAGE_EVENTS = 5000
 
 STALE_HEADER = "Firstfault-Stale"  # set when no majority confirmed that an answer is current
 
-Standing = Literal["holding", "spare", "quarantined", "suspect", "evicted", "retired"]
+Standing = Literal[
+    "holding", "spare", "quarantined", "suspect", "evicted", "absent", "held", "retired"
+]
 # later: its error was stored after the verdict, which therefore says nothing of it.
 Relation = Literal["root", "candidate", "chain", "waits", "unrelated", "later"]
 # unheard: no host of the job is. held: no rank can make progress, and no plan is allowed.
@@ -33,6 +35,9 @@ class IncidentRow(Struct, frozen=True):
     summary: str
     status: str
     action: str  # what was done about it, or why nothing was
+    closed: Literal["", "resumed", "replaced", "confirmed"] = ""  # "" while it is open
+    closing: str = ""  # the same in words, with its reason
+    cleared_by: int | None = None  # the incident that showed its hosts to be sound
 
 
 class HostRow(Struct, frozen=True):

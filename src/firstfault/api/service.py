@@ -200,7 +200,7 @@ def _request(verb: str, action: Action, state: JobState) -> records.Request:
             raise ValueError("no job has run here yet, so `start` needs one")
         last = replace(state.job, spares=_pool_of(state))
         job = _checked(to_builtins(last) if action.job is None else action.job)
-        return records.Begin(job, None if action.fresh else state.checkpoint)
+        return records.Begin(job, None if action.fresh else state.checkpoint, fresh=action.fresh)
     requests: dict[str, records.Request] = {
         "stop": records.Stop(),
         "pause": records.Pause(action.reason),

@@ -1,6 +1,6 @@
 """The job at a glance: how it is doing, and whether anyone needs to act."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from firstfault.api import hosts, incidents, words
 from firstfault.api.history import History
@@ -9,9 +9,11 @@ from firstfault.coordinator.calls import StoreStatus
 from firstfault.decider.live import Live
 from firstfault.job import hostlist
 from firstfault.ledger.status import Quorum
+from firstfault.recovery.sanctions import breaker_limit, has_record
 from firstfault.recovery.state import JobState
 
 MAX_SUSPECTS = 20
+UNHEARD_ALARM_S = 10.0  # agents take a few seconds to reach a coordinator that has restarted
 
 
 def status(
@@ -27,7 +29,8 @@ def status(
         job=job.name if state.begun else "",
         condition=condition,
         headline=_headline(state, live, condition, training),
-        attention=tuple(_attention(state, quorum, stores)),
+        attention=tuple(_attention(state, live, quorum, stores)),
+        held=live.blocked.reason if live and live.blocked and condition == "held" else "",
         notes=tuple(_notes(state, live, quorum, stores)),
         slot=state.slot,
         epoch=view.epoch,
@@ -64,13 +67,23 @@ def unrepaired(quorum: Quorum, stores: Sequence[StoreStatus]) -> list[str]:
 def _condition(state: JobState, live: Live | None) -> Condition:
     if not state.running:
         return "ended" if state.begun else "waiting"
+    if live and _unheard_s(state, live):
+        return "unheard"
+    if live and live.blocked and not state.paused and not (live.moving and state.job.elastic):
+        return "held"
     if state.view.stopping:
         return "stopping"
-    if live.stalled if live else state.held():
+    starting = state.unproven.issuperset(state.view.members(state.job))
+    if not (live.moving or (starting and not live.stalled) if live else not state.held()):
         return "stalled"
-    if state.unproven.issuperset(state.view.members(state.job)):
+    if starting:
         return "starting"
     return "degraded" if state.view.healing or state.view.parked else "training"
+
+
+def _unheard_s(state: JobState, live: Live) -> float:
+    """For how long no host of the job has been heard; 0 if one is."""
+    return min((live.unheard_s.get(host, 0.0) for host in state.places), default=0.0)
 
 
 def _headline(state: JobState, live: Live | None, condition: Condition, training: int) -> str:
@@ -79,7 +92,8 @@ def _headline(state: JobState, live: Live | None, condition: Condition, training
         case "waiting":
             return "No job has begun."
         case "ended":
-            return f"The job has ended ({state.ended})."
+            why = f": {state.failure}" if state.failure else "."
+            return f"The job has ended ({state.ended}){why}"
         case "unheard":
             return "No host of the job is heard."
         case "held":
@@ -90,6 +104,8 @@ def _headline(state: JobState, live: Live | None, condition: Condition, training
             start = f" from step {view.restore.step:,}" if view.restore else ""
             return f"The job is starting{start}."
         case "stalled":
+            if live and not live.stalled and not live.suspects and not state.held():
+                return "No rank is seen to move."
             named = [incident.verdict.hosts for incident in state.held()]
             named += [suspect.hosts for suspect in live.suspects] if live else []
             waited_on = hostlist.brief(host for some in named for host in some)
@@ -100,13 +116,16 @@ def _headline(state: JobState, live: Live | None, condition: Condition, training
             absent = {
                 "sitting out": [r for r in view.healing if r in state.sitting],
                 "healing": [r for r in view.healing if r not in state.sitting],
-                "parked": list(view.parked),
+                "parked": [r for r in view.parked if r not in state.stopped],
+                "stopped": sorted(state.stopped),
             }
             out = [f"{words.replicas(some)} {how}" for how, some in absent.items() if some]
             return f"{training} of {job.dp} replicas are training; {', '.join(out)}."
 
 
-def _attention(state: JobState, quorum: Quorum | None, stores: Sequence[StoreStatus]) -> list[str]:
+def _attention(
+    state: JobState, live: Live | None, quorum: Quorum | None, stores: Sequence[StoreStatus]
+) -> list[str]:
     found = []
     if quorum and not quorum.has_quorum:
         found.append(quorum.waiting_for)
@@ -114,18 +133,52 @@ def _attention(state: JobState, quorum: Quorum | None, stores: Sequence[StoreSta
             found.append(f"The risk of `firstfault recover`: {quorum.risk}")
     for trouble in dict.fromkeys(store.trouble for store in stores if store.trouble):
         found.append(f"This coordinator cannot store evidence: {trouble}.")
-    for incident in state.held():
-        # A root that may yet resume gets its plan at the job's time-out, with nobody's help.
-        if not all(finding.may_resume for finding in incident.verdict.findings):
-            found.append(f"Incident {incident.number} has no plan: {incident.held}.")
+    found += _job_attention(state, live) if state.running else []
+    if held := [host for host, why in state.aside.items() if why.standing == "held"]:
+        found.append(
+            f"The breaker has tripped: {breaker_limit(state)} hosts were set aside within an hour, "
+            f"so it did not quarantine or drain {hostlist.brief(held)}. Look for a shared cause, "
+            "then run `firstfault release` or `firstfault evict`."
+        )
     if state.paused and not any("paused" in text for text in found):
         found.append("Plans are paused, so no fault is repaired. Run `firstfault resume`.")
-    if state.running and state.view.parked:
-        found.append(
-            f"No host is free for {words.replicas(state.view.parked)}. "
+    return found
+
+
+def _job_attention(state: JobState, live: Live | None) -> Iterator[str]:
+    held = state.held()
+    if live is None:
+        stuck = [each for each in held if any(map(has_record, each.verdict.findings))]
+        yield from (f"Incident {each.number} has no plan: {each.held}." for each in stuck)
+    elif live.blocked and held:
+        yield f"Incident {held[-1].number} has no plan: {live.blocked}."
+    elif not live.moving and not state.job.elastic and any(not i.verdict.hosts for i in held):
+        yield (
+            "No rank moves, and no host stands out. The job is restarted only once a rank times "
+            "out; if it is not saving or evaluating, run `firstfault restart --full`."
+        )
+    if live and (unheard_s := _unheard_s(state, live)) >= UNHEARD_ALARM_S:
+        yield (
+            f"No host of the job has been heard for {words.seconds(unheard_s)}. "
+            "Check its hosts, its agents and the management network."
+        )
+    if live and live.checkpoint_trouble:
+        yield f"Checkpoints are failing: {live.checkpoint_trouble}."
+    for incident in state.incidents[-1:] if not held else ():
+        recurring = any(each.trouble == "recurring" for each in incident.verdict.findings)
+        if recurring and not state.stopped and incident.status == "healing":
+            yield f"Incident {incident.number}: {incident.verdict.summary}."
+    if state.stopped:
+        cause = next(plan.reason for plan in reversed(state.plans) if plan.stopped)
+        yield (
+            f"{words.replicas(sorted(state.stopped)).capitalize()} stopped: {cause}. "
+            "Fix that, then run `firstfault resume`."
+        )
+    if vacant := [replica for replica in state.view.parked if replica not in state.stopped]:
+        yield (
+            f"No host is free for {words.replicas(vacant)}. "
             "Run `firstfault spares add`, or `firstfault release` a repaired host."
         )
-    return found
 
 
 def _notes(
@@ -147,6 +200,8 @@ def _notes(
         )
     if live and state.running and state.job.spares and not live.ready_spares:
         found.append("No spare is ready: the next broken host cannot be replaced.")
-    if state.aside:
-        found.append(f"Set aside: {hostlist.brief(state.aside)}. Release each once it is sound.")
+    if lasting := [host for host, why in state.aside.items() if not why.returns]:
+        found.append(f"Set aside: {hostlist.brief(lasting)}. Release each once it is sound.")
+    if absent := [host for host, why in state.aside.items() if why.returns]:
+        found.append(f"Out of the pool until healthy and reachable: {hostlist.brief(absent)}.")
     return found

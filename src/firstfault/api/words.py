@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 
 from firstfault.job import hostlist
-from firstfault.recovery.records import Plan
+from firstfault.recovery.records import Closing, Plan
 
 
 def count(number: int, noun: str) -> str:
@@ -39,5 +39,19 @@ def plan_line(plan: Plan) -> str:
     if arrivals := [host for host in plan.moves.values() if host]:
         acts.append(f"bring in {hostlist.brief(arrivals)}")
     if plan.parked:
-        acts.append(f"park {replicas(plan.parked)} until a spare arrives")
+        until = "an operator resumes it" if plan.stopped else "a spare arrives"
+        acts.append(f"park {replicas(plan.parked)} until {until}")
     return f"epoch {plan.epoch}: {', '.join(acts)}"
+
+
+def closing_line(closing: Closing) -> str:
+    """How an incident closed, and what that means for hosts."""
+    parts = [f"incident {closing.incident} closed as {closing.how} ({closing.reason})"]
+    for standing in dict.fromkeys(why.standing for why in closing.aside.values()):
+        hosts = (host for host, why in closing.aside.items() if why.standing == standing)
+        parts.append(f"{hostlist.brief(hosts)} {standing}")
+    if closing.struck:
+        parts.append(f"a strike for {hostlist.brief(closing.struck)}")
+    if closing.clears:
+        parts.append(f"the hosts of incident {numbers(closing.clears)} are cleared")
+    return ", ".join(parts)

@@ -5,14 +5,14 @@ import hashlib
 import msgspec
 from msgspec import Struct
 
-from firstfault.attribution.verdict import Outcome
+from firstfault.attribution.verdict import Failure, Outcome
 from firstfault.evidence.batch import pack, unpack
 from firstfault.evidence.events import Event
 from firstfault.job.spec import MAX_RANKS, Job
 from firstfault.job.view import View
 
 FORMAT = 1
-RULES_VERSION = 1
+RULES_VERSION = 2
 MAX_BUNDLE_BYTES = 1 << 30
 FILE_NAME = "bundle.msgpack.zst"  # in an exported folder, beside verdict.json
 
@@ -23,6 +23,17 @@ class Silence(Struct, frozen=True, order=True, array_like=True):
     host: str
     for_s: float  # since it was last heard, or last responded to a probe
     by: tuple[str, ...]
+    # The job went on with this host's ranks after it fell silent. So it is only its agent that did.
+    served: bool = False
+
+
+class Precedent(Struct, frozen=True, array_like=True):
+    """A process failure of an earlier incident."""
+
+    incident: int
+    failure: Failure
+    this_job: bool
+    trained_since: bool  # the ranks that were restarted for it
 
 
 class Ruled(Struct, frozen=True, array_like=True):
@@ -41,9 +52,10 @@ class Bundle(Struct, frozen=True, kw_only=True):
     views: tuple[View, ...]  # the current view last, after those that ranks may still act in
     events: tuple[Event, ...]  # in any order; repeats count once
     silences: tuple[Silence, ...] = ()
-    stalled_s: float = 0.0  # how long the coordinator has seen a stall with all its reports in
+    stalled_s: float = 0.0  # how long the coordinator has seen no rank move, with all reports in
     loudest: tuple[str, int] | None = None  # the host with the most error lines, and how many
     ruled: tuple[Ruled, ...] = ()
+    precedents: tuple[Precedent, ...] = ()  # oldest first; only those like a fault in `events`
     # Encoded bundles from when replicas began to sit out. Nobody waits on those any more, so
     # this is what shows who did. It fills in a chain, and never decides a verdict.
     pinned: tuple[bytes, ...] = ()

@@ -2,12 +2,13 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from math import inf
 
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.facts import Facts
 from firstfault.attribution.graph import Node, WaitGraph
-from firstfault.attribution.verdict import Link, Outcome
+from firstfault.attribution.verdict import Failure, Link, Outcome, Trouble
 from firstfault.evidence.positions import Op
 from firstfault.job import channels
 
@@ -18,6 +19,7 @@ class Claim:
 
     rule: str
     summary: str
+    trouble: Trouble = "stuck"
     outcome: Outcome = "attributed"
     hosts: tuple[str, ...] = ()
     ranks: tuple[int, ...] = ()
@@ -25,9 +27,10 @@ class Claim:
     ends: Sequence[int] = ()  # it explains what waits on these ranks
     sinks: Sequence[Node] = ()  # and what waits in or behind these operations
     lasted_s: float = inf  # of an outage or a hang, which cannot explain what came before it
-    sound_hardware: bool = False
     may_resume: bool = False
     check: str = ""
+    failure: Failure | None = None
+    refines: int | None = None  # the incident whose host this clears
 
 
 @dataclass(frozen=True)
@@ -44,10 +47,12 @@ class Case:
     def __init__(self, bundle: Bundle, settle_share: float = 1.0) -> None:
         self.facts = Facts(bundle, settle_share)
         self.graph = WaitGraph(self.facts)
+        self.open_faults = self.facts.faults  # less those that are known to be the job's own
         self.claims: list[Claim] = []
         self.leads: list[Lead] = []
         self.blamed: set[str] = set()
         self.want_report: set[str] = set()  # hosts whose fresh positions would help
+        self.want_ages: set[str] = set()  # suspects whose limits their agents cannot know
         self.want_probe: dict[str, set[str]] = {}  # prober -> targets
         self.want_witnesses: set[str] = set()  # hosts for third parties to probe
 
@@ -60,6 +65,12 @@ class Case:
     def unexplained(self) -> bool:
         """Whether the rules of last resort apply: nothing else is, or may be, the cause."""
         return not self.claims and not self.leads
+
+    @cached_property
+    def timed_out(self) -> bool:
+        """Whether a rank of the view has given up, or has waited for its group's whole time-out."""
+        waiters = (w for node in self.graph.nodes if node.in_view for w in node.unordered)
+        return self.facts.bundle.final or not self.facts.may_resume(waiters)
 
     def open_ends(self) -> list[tuple[tuple[str, ...], str]]:
         """The hosts of every claim and lead, each with its reason."""

@@ -43,12 +43,14 @@ def finding(case: Case, claim: Claim) -> Finding:
         ranks=claim.ranks,
         summary=claim.summary,
         chain=tuple(chain),
-        sound_hardware=claim.sound_hardware,
+        sound_hardware=claim.trouble == "crashed",
         may_resume=claim.may_resume,
         waiting_ranks=waiting,
         symptoms=kinds,
         explains=tuple(event.id for event in symptoms),
         check=claim.check,
+        trouble=claim.trouble,
+        failure=claim.failure,
     )
 
 
@@ -135,7 +137,7 @@ def _explains(
         return False
     if head_start_s > then.still_s / 2:
         return False  # something else caused most of this wait
-    if claim.rule in ("silent_host", "mismatch") and not case.facts.bundle.final:
+    if claim.rule in ("silent_host", "unseen_root", "mismatch") and not case.facts.bundle.final:
         # Either may have been waiting on something else first, and neither closes a connection.
         # A rank that has given up reports no more, so its wait may be any age.
         others = [each for each in case.open_ends() if each[0] != claim.hosts]

@@ -9,6 +9,8 @@ from collections.abc import Sequence
 
 from firstfault.attribution.case import Case, Claim, Lead, name_hosts, name_op, name_ranks
 from firstfault.attribution.graph import Node
+from firstfault.attribution.network import paths_answer
+from firstfault.attribution.twins import has_stopped
 from firstfault.attribution.verdict import Link
 from firstfault.evidence.positions import Position
 
@@ -96,11 +98,13 @@ def stuck_in_operation(case: Case) -> None:
             continue
         peers = [facts.positions[rank] for rank in sink.finished]
         peers_held = all(peer and facts.held(peer) for peer in peers)
-        paths_sound = peers_held and all(_paths_answer(case, host) for host in stuck)
+        paths_sound = peers_held and all(paths_answer(case, host) for host in stuck)
         if paths_sound and all(map(facts.overdue, sink.waiters)):
             case.claim(_stuck(case, sink, stuck))
         else:
-            local = paths_sound and len(stuck) == 1
+            alone = paths_sound and len(stuck) == 1
+            case.want_ages.update(stuck if alone else ())
+            local = alone and all(has_stopped(case, waiter) for waiter in sink.waiters)
             case.leads.append(Lead(stuck, f"stuck in {name_op(sink.op)}", local))
 
 
@@ -142,12 +146,13 @@ def dead_ends(case: Case) -> None:
 def no_root(case: Case) -> None:
     """The job has been stuck for several time-outs, and the evidence has not settled."""
     facts, timing = case.facts, case.facts.timing
-    patience_s = PATIENCE_TIMEOUTS * timing.collective_timeout_s + timing.step_s
-    due_s, stalled_s = min(patience_s, MAX_WAIT_S), facts.bundle.stalled_s
-    if case.claims or case.graph.is_winding_down() or stalled_s < due_s:
+    stalled_s = facts.bundle.stalled_s
+    if case.claims or not stalled_s or case.graph.is_winding_down():
         return
-    stalled_s -= max((position.allowed_s for position in facts.unordered if position), default=0.0)
-    if stalled_s < due_s:
+    waiters = (waiter for node in case.graph.nodes for waiter in node.unordered)
+    timeout_s = min(map(facts.timeout_s, waiters), default=timing.collective_timeout_s)
+    patience_s = PATIENCE_TIMEOUTS * timeout_s + timing.step_s
+    if stalled_s < (patience_s if facts.recovering else min(patience_s, MAX_WAIT_S)):
         return
     open_leads = "; ".join(
         f"{name_hosts(lead.hosts)}: {lead.because}" if lead.hosts else lead.because
@@ -158,7 +163,8 @@ def no_root(case: Case) -> None:
             rule="no_root",
             outcome="unattributed",
             summary="the job is stuck, and the evidence points at no host",
-            may_resume=stalled_s < patience_s,
+            trouble="stalled",
+            may_resume=stalled_s < patience_s if facts.job.elastic else not case.timed_out,
             check=f"Still open: {open_leads}."
             if open_leads
             else "No rank reports what it waits on.",
@@ -168,13 +174,14 @@ def no_root(case: Case) -> None:
 
 def _gave_up(case: Case, failed: Sequence[Position]) -> None:
     hosts = case.facts.hosts(position.rank for position in failed)
-    paths_sound = all(_paths_answer(case, host) for host in hosts)
+    paths_sound = all(paths_answer(case, host) for host in hosts)
     if not (paths_sound and any(map(case.facts.overdue, failed))):
         case.leads.append(Lead((), "ranks gave up on an operation that every member reached"))
         return
     case.claim(
         Claim(
             rule="gave_up",
+            trouble="passed",
             outcome="unattributed",
             summary="ranks gave up on an operation, and whatever delayed it has passed",
             links=[_entered(case, waiter, "gave up on") for waiter in failed[:2]],
@@ -210,15 +217,3 @@ def _entered(case: Case, waiter: Position, verb: str) -> Link:
     host, op = case.facts.host(waiter.rank), waiter.pending[0]
     text = f"rank {waiter.rank} on {host} {verb} {name_op(op)}"
     return Link("absence", host, text, case.facts.cite(host), waiter.rank, op)
-
-
-def _paths_answer(case: Case, host: str) -> bool:
-    """Whether a probe, in either direction, got through to each host that this one waits with."""
-    probes = case.facts.probes
-    return case.facts.bundle.final or all(
-        any(
-            probe and probe.result != "silent"
-            for probe in (probes.get(peer, {}).get(host), probes.get(host, {}).get(peer))
-        )
-        for peer in case.want_probe.get(host, ())
-    )

@@ -11,6 +11,7 @@ from operator import attrgetter
 from firstfault.attribution.bundle import Bundle
 from firstfault.evidence.events import SYMPTOM_ROLES, Event
 from firstfault.evidence.positions import Position, Probe
+from firstfault.job.spec import Timing
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 
@@ -27,6 +28,13 @@ def position_in(event: Event, rank: int) -> Position | None:
         if position.rank == rank:
             return position
     return None
+
+
+def is_held(position: Position, timing: Timing, share: float = 1.0) -> bool:
+    if position.state in STOPPED:
+        return True
+    settled_s = timing.settled_after_s(position.usual_s, position.timeout_s)
+    return position.still_s - position.allowed_s >= share * settled_s
 
 
 def is_live_fault(event: Event, topology: Topology, view: View, place: int | None) -> bool:
@@ -84,10 +92,15 @@ class Facts:
         self.reports = {event.host: event for event in self.events if event.snapshot}  # the latest
         self.snapshots = {host: e.snapshot for host, e in self.reports.items() if e.snapshot}
         self.probes: dict[str, dict[str, Probe]] = {}  # target -> prober -> result
+        back = {host for host, snapshot in self.snapshots.items() if snapshot.port_just_back}
         for host, snapshot in self.snapshots.items():
             if snapshot.probes and snapshot.port_down_s is None:  # a dead port reaches nobody
                 for probe in snapshot.probes:
-                    self.probes.setdefault(probe.host, {})[host] = probe
+                    if probe.result != "silent" or back.isdisjoint((host, probe.host)):
+                        self.probes.setdefault(probe.host, {})[host] = probe
+        back.update(h for h, by in self.probes.items() if any(p.recovering for p in by.values()))
+        self.recovering = sorted(back)  # hosts whose training traffic may not have resumed yet
+        self._settle_share = settle_share
         self._settle_s = -1.0 if bundle.final else settle_share * self.timing.settle_s
         self.positions: list[Position | None] = [None] * self.job.ranks
         # The same, in the order in which they lie in memory, which is twice as quick to walk.
@@ -163,21 +176,23 @@ class Facts:
 
     def held(self, position: Position) -> bool:
         """Whether the rank has been still for long enough to trust where it is."""
-        if position.state in STOPPED:
-            return True
-        return position.still_s >= self._settle_s + position.allowed_s
+        return self.bundle.final or is_held(position, self.timing, self._settle_share)
 
     def past_limit(self, seconds: float) -> bool:
         return self.bundle.final or seconds >= self.timing.stall_limit_s
 
     def overdue(self, position: Position) -> bool:
-        return self.past_limit(position.still_s - position.allowed_s)
+        limit_s = self.timing.overdue_after_s(position.usual_s, position.timeout_s)
+        return self.bundle.final or position.still_s - position.allowed_s >= limit_s
+
+    def timeout_s(self, position: Position) -> float:
+        return position.timeout_s or self.timing.collective_timeout_s
 
     def may_resume(self, positions: Iterable[Position]) -> bool:
-        """Whether the job's own time-out has yet to pass for every one of these ranks."""
-        timeout_s = self.timing.collective_timeout_s
+        """Whether its time-out has yet to pass for every one of these ranks."""
         return not self.bundle.final and all(
-            position.state not in STOPPED and position.still_s - position.allowed_s < timeout_s
+            position.state not in STOPPED
+            and position.still_s - position.allowed_s < self.timeout_s(position)
             for position in positions
         )
 

@@ -65,6 +65,7 @@ class WaitGraph:
             self._sort_members(node, out if node.in_view and not joining else set())
         self.sinks = [node for node in self.nodes if not node.blockers]
         self.blocking = {rank for node in self.nodes for rank in node.blockers}
+        self.blocking_view = {rank for n in self.nodes if n.in_view for rank in n.blockers}
 
     def _gather_waiters(self) -> list[Node]:
         """The one walk over every rank. Whatever else a rule needs of them all is noted here."""
@@ -118,6 +119,11 @@ class WaitGraph:
     def is_winding_down(self) -> bool:
         """Some ranks have finished and nobody waits, so the rest may take as long as they like."""
         return not self.nodes and any(position.state == "finished" for position in self.idle)
+
+    def waiters_on(self, rank: int) -> list[Position]:
+        """The ranks of the view that wait in an operation which this one has not reached."""
+        blocked = (node for node in self.nodes if node.in_view and rank in node.blockers)
+        return [waiter for node in blocked for waiter in node.unordered]
 
     def checks(self) -> list[tuple[Position, int]]:
         """Ranks that sit out, each with a peer that it was waiting for, and has since asked.

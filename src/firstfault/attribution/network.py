@@ -23,7 +23,7 @@ def silent_host(case: Case) -> None:
     due: dict[str, dict[str, Probe]] = {}
     nearly_due = False
     for host, silence in facts.silences.items():
-        if host in case.blamed or not facts.is_running(host) or _responds(case, host):
+        if host in case.blamed or not facts.is_running(host) or is_up(case, host):
             continue
         failed = _failed_probes(case, host)
         # Two of three clocks must agree. Probes start late, and can miss a short return. A
@@ -52,6 +52,7 @@ def silent_host(case: Case) -> None:
     case.claim(
         Claim(
             rule="silent_host",
+            trouble="absent",
             summary=f"{name_hosts(hosts)} went silent on both networks",
             hosts=hosts,
             links=[Link("absence", first, unheard), _probe_link(case, first, due[first])],
@@ -65,7 +66,7 @@ def failed_probes(case: Case) -> None:
     """Tells a host that nobody can reach from one dead path between two healthy hosts."""
     facts = case.facts
     for sink in case.graph.sinks:
-        _ask_members_to_probe(case, sink)
+        ask_members_to_probe(case, sink)
     for node in case.graph.nodes:
         for host in () if node.in_view else facts.hosts(w.rank for w in node.waiters):
             case.want_probe.setdefault(host, set()).update(
@@ -78,6 +79,7 @@ def failed_probes(case: Case) -> None:
             case.want_probe.setdefault(host, set()).update({donor} - {host})
     settled = case.blamed | {host for lead in case.leads for host in lead.hosts}
     pairs: dict[tuple[str, ...], tuple[str, Probe]] = {}
+    settled.update(host for host in facts.silences if _is_mute(case, host))
     for target, results in sorted(facts.probes.items()):
         for prober, probe in results.items():
             ends = tuple(sorted((prober, target)))
@@ -94,6 +96,37 @@ def failed_probes(case: Case) -> None:
         if case.blamed.isdisjoint(ends):
             later = first_s - probe.for_s > facts.timing.probe_timeout_s
             _judge_path(case, ends, prober, probe, settled.union(first) if later else settled)
+
+
+def recovering_paths(case: Case) -> None:
+    """TCP's back-off outlasts a cut, so a wait that spans a healed path is still that path's."""
+    waiters = (waiter for node in case.graph.nodes for waiter in node.unordered)
+    if case.unexplained and case.facts.recovering and any(w.state != "failed" for w in waiters):
+        hosts = name_hosts(case.facts.recovering)
+        case.leads.append(Lead((), f"the path to {hosts} is back, and traffic has yet to resume"))
+
+
+def is_up(case: Case, host: str) -> bool:
+    """Whether a host that the coordinators do not hear is known to run all the same."""
+    return _responds(case, host) or case.facts.silences[host].served
+
+
+def paths_answer(case: Case, host: str, apart_from: str = "") -> bool:
+    """Whether a probe, in either direction, got through to each host that this one waits with."""
+    probes = case.facts.probes
+    return case.facts.bundle.final or all(
+        any(
+            probe and probe.result != "silent"
+            for probe in (probes.get(peer, {}).get(host), probes.get(host, {}).get(peer))
+        )
+        for peer in case.want_probe.get(host, ())
+        if peer != apart_from
+    )
+
+
+def _is_mute(case: Case, host: str) -> bool:
+    """Whether its agent is stalled, so that a failed probe says nothing of the path to it."""
+    return case.facts.silences[host].served and not _responds(case, host)
 
 
 def _judge_path(
@@ -119,6 +152,7 @@ def _judge_path(
         case.claim(
             Claim(
                 rule="unreachable_host",
+                trouble="absent",
                 summary=f"no host can reach {host} on the training network",
                 hosts=(host,),
                 links=[_probe_link(case, host, failed)],
@@ -131,6 +165,7 @@ def _judge_path(
         case.claim(
             Claim(
                 rule="dead_path",
+                trouble="cut",
                 outcome="ambiguous",
                 summary=f"the path between {ends[0]} and {ends[1]} is dead",
                 hosts=ends,
@@ -166,7 +201,7 @@ def _failed_for_others(case: Case, host: str, ends: tuple[str, ...]) -> bool:
     return any(probe.result == "silent" for prober, probe in results.items() if prober not in ends)
 
 
-def _ask_members_to_probe(case: Case, sink: Node) -> None:
+def ask_members_to_probe(case: Case, sink: Node) -> None:
     facts, hosts = case.facts, case.hosts_in(sink)
     hinted = len(hosts) > MIN_HINTED_HOSTS and any(waiter.awaits for waiter in sink.waiters)
     if not hinted and len(hosts) > MAX_ALL_PAIRS_HOSTS:

@@ -4,22 +4,35 @@ from math import inf
 
 from firstfault.attribution.case import Case, Claim, Lead, name_ranks
 from firstfault.attribution.facts import position_in
+from firstfault.attribution.recurrence import failure_of
 from firstfault.attribution.twins import compare_with_twins, trained_past
-from firstfault.attribution.verdict import Link
+from firstfault.attribution.verdict import Link, Trouble
 from firstfault.evidence.events import Event
 
+_TROUBLE: dict[str, Trouble] = {
+    "device": "broken",
+    "killed": "crashed",
+    "lost": "lost",
+    "exception": "crashed",
+}
 _SUMMARY = {
     "device": "{host} logged a fatal hardware error ({kind})",
-    "killed": "{host} killed {ranks} ({kind})",
+    "killed": "{ranks} on {host} {ended}",
     "lost": "{host} came back without its ranks, so it has rebooted",
     "exception": "{ranks} on {host} failed by its own error, which its twins do not share",
+}
+_ENDED = {
+    "oom_kill": "was killed for want of memory",
+    "segfault": "crashed with a segmentation fault",
+    "aborted": "aborted",
+    "vanished": "ended without a word",
 }
 
 
 def fatal_record(case: Case) -> None:
     """A dead device, or a rank that its own host ended, convicts that host at once."""
     for cause in ("device", "lost", "killed"):  # a dead GPU also kills its rank
-        for event in case.facts.faults:
+        for event in case.open_faults:
             if event.fault and event.fault.cause == cause and event.host not in case.blamed:
                 case.claim(record_claim(case, "fatal_record", event, []))
 
@@ -29,7 +42,7 @@ def own_exception(case: Case) -> None:
     facts = case.facts
     raised = {
         rank: event
-        for event in facts.faults
+        for event in case.open_faults
         if event.fault and event.fault.cause == "exception"
         for rank in event.fault.ranks
         if rank in facts.ranks_on(event.host)
@@ -72,7 +85,10 @@ def record_claim(case: Case, rule: str, event: Event, links: list[Link]) -> Clai
     ranks = [rank for rank in facts.ranks_on(event.host) if rank in named]
     ends = _not_victims(case, event)
     summary = _SUMMARY[cause].format(
-        host=event.host, kind=event.kind, ranks=name_ranks(ranks) if ranks else "a rank"
+        host=event.host,
+        kind=event.kind,
+        ranks=name_ranks(ranks) if ranks else "a rank",
+        ended=_ENDED.get(event.kind, "was killed by a signal"),
     )
     return Claim(
         rule=rule,
@@ -82,7 +98,8 @@ def record_claim(case: Case, rule: str, event: Event, links: list[Link]) -> Clai
         links=[Link("record", event.host, event.text, (event.id,)), *links],
         ends=ends,
         lasted_s=0.0 if cause == "lost" else inf,  # nothing says when the host went down
-        sound_hardware=cause in ("killed", "exception"),
+        trouble=_TROUBLE[cause],
+        failure=failure_of(facts, event),
     )
 
 
@@ -102,7 +119,8 @@ def _not_victims(case: Case, event: Event) -> list[int]:
             ends.append(rank)
         elif not position.noticed and position.state != "failed":
             node = case.graph.node_of[rank]
-            blocked = position.pending and position.still_s >= facts.timing.settle_s
+            settled_s = facts.timing.settled_after_s(position.usual_s)
+            blocked = position.pending and position.still_s >= settled_s
             if not blocked or (node is not None and not node.blockers):
                 ends.append(rank)
     return ends
@@ -111,6 +129,7 @@ def _not_victims(case: Case, event: Event) -> list[int]:
 def _untried_claim(event: Event, ranks: list[int]) -> Claim:
     return Claim(
         rule="untried_exception",
+        trouble="raised",
         outcome="unattributed",
         summary=f"{name_ranks(ranks)} on {event.host} raised an error at a point "
         "that no twin has reached",
@@ -123,6 +142,7 @@ def job_wide_claim(case: Case, event: Event, ranks: list[int]) -> Claim:
     hosts = case.facts.hosts(ranks)
     return Claim(
         rule="shared_exception",
+        trouble="raised",
         outcome="unattributed",
         summary=f"{len(ranks):,} ranks on {len(hosts):,} hosts failed with the same error",
         links=[Link("record", event.host, event.text, (event.id,))],

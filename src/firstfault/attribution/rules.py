@@ -1,24 +1,36 @@
 """The rules, in order, and the verdict that they add up to.
 
 A verdict is a pure function of its bundle: no clock, no randomness, no arrival order. A change
-that alters any verdict's bytes needs a new RULES_VERSION, and the old rules kept for replay.
+that alters any verdict's bytes needs a new RULES_VERSION. An older bundle is judged by today's.
 """
 
-from firstfault.attribution import chain, collectives, network, postmortem, records, stalls
+from firstfault.attribution import (
+    chain,
+    collectives,
+    network,
+    postmortem,
+    records,
+    recurrence,
+    stalls,
+    unseen,
+)
 from firstfault.attribution.bundle import RULES_VERSION, Bundle
 from firstfault.attribution.case import Case, Claim, Rule
 from firstfault.attribution.verdict import Verdict
 
 RULES: tuple[Rule, ...] = (
+    recurrence.job_error,
     records.fatal_record,
     records.own_exception,
     stalls.port_down,
     stalls.ended_outage,
     network.silent_host,
     stalls.hang,
-    stalls.unseen_hang,
+    unseen.unanswered_check,
     collectives.mismatch,
     network.failed_probes,
+    network.recovering_paths,
+    unseen.unseen_root,
     collectives.missing_reports,
     collectives.stuck_in_operation,
     stalls.stuck_loading,
@@ -36,7 +48,7 @@ def attribute(bundle: Bundle) -> Verdict | None:
 
 
 def examine(bundle: Bundle) -> Case:
-    if bundle.rules_version != RULES_VERSION:
+    if bundle.rules_version > RULES_VERSION:
         raise ValueError(
             f"it was decided by rules version {bundle.rules_version}, "
             f"and this release has version {RULES_VERSION}"
@@ -64,7 +76,7 @@ def conclude(case: Case) -> Verdict | None:
         findings=tuple(chain.finding(case, claim) for claim in claims),
         cleared=chain.cleared(case),
         rules_version=RULES_VERSION,
-        refines=bundle.refines,
+        refines=next((claim.refines for claim in claims if claim.refines), bundle.refines),
     )
 
 

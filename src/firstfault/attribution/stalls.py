@@ -1,7 +1,15 @@
 """Rules for waiting that ends at one host: it hangs, is cut off, or was."""
 
+from msgspec.structs import replace
+
 from firstfault.attribution.case import Case, Claim, Lead, name_hosts, name_op, name_ranks
-from firstfault.attribution.twins import compare_with_twins, trained_past, view_has_settled
+from firstfault.attribution.facts import STOPPED
+from firstfault.attribution.twins import (
+    compare_with_twins,
+    has_stopped,
+    shared_pause_s,
+    view_has_settled,
+)
 from firstfault.attribution.verdict import Link
 from firstfault.evidence.positions import Position
 
@@ -16,8 +24,9 @@ def port_down(case: Case) -> None:
         down_s = snapshot.port_down_s
         if down_s is None or host in case.blamed or not facts.is_running(host):
             continue
-        stuck = facts.is_healing(host) or any(map(facts.held, facts.positions_on(host)))
-        if not stuck:
+        # A host that only computes for long is not held up by a port.
+        waits = any(case.graph.node_of[rank] for rank in facts.ranks_on(host))
+        if not (waits or facts.is_healing(host)):
             continue
         if not facts.past_limit(down_s):
             case.leads.append(Lead((host,), "its training port is down", local=True))
@@ -28,6 +37,7 @@ def port_down(case: Case) -> None:
         case.claim(
             Claim(
                 rule="port_down",
+                trouble="absent",
                 summary=f"{host}'s training port went down and stayed down",
                 hosts=(host,),
                 links=[*links, Link("absence", host, text, facts.cite(host))],
@@ -58,6 +68,7 @@ def ended_outage(case: Case) -> None:
             case.claim(
                 Claim(
                     rule="ended_outage",
+                    trouble="stuck" if outage.kind == "hang" else "lost",
                     summary=f"{text}, longer than the job's time-out",
                     hosts=(host,),
                     links=[Link("record", host, text, facts.cite(host))],
@@ -69,38 +80,6 @@ def hang(case: Case) -> None:
     """A rank that waits on nobody, where a twin got through, is hung."""
     if not case.graph.is_winding_down():
         _judge_idle(case, [position for position in case.graph.idle if not _loads(case, position)])
-
-
-def unseen_hang(case: Case) -> None:
-    """With its agent dead, a hung rank still shows: it leaves a peer's check unanswered."""
-    facts = case.facts
-    for waiter, rank in case.graph.checks():
-        asker, host = facts.host(waiter.rank), facts.host(rank)
-        probe = facts.probes.get(host, {}).get(asker)
-        # A refusal shows that the host is up, and that the path to it is sound.
-        if not probe or probe.result != "refused" or not facts.past_limit(probe.for_s):
-            continue
-        unseen = host in facts.silences and host not in facts.snapshots
-        if not (unseen and facts.overdue(waiter)) or host in case.blamed or host in facts.faulted:
-            continue
-        if twin_links := trained_past(case, rank, waiter.step + 1):
-            text = f"rank {rank} has not answered rank {waiter.rank} for {probe.for_s:.1f} s, "
-            text += f"though {asker} reaches its host"
-            case.claim(
-                Claim(
-                    rule="hang",
-                    summary=f"rank {rank} on {host} stopped responding, and its agent is down",
-                    hosts=(host,),
-                    ranks=(rank,),
-                    links=[
-                        Link("probe", asker, text, facts.cite(asker), on_host=host),
-                        *twin_links,
-                    ],
-                    ends=(rank,),
-                    lasted_s=waiter.still_s,
-                    may_resume=facts.may_resume([waiter]),
-                )
-            )
 
 
 def stuck_loading(case: Case) -> None:
@@ -142,18 +121,32 @@ def _judge_idle(case: Case, ranks: list[Position]) -> None:
                 alike.append(first)
             else:
                 case.leads.append(Lead((host,), f"rank {first.rank} is still; its twins may be"))
+        elif _left_for_good(case, first):
+            case.claim(_hung(case, host, [first], twins.links))
         elif _hung_for_limit(case, first) and (twins.settled or left_behind or not twins.ahead):
-            case.claim(_hung(case, host, [p for p in idle if facts.overdue(p)], twins.links))
+            hung = [position for position in idle if position is first or facts.overdue(position)]
+            case.claim(_hung(case, host, hung, twins.links))
         else:
-            case.leads.append(Lead((host,), f"rank {first.rank} waits on nobody", local=True))
+            case.want_ages.add(host)
+            because = f"rank {first.rank} waits on nobody"
+            case.leads.append(Lead((host,), because, left_behind or has_stopped(case, first)))
     if alike:
         _stuck_alike(case, alike, crowd)
+
+
+def _left_for_good(case: Case, idle: Position) -> bool:
+    """Whether it exited with status 0, and a rank has failed for want of it."""
+    failed = (waiter.state == "failed" for waiter in case.graph.waiters_on(idle.rank))
+    return idle.state == "finished" and any(failed)
 
 
 def _hung_for_limit(case: Case, idle: Position) -> bool:
     """Whether it is overdue by a report that is current, and by no delay that others shared."""
     facts, host = case.facts, case.facts.host(idle.rank)
-    if not facts.overdue(idle):
+    timeout_s = min(map(facts.timeout_s, case.graph.waiters_on(idle.rank)), default=0.0)
+    beyond_usual_s = shared_pause_s(case, idle) - max(idle.usual_s, facts.timing.step_s)
+    own_s = idle.still_s - idle.allowed_s - max(0.0, beyond_usual_s)
+    if own_s < facts.timing.overdue_after_s(idle.usual_s, timeout_s) and not facts.bundle.final:
         return False
     if facts.snapshots[host].view < facts.view.regroup and not view_has_settled(case, idle.rank):
         return False
@@ -199,16 +192,32 @@ def _hung(case: Case, host: str, hung: list[Position], twin_links: list[Link]) -
         links=[Link("absence", host, text, facts.cite(host), first.rank, missed), *twin_links],
         ends=ranks,
         lasted_s=first.still_s,
-        sound_hardware=exited,
-        may_resume=facts.may_resume(hung),
+        trouble="crashed" if exited else "stuck",
+        may_resume=not exited and _may_resume(case, hung),
     )
+
+
+def _may_resume(case: Case, idle: list[Position]) -> bool:
+    """A time-out runs for those who wait. With nobody waiting, an unchanged script has none."""
+    facts = case.facts
+    if facts.job.elastic and case.graph.blocking_view.isdisjoint(each.rank for each in idle):
+        return facts.may_resume(idle)
+    return not case.timed_out and all(each.state not in STOPPED for each in idle)
 
 
 def _stuck_alike(case: Case, stuck: list[Position], crowd: int) -> None:
     facts = case.facts
     hosts = facts.hosts(position.rank for position in stuck)
-    overdue = [p for p in stuck if facts.overdue(p) and p.state not in ("terminated", "finished")]
+    waited_s = [facts.timeout_s(w) for node in case.graph.nodes for w in node.unordered]
+    timeout_s = min(waited_s, default=0.0)
+    overdue = [
+        p
+        for p in stuck
+        if p.state not in ("terminated", "finished")
+        and facts.overdue(replace(p, timeout_s=timeout_s))
+    ]
     if not overdue or not case.unexplained:
+        case.want_ages.update(hosts[:1])
         case.leads.append(Lead((), f"ranks on {name_hosts(hosts)} are still, as their twins are"))
         return
     first, host = overdue[0], facts.host(overdue[0].rank)
@@ -226,7 +235,8 @@ def _stuck_alike(case: Case, stuck: list[Position], crowd: int) -> None:
             summary=f"ranks on {len(hosts):,} hosts stopped at the same point, with no error",
             ranks=tuple(position.rank for position in stuck) if listed else (),
             links=[Link("absence", host, text, facts.cite(host), first.rank)],
-            may_resume=facts.may_resume(overdue),
+            trouble="healing" if healing_only else "stalled",
+            may_resume=_may_resume(case, overdue),
             check="No host stands out. Check what they share: storage, the data loader, the code.",
         )
     )

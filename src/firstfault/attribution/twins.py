@@ -72,6 +72,30 @@ def compare_with_twins(
     return Twins(False, mostly_alike, True, all_blocked=True, held_by_it=held_by_it, as_far=as_far)
 
 
+def shared_pause_s(case: Case, position: Position) -> float:
+    """The longest that any twin is known to have paused at the point where this rank is."""
+    facts, point = case.facts, (position.step, position.enqueued)
+    topology = facts.topology
+    twins = topology.data_group(position.rank)
+    controls = twins if len(twins) > 1 else topology.ranks_of(topology.replica(position.rank))
+    return max(
+        (
+            pause.lasted_s
+            for rank in controls
+            if rank != position.rank and (theirs := facts.positions[rank])
+            for pause in theirs.pauses
+            if (pause.step, pause.enqueued) == point
+        ),
+        default=0.0,
+    )
+
+
+def has_stopped(case: Case, position: Position) -> bool:
+    """Whether it has been still for well over what its own history and its twins needed."""
+    needed_s = max(position.usual_s, shared_pause_s(case, position))
+    return position.still_s - position.allowed_s >= case.facts.timing.stopped_after_s(needed_s)
+
+
 def trained_past(case: Case, rank: int, step: int) -> list[Link]:
     """A link to a twin that has applied a later step, if one is known to have."""
     facts = case.facts

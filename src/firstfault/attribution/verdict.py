@@ -9,6 +9,35 @@ from firstfault.evidence.positions import Op
 
 Outcome = Literal["attributed", "ambiguous", "unattributed"]
 
+# What kind of trouble a finding is. Recovery goes by this, and never by the name of a rule.
+Trouble = Literal[
+    "broken",  # a fatal hardware record
+    "crashed",  # a process ended, on hardware that may be sound
+    "lost",  # a host was away, and is back, but the job did not survive that
+    "absent",  # a host is silent or unplugged, and may come back
+    "cut",  # so may the path between two hosts
+    "stuck",  # a live rank does not move
+    "stalled",  # the job does not move, and no host stands out
+    "raised",  # an error that may be the job's own
+    "recurring",  # an error that has followed the job from one host to another
+    "healing",  # a replica does not get its state
+    "passed",  # ranks gave up, and whatever delayed them is over
+]
+
+
+class Failure(Struct, frozen=True):
+    """How and where a process failed, so that the same failure can be known again."""
+
+    host: str
+    rank: int
+    signature: str
+    step: int
+    enqueued: int
+    view: int
+    healing: bool  # it had yet to join the others
+    repeats: int = 0  # how often in a row it has come back with no progress between
+    followed_rank: bool = False  # it came back in the same rank, and not at the same step
+
 
 class Link(Struct, frozen=True, omit_defaults=True):
     """One line of an evidence chain."""
@@ -41,6 +70,8 @@ class Finding(Struct, frozen=True):
     symptoms: dict[str, int] = {}  # by kind, among the bundle's events
     explains: tuple[str, ...] = ()  # the ids of those events
     check: str = ""  # unless attributed: what is missing, and what to look at
+    trouble: Trouble | None = None  # None only as rules version 1 wrote it
+    failure: Failure | None = None
 
 
 class Cleared(Struct, frozen=True):

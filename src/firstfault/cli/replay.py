@@ -3,11 +3,12 @@
 from pathlib import Path
 
 import click
+import msgspec
 
 from firstfault.attribution import bundle as bundles
 from firstfault.attribution.rules import attribute
-from firstfault.attribution.verdict import to_json
-from firstfault.cli.render import verdict_lines
+from firstfault.attribution.verdict import Verdict, to_json
+from firstfault.cli.render import headline, verdict_lines
 
 
 @click.command()
@@ -16,13 +17,17 @@ from firstfault.cli.render import verdict_lines
 def replay(bundle: Path, as_json: bool) -> None:
     """Recompute the verdict of BUNDLE, an exported folder or the bundle file in it.
 
-    If the folder holds the recorded verdict.json, the two must match byte for byte.
+    If the folder holds the recorded verdict.json, the two must match byte for byte. A bundle from
+    other rules than this release's is judged by this release's, and both verdicts are shown.
     """
     file = bundle / bundles.FILE_NAME if bundle.is_dir() else bundle
     recorded = file.with_name("verdict.json")
     try:
         expected = recorded.read_bytes() if recorded.exists() else None
-        verdict = attribute(bundles.decode(file.read_bytes()))
+        evidence = bundles.decode(file.read_bytes())
+        verdict = attribute(evidence)
+        if older := evidence.rules_version != bundles.RULES_VERSION:
+            _show_stored(evidence.rules_version, expected)
     except (OSError, ValueError) as error:
         raise click.ClickException(f"cannot replay {file}: {error}") from error
     except LookupError as error:
@@ -33,5 +38,15 @@ def replay(bundle: Path, as_json: bool) -> None:
         click.echo(to_json(verdict), nl=False)
     else:
         click.echo("\n".join(verdict_lines(verdict)))
-    if expected not in (None, to_json(verdict)):
+    if not older and expected not in (None, to_json(verdict)):
         raise click.ClickException(f"this verdict differs from the one recorded in {recorded}")
+
+
+def _show_stored(version: int, stored: bytes | None) -> None:
+    lines = [
+        f"The rule version differs: this bundle was decided by version {version}, "
+        f"and is replayed by version {bundles.RULES_VERSION}."
+    ]
+    if stored is not None:
+        lines.append(f"Stored verdict: {headline(msgspec.json.decode(stored, type=Verdict))}")
+    click.echo("\n".join(lines), err=True)

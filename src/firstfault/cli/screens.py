@@ -10,7 +10,9 @@ from firstfault.cli import render
 from firstfault.cli.connect import stamp, table
 from firstfault.cli.render import clip, inert
 
-_COLOURS = {"training": "green", "stalled": "red", "degraded": "yellow"}
+_COLOURS = {"training": "green", "degraded": "yellow"} | dict.fromkeys(
+    ("stalled", "unheard", "held"), "red"
+)
 MAX_STORM_KINDS = 4
 
 
@@ -20,7 +22,7 @@ def status(found: Status) -> list[str]:
     lines += [click.style(f"ACT NOW: {inert(one)}", fg="red", bold=True) for one in found.attention]
     if not found.coordinator:
         lines.append("This is the last state in a data directory, not a live view.")
-    elif not found.attention:
+    elif not found.attention and found.condition not in ("stalled", "unheard"):
         lines.append("Nothing needs you now.")
     facts = [*_job_facts(found), *_trouble_facts(found)]
     if quorum := found.quorum:
@@ -59,13 +61,16 @@ def _trouble_facts(found: Status) -> Iterable[tuple[str, str]]:
     if last := found.last_incident:
         yield "Incident", f"{last.number} at {stamp(last.wall_ns)}, {last.status}: {last.summary}"
         yield "", f"{last.action} (see `firstfault explain {last.number}`)"
+        if last.closing:
+            yield "", f"closed as {last.closing}"
 
 
 def incidents(rows: Iterable[IncidentRow]) -> list[str]:
     return table(
-        ["#", "TIME", "OUTCOME", "HOSTS", "STATUS", "SUMMARY AND ACTION"],
+        ["#", "TIME", "OUTCOME", "HOSTS", "STATUS", "CLOSED", "SUMMARY AND ACTION"],
         [
             (r.number, stamp(r.wall_ns), r.outcome, clip(render.hosts(r.hosts), 30), r.status,
+             "cleared" if r.cleared_by else r.closed or "-",
              f"{clip(r.summary, 100)} -> {clip(r.action, 100)}")
             for r in rows
         ],
@@ -77,6 +82,8 @@ def incident(found: IncidentDetail, *, full: bool) -> list[str]:
     lines = [f"Incident {row.number} at {stamp(row.wall_ns)}: {row.status}"]
     lines += render.verdict_lines(found.verdict, full=full)
     facts = [f"Action: {row.action}"]
+    if row.closing:
+        facts.append(f"  closed   {row.closing}")
     if (plan := found.plan or found.would_plan) and plan.reason != row.summary:
         facts.append(f"  because  {plan.reason}")
     if steps := found.milestones[1:]:

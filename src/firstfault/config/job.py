@@ -45,6 +45,7 @@ class PolicyTable(Table):
     sit_out: bool = _JOB.policy.sit_out
     observe_only: bool = _JOB.policy.observe_only
     max_strikes: Count = _JOB.policy.max_strikes
+    strike_age_s: Annotated[float, Field(gt=0, le=100 * MAX_SECONDS)] = _JOB.policy.strike_age_s
     max_full_restarts: Annotated[int, Field(ge=0, le=1000)] = _JOB.policy.max_full_restarts
     max_restarts: Annotated[int, Field(ge=0)] | None = _JOB.policy.max_restarts
     join_timeout_s: Seconds = _JOB.policy.join_timeout_s

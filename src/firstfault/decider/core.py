@@ -5,13 +5,15 @@ after the latest chosen slot, so a proposer that loses a slot decides afresh.
 """
 
 from collections import deque
+from functools import partial
 from math import inf
 
 from msgspec.structs import replace
 
-from firstfault.attribution.bundle import Bundle
+from firstfault.attribution.bundle import Bundle, Silence
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import examine
+from firstfault.decider import returns
 from firstfault.decider.docket import Docket
 from firstfault.decider.incidents import Incidents
 from firstfault.decider.inquiry import FEW_HOSTS, PRIME_SUSPECTS, REPORT_EVERY_S, Inquiry
@@ -75,6 +77,7 @@ class Decider:
         if beat.ledger not in (0, state.ledger):  # its generations and steps are another job's
             beat = replace(beat, duties=(), checkpoint=None)
         previous = self._roster.hear(host, beat, state.view.lineage, now_s)
+        self._roster.motion.hear(beat, state.view, now_s)
         if previous is None or beat.reported != previous.reported or beat.reported == 0:
             self._docket.check_watermark(host, now_s)
         if previous is None or (
@@ -83,6 +86,9 @@ class Decider:
             if not {"finished", "terminated"}.isdisjoint(_phases(beat)):
                 self._upkeep.exited.add(host)
             self._think_by(now_s + GATHER_S)
+        if beat.refusal and self._runs_this_generation(beat):
+            self._upkeep.refusal = beat.refusal
+            self._think_by(now_s)
         if beat.spare and host not in state.known:
             self._upkeep.volunteers[host] = None
         if self._stopwatch.running:
@@ -124,11 +130,12 @@ class Decider:
         state.apply(entry)
         self._requests.pop(entry.request_id, None)
         if state.view.lineage != before.lineage or isinstance(entry.record, records.Begin):
-            roster.begin_lineage(state.job.timing)
+            roster.begin_lineage(state.job.timing, now.mono_s)
             self._upkeep.exited.clear()
-            self._incidents.forget_steps()
-        if state.view.regroup != before.regroup:
-            self._docket.on_regroup()
+            self._upkeep.refusal = ""
+            self._incidents.regrouped_at_step = None
+        if state.view is not before:
+            self._docket.on_new_view()
         match entry.record:
             case records.Begin() | records.AddSpares():
                 roster.expect(state.known, now.mono_s)
@@ -174,7 +181,7 @@ class Decider:
             return
         if len(self._requests) + len(self._refusals) >= MAX_REQUESTS:
             raise Refused(f"{MAX_REQUESTS} requests are already waiting")
-        self._resolve(request, now.mono_s)
+        self._resolve(request, now)
         self._requests[request_id] = request, actor
         self._think_by(now.mono_s)
 
@@ -191,18 +198,25 @@ class Decider:
 
     def live(self, now: Now) -> Live:
         roster, leads = self._roster, self._case.leads if self._case else []
+        troubles = roster.checkpoint_troubles
         return Live(
             slot=self.state.slot,
             step=roster.step,
             waiting_for=self._incidents.waiting_for or self._upkeep.waiting_for,
             suspects=tuple(Suspect(lead.hosts, lead.because) for lead in leads if lead.hosts),
             stalled=tuple(self._docket.stalled),
-            unheard_s=roster.unheard_s(now.mono_s),
-            ready_spares=tuple(roster.supply(self.state, now.mono_s).spares),
+            unheard_s=roster.overdue_s(now.mono_s),
+            moving=roster.is_moving(now.mono_s),
+            blocked=self._incidents.blocked if self.state.running else None,
+            checkpoint_trouble=next((troubles[h] for h in troubles if h in self.state.places), ""),
+            ready_spares=tuple(roster.supply(self.state, now).spares),
             phases=dict(roster.phases),
             refused=self._docket.refused + roster.refused,
             spent_s=self._stopwatch.spent_s,
         )
+
+    def _runs_this_generation(self, beat: Heartbeat) -> bool:
+        return any(d.generation == self.state.view.generation(d.replica) for d in beat.duties)
 
     def _is_prime_suspect(self, host: str) -> bool:
         return len(self._suspected) <= PRIME_SUSPECTS and host in self._suspected
@@ -222,7 +236,9 @@ class Decider:
         }
         case = self._case = self._examine(unheard_s, now_s)
         self._suspected = {host for lead in case.leads for host in lead.hosts} if case else set()
-        effects: Effects = [*self._inquiry.ask(case, self._unseen(case, unheard_s, now_s), now_s)]
+        unseen = self._unseen(case, unheard_s, now_s)
+        returning = returns.candidates(state, roster, now_s)
+        effects: Effects = [*self._inquiry.ask(case, unseen, returning, now_s)]
         if unheard_s and now_s - self._told_peers_at_s >= roster.timing.heartbeat_s / 2:
             effects.append(Broadcast(self._peers, Unheard(unheard_s)))
             self._told_peers_at_s = now_s
@@ -264,8 +280,9 @@ class Decider:
         state, roster, docket = self.state, self._roster, self._docket
         # With many reports on their way, the backlog may hold the one that explains the stall.
         behind = len(docket.lagging_since_s.keys() - unheard_s.keys()) > MANY_HOSTS
+        stuck = docket.stalled and not behind and not roster.is_moving(now_s)
         stalled_s = self._stall.age_s(
-            (state.view.regroup, roster.step) if docket.stalled and not behind else None,
+            (state.view.regroup, roster.motion.moving_at_s) if stuck else None,
             (len(unheard_s), now_s if docket.lagging_since_s else 0.0),
             now_s,
         )
@@ -280,24 +297,34 @@ class Decider:
             job=state.job,
             views=tuple(state.views),
             events=tuple(events),
-            silences=roster.silences(unheard_s, now_s),
+            silences=tuple(self._with_service(s, now_s) for s in roster.silences(unheard_s, now_s)),
             stalled_s=min(stalled_s, now_s - roster.listening_since_s),
             loudest=(loudest, errors) if errors else None,
             pinned=tuple(dict.fromkeys(state.sitting.values())),
             ruled=self._incidents.ruled(),
+            precedents=self._incidents.precedents(events),
             refines=next((a.incident for a in suspects if a and a.standing == "suspect"), None),
         )
         return examine(bundle)
 
+    def _with_service(self, silence: Silence, now_s: float) -> Silence:
+        state, job = self.state, self.state.job
+        replicas = state.replicas_on([silence.host])
+        needed = any(state.view.trains(r) and r not in state.unproven for r in replicas)
+        went_on = self._roster.motion.went_on_after(now_s - silence.for_s, job.timing, job.elastic)
+        return replace(silence, served=needed and went_on)
+
     def _next_entry(self, case: Case | None, now: Now) -> Entry | None:
         now_s = now.mono_s
-        record = self._incidents.next_record(case, now_s) if self.state.running else None
+        record = None
+        if self.state.running:  # what a finished job's processes do as they exit is no fault
+            record = self._upkeep.end(now_s) or self._incidents.next_record(case, now)
         if case and isinstance(record, records.Ruling):
             spent_s = self._stopwatch.until_decided(case, record.verdict, now_s)
             record = replace(record, spent_s=spent_s)
         for request_id, (request, actor) in list(self._requests.items()) if not record else ():
             try:
-                asked = self._resolve(request, now_s)
+                asked = self._with_closings(self._resolve(request, now), now)
                 return Entry(
                     record=asked, by=self.name, wall_ns=0, actor=actor, request_id=request_id
                 )
@@ -305,12 +332,19 @@ class Decider:
                 self._refusals[request_id] = refusal
                 del self._requests[request_id]
         claimed = {host for claim in case.claims for host in claim.hosts} if case else set()
-        record = record or self._upkeep.next_record(self._suspected | claimed, now_s)
-        return Entry(record=record, by=self.name, wall_ns=0) if record else None
+        record = record or self._upkeep.next_record(self._suspected | claimed, now)
+        if record is None:
+            return None
+        return Entry(record=self._with_closings(record, now), by=self.name, wall_ns=0)
 
-    def _resolve(self, request: Request, now_s: float) -> Record:
-        due = self._incidents.due(self._case)
-        return resolve(request, self.state, self._roster, self._upkeep, due, now_s)
+    def _resolve(self, request: Request, now: Now) -> Record:
+        planner = partial(self._incidents.planner, self._case, now)
+        return resolve(request, self.state, self._roster, self._upkeep, planner, now.mono_s)
+
+    def _with_closings(self, record: Record, now: Now) -> Record:
+        if not isinstance(record, records.End):
+            return record
+        return replace(record, closings=self._incidents.last_closings(self._case, now))
 
 
 def _phases(beat: Heartbeat) -> list[str]:

@@ -6,7 +6,7 @@ late report must read as missing, never as a host that still holds still.
 
 from itertools import combinations, islice
 
-from firstfault.attribution.facts import STOPPED, is_live_fault, lone_donor
+from firstfault.attribution.facts import is_held, is_live_fault, lone_donor
 from firstfault.decider.roster import Roster
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import SYMPTOM_ROLES, Event
@@ -78,16 +78,16 @@ class Docket:
             self.lagging_since_s.pop(host, None)
         elif host in self.lagging_since_s:
             self.lagging_since_s[host] = now_s  # behind, but its reports do arrive
-        settle_s = roster.timing.settle_s
+        timing = roster.timing
         relayed = [each.snapshot for each in event.relayed if each.snapshot]
         stalled = any(
-            position.state in STOPPED or position.still_s >= settle_s + position.allowed_s
+            is_held(position, timing)
             for each in (snapshot, *relayed)
             if each.view >= self._state.view.regroup
             for position in each.positions
         )
         failing = any(probe.result == "silent" for probe in snapshot.probes)
-        _mark(self.stalled, host, stalled)
+        _mark(self.stalled, host, stalled and self._has_a_part(host))
         _mark(self.cut_off, host, failing or snapshot.port_down_s is not None)
         for probe in snapshot.probes:
             roster.hear_of(probe, now_s)
@@ -120,11 +120,16 @@ class Docket:
         latest = self._latest.get(host)
         return bool(latest and latest.snapshot and latest.snapshot.port_down_s is not None)
 
-    def on_regroup(self) -> None:
+    def on_new_view(self) -> None:
         regroup = self._state.view.regroup
         for host in list(self.stalled):
             snapshot = self._latest[host].snapshot
-            _mark(self.stalled, host, snapshot is not None and snapshot.view >= regroup)
+            current = snapshot is not None and snapshot.view >= regroup
+            _mark(self.stalled, host, current and self._has_a_part(host))
+
+    def _has_a_part(self, host: str) -> bool:
+        """A host that has left the job holds nobody up, though its last report may say so."""
+        return host in self._state.places or host not in self._state.aside
 
     def events(self, now_s: float) -> list[Event]:
         beats = self._roster.beats
@@ -198,9 +203,8 @@ class Docket:
         if host not in state.known:
             return False
         if event.fault and event.fault.cause == "device":
-            aside = state.aside.get(host)
-            quarantined = aside is not None and aside.standing == "quarantined"
-            return not quarantined and event.slot >= state.released.get(host, 0)
+            handled = state.standings.is_condemned(host)
+            return not handled and event.slot >= state.released.get(host, 0)
         return is_live_fault(event, state.topology, state.view, state.places.get(host))
 
 

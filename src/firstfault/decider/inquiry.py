@@ -24,29 +24,38 @@ class Inquiry:
         self._state, self._docket = state, docket
         self._asked: dict[str, tuple[Ask, float]] = {}
 
-    def ask(self, case: Case | None, unseen: list[str], now_s: float) -> list[Send]:
-        """`unseen` hosts run ranks, and their own reports are not getting here."""
+    def ask(
+        self, case: Case | None, unseen: list[str], returning: list[str], now_s: float
+    ) -> list[Send]:
+        """`unseen` hosts run ranks, and their own reports are not getting here.
+
+        `returning` hosts were away, and need only answer a probe to be back in the pool.
+        """
         relay = self._assign(unseen[:MAX_TARGETS], (), now_s)
-        probe: dict[str, set[str]] = {}
+        tested = [*returning[:MAX_TARGETS], *sorted(case.want_witnesses if case else ())]
+        probe = self._assign(tested, set(tested), now_s)
+        refresh: Collection[str] = ()
         report: Collection[str] = ()
         watch: Collection[str] = ()
         if case:
-            probe = self._assign(sorted(case.want_witnesses), case.want_witnesses, now_s)
+            refresh = case.want_ages if len(case.want_ages) <= FEW_HOSTS else ()
             for prober, targets in case.want_probe.items():
                 probe.setdefault(prober, set()).update(targets)
             report, watch = case.want_report, self._worth_watching(case)
         settle_s = self._state.job.timing.settle_s
         report_every_s = REPORT_EVERY_S if len(report) <= FEW_HOSTS else settle_s
         sends, asked = [], {}
-        for host in sorted({*relay, *probe, *report, *watch} - {""}):
+        for host in sorted({*relay, *probe, *report, *watch, *refresh} - {""}):
             ask = Ask(
                 tuple(sorted(probe.get(host, ()))),
                 tuple(sorted(relay.get(host, ()))),
                 host in report,
                 host in watch,
+                host in refresh,
             )
             last, at_s = self._asked.get(host, (None, now_s))
-            if ask != last or now_s - at_s >= (report_every_s if ask.report else settle_s / 2):
+            every_s = report_every_s if ask.report else settle_s / (4 if ask.refresh else 2)
+            if ask != last or now_s - at_s >= every_s:
                 sends.append(Send(host, ask))
                 at_s = now_s
             asked[host] = ask, at_s

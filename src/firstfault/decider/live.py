@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from firstfault.recovery.planner import Hold
+
 
 class Suspect(Struct, frozen=True):
     """Where waiting ends at the moment. Nobody is blamed yet."""
@@ -17,6 +19,9 @@ class Live(Struct, frozen=True, kw_only=True):
     suspects: tuple[Suspect, ...]
     stalled: tuple[str, ...]  # hosts with a rank that holds still
     unheard_s: dict[str, float]  # hosts whose heartbeats are overdue here
+    moving: bool  # a rank of the view moves, or is within its usual or declared stillness
+    blocked: Hold | None = None  # why a plan that is due cannot be made
+    checkpoint_trouble: str = ""
     ready_spares: tuple[str, ...]
     phases: dict[str, str]  # host -> its least advanced phase, where that is not "training"
     refused: int  # acts of fenced ranks refused by ranks, agents and this coordinator

@@ -9,8 +9,9 @@ from firstfault.wire.messages import Heartbeat, Orders, PackedJob
 IN_FLIGHT_S = 0.1  # a heartbeat this soon after an announcement may have crossed it
 
 _NOT_FOR_AGENTS = (
-    records.Dismiss | records.Checkpointed | records.Pause | records.Resume | records.Note
-)
+    records.Dismiss | records.Close | records.Return | records.Checkpointed | records.Pause
+    | records.Resume | records.Note
+)  # fmt: skip
 
 
 class Dispatcher:

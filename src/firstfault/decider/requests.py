@@ -1,9 +1,10 @@
 """Checks an operator's request against the job's state, and turns it into a record."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import TypeVar
 
-from firstfault.attribution.verdict import Verdict
+from msgspec.structs import replace
+
 from firstfault.decider.roster import Roster
 from firstfault.decider.upkeep import Upkeep
 from firstfault.job.hostlist import brief
@@ -24,15 +25,17 @@ def resolve(
     state: JobState,
     roster: Roster,
     upkeep: Upkeep,
-    due: dict[int, Verdict],
+    planner: Callable[[], Planner],
     now_s: float,
 ) -> Record:
-    """`due` are the held verdicts that any new plan answers as well."""
+    """`planner` also answers the held verdicts that are due."""
     match request:
         case records.Begin():
             if state.running:
                 raise Refused("a job is running; run `firstfault stop` first")
-            return _unless_held(upkeep.begin(request.job, request.restore, now_s))
+            return replace(
+                _unless_held(upkeep.begin(request.job, request.restore, now_s)), fresh=request.fresh
+            )
         case records.AddSpares():
             _require_job(state, running=False)
             _refuse("the job already has", (h for h in request.hosts if h in state.known))
@@ -49,19 +52,19 @@ def resolve(
             if not state.running:
                 return records.Evict(request.hosts, request.reason)
             reason = request.reason or "planned maintenance"
-            plan = _planner(state, roster, due, now_s).for_eviction(request.hosts, reason)
+            plan = _acting(state, planner).for_eviction(request.hosts, reason)
             return records.Evict(request.hosts, reason, _unless_held(plan))
         case records.FullRestart():
-            plan = _planner(state, roster, due, now_s).for_operator(request.reason)
+            plan = _acting(state, planner).for_operator(request.reason)
             return records.Replan(_unless_held(plan))
     return request
 
 
-def _planner(state: JobState, roster: Roster, due: dict[int, Verdict], now_s: float) -> Planner:
+def _acting(state: JobState, planner: Callable[[], Planner]) -> Planner:
     _require_job(state)
     if state.job.policy.observe_only:
         raise Refused("the job is in observe-only mode, so no plan is carried out")
-    return Planner(state, roster.supply(state, now_s), due)
+    return planner()
 
 
 def _require_job(state: JobState, *, running: bool = True) -> None:
@@ -76,5 +79,5 @@ def _refuse(why: str, hosts: Iterable[str]) -> None:
 
 def _unless_held(result: _T | Hold) -> _T:
     if isinstance(result, Hold):
-        raise Refused(result.reason)
+        raise Refused(str(result))
     return result

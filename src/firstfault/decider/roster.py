@@ -8,6 +8,8 @@ from collections.abc import Iterable
 from math import inf
 
 from firstfault.attribution.bundle import Silence
+from firstfault.decider.motion import Motion
+from firstfault.effects import Now
 from firstfault.evidence.positions import Probe
 from firstfault.job.spec import Timing
 from firstfault.job.view import Checkpoint
@@ -29,6 +31,9 @@ class Roster:
         self.step = 0  # the highest reported in this lineage
         self.checkpoint: Checkpoint | None = None
         self.listening_since_s = now_s
+        self.motion = Motion()
+        self.checkpoint_troubles: dict[str, str] = {}  # by host
+        self._answered_at_s: dict[str, float] = {}  # a probe, while it has failed none since
         self._name, self._majority = name, coordinators // 2 + 1
         self._heard_at_s: dict[str, float] = {}  # longest silent first
         self._heard_any_at_s = now_s
@@ -39,8 +44,9 @@ class Roster:
         self.timing, self.patience_s = timing, MISSED_BEATS * timing.heartbeat_s
         self.fresh_s = timing.settle_s - timing.heartbeat_s / 2  # a heartbeat vouches this long
 
-    def begin_lineage(self, timing: Timing) -> None:
+    def begin_lineage(self, timing: Timing, now_s: float) -> None:
         self.set_timing(timing)
+        self.motion.begin_lineage(now_s)
         self.step, self.checkpoint = 0, None
 
     def hear(self, host: str, beat: Heartbeat, lineage: int, now_s: float) -> Heartbeat | None:
@@ -70,6 +76,10 @@ class Roster:
                 self.step = duty.step
             if duty.phase != "training":
                 self.phases[host] = duty.phase
+        if beat.checkpoint_trouble:
+            self.checkpoint_troubles[host] = beat.checkpoint_trouble
+        elif self.checkpoint_troubles:
+            self.checkpoint_troubles.pop(host, None)
         found = beat.checkpoint
         if found and found.lineage == lineage and (not self.checkpoint or found > self.checkpoint):
             self.checkpoint = found
@@ -92,24 +102,42 @@ class Roster:
 
     def hear_of(self, probe: Probe, now_s: float) -> None:
         """A host that responds to probes is only cut off. Its silence starts when that ends."""
+        if probe.host in self.beats:
+            self._answered_at_s[probe.host] = now_s if probe.result == "answered" else -inf
         if probe.result != "silent":
             if probe.host in self._heard_at_s:
                 self._alive_until_s[probe.host] = inf
         elif self._alive_until_s.get(probe.host) == inf:
             self._alive_until_s[probe.host] = now_s - probe.for_s
 
+    def answers(self, host: str, now_s: float) -> bool:
+        """Whether it has just been reached on the training network."""
+        return now_s - self._answered_at_s.get(host, -inf) <= self.timing.settle_s
+
+    def is_moving(self, now_s: float) -> bool:
+        return now_s - self.motion.moving_at_s <= self.patience_s
+
+    def all_moved_at_s(self, host: str, now_s: float) -> float:
+        """By when every rank on the host had moved. Infinite if it is not heard, to tell."""
+        if self.silent_s(host, now_s) > self.patience_s:
+            return inf
+        still_s = max((duty.most_still_s for duty in self.beats[host].duties), default=0.0)
+        return self._heard_at_s[host] - still_s
+
     def silent_s(self, host: str, now_s: float) -> float:
         return now_s - self._heard_at_s[host] if host in self.beats else inf
 
     def unheard_s(self, now_s: float) -> dict[str, float]:
-        patience_s = self.patience_s
-        unheard: dict[str, float] = {}
-        if now_s - self._heard_any_at_s <= patience_s:
-            for host, heard_at_s in self._heard_at_s.items():
-                if now_s - heard_at_s <= patience_s:
-                    break
-                unheard[host] = now_s - heard_at_s
-        return unheard
+        """As evidence. A coordinator that hears nobody may itself be the one that is cut off."""
+        return self.overdue_s(now_s) if now_s - self._heard_any_at_s <= self.patience_s else {}
+
+    def overdue_s(self, now_s: float) -> dict[str, float]:
+        overdue: dict[str, float] = {}
+        for host, heard_at_s in self._heard_at_s.items():
+            if now_s - heard_at_s <= self.patience_s:
+                break
+            overdue[host] = now_s - heard_at_s
+        return overdue
 
     def silences(self, unheard_s: dict[str, float], now_s: float) -> tuple[Silence, ...]:
         peers = [
@@ -151,8 +179,10 @@ class Roster:
             and self.silent_s(host, now_s) <= self.timing.settle_s
         )
 
-    def supply(self, state: JobState, now_s: float) -> Supply:
+    def supply(self, state: JobState, now: Now) -> Supply:
+        now_s, standings = now.mono_s, state.standings
         ready = [host for host in state.pool() if self.is_ready_spare(host, state.job.code, now_s)]
         unheard, used = self.unheard_s(now_s), set(state.job.hosts)
-        ready.sort(key=lambda host: (host in unheard, host in used))
-        return Supply(ready, unheard, self.checkpoint or state.checkpoint)
+        returned, struck = standings.returned_at_ns, standings.strikes
+        ready.sort(key=lambda h: (h in unheard, h in returned, h in struck, h in used))
+        return Supply(ready, unheard, self.checkpoint or state.checkpoint, wall_ns=now.wall_ns)

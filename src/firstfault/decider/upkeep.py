@@ -3,7 +3,9 @@
 from collections import Counter
 from collections.abc import Collection
 
+from firstfault.decider import returns
 from firstfault.decider.roster import Roster
+from firstfault.effects import Now
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records
@@ -21,6 +23,7 @@ class Upkeep:
         self._state, self._roster, self._first_job = state, roster, job
         self.volunteers: dict[str, None] = {}  # unknown hosts that ask to be spares
         self.exited: set[str] = set()  # hosts that report a finished or terminated replica
+        self.refusal = ""  # a rank's reason why the job cannot be run at all
         self.checkpointed_at_s = -CHECKPOINT_EVERY_S
         self.waiting_for = ""
         self._missing = list(job.hosts) if job else []
@@ -28,22 +31,23 @@ class Upkeep:
         self._healing_since_s: dict[tuple[int, int], float] = {}  # by replica and view
         self._trained_since_s: float | None = None
 
-    def next_record(self, suspected: Collection[str], now_s: float) -> Record | None:
-        state = self._state
+    def next_record(self, suspected: Collection[str], now: Now) -> Record | None:
+        state, now_s = self._state, now.mono_s
         self.waiting_for = ""
         if not state.begun:
             return self._begin_first_job(now_s)
         if joining := tuple(host for host in self.volunteers if host not in state.known):
             return records.AddSpares(joining)
         self.volunteers.clear()
+        if returned := returns.next_record(state, self._roster, now_s):
+            return returned
         if not state.running:
             self.waiting_for = f"the job has {state.ended}; run `firstfault start` for another"
             return None
         return (
-            self._end(now_s)
-            or self._healed(now_s)
+            self._healed(now_s)
             or self._admit(suspected)
-            or self._replan(suspected, now_s)
+            or self._replan(suspected, now)
             or self._checkpoint(now_s)
         )
 
@@ -73,12 +77,15 @@ class Upkeep:
             return None
         return record
 
-    def _end(self, now_s: float) -> Record | None:
-        if not self.exited:
-            return None
+    def end(self, now_s: float) -> Record | None:
         state, roster = self._state, self._roster
+        if self.refusal:
+            return records.End("failed", roster.checkpoint, failure=self.refusal)
+        if not self.exited and not state.view.stopping:
+            return None
         phases: Counter[str] = Counter()
-        for replica in state.view.members(state.job):
+        # A replica that was admitted after the others' last vote never joins them.
+        for replica in state.holders_of_state():
             for host, phase in self._phases(replica).items():
                 gone = roster.silent_s(host, now_s) > roster.patience_s
                 phases[
@@ -88,6 +95,10 @@ class Upkeep:
             return records.End("terminated", roster.checkpoint)
         if phases["finished"] and phases["finished"] + phases["unheard"] == phases.total():
             return records.End("stopped" if state.view.stopping else "finished", roster.checkpoint)
+        # The last checkpoint is all that a stop is for, however the processes then exit.
+        saved = roster.checkpoint is not None and roster.checkpoint.step >= roster.step
+        if state.view.stopping and saved and phases.keys() <= {"finished", "down", "unheard"}:
+            return records.End("stopped", roster.checkpoint)
         return None
 
     def _phases(self, replica: int) -> dict[str, str]:
@@ -122,18 +133,18 @@ class Upkeep:
         whole = tuple(r for r in sorted(ready) if state.topology.closure([r]) <= ready)
         return records.Admit(whole) if whole and not state.view.stopping else None
 
-    def _replan(self, suspected: Collection[str], now_s: float) -> Record | None:
-        state, view = self._state, self._state.view
+    def _replan(self, suspected: Collection[str], now: Now) -> Record | None:
+        state, view, now_s = self._state, self._state.view, now.mono_s
         keys = [(replica, state.since.get(replica, 0)) for replica in view.healing]
         self._healing_since_s = {key: self._healing_since_s.get(key, now_s) for key in keys}
         frozen = state.paused or state.job.policy.observe_only or view.stopping
         if frozen or not (view.parked or view.healing):
             return None
-        supply = self._roster.supply(state, now_s)
-        if view.parked:
+        supply = self._roster.supply(state, now)
+        if vacant := set(view.parked) - state.stopped:
             if plan := Planner(state, supply, {}).for_refill():
                 return records.Replan(plan)
-            self.waiting_for = f"{len(view.parked)} replicas are parked until spares arrive"
+            self.waiting_for = f"{len(vacant)} replicas are parked until spares arrive"
         for (replica, _), since_s in self._healing_since_s.items():
             stuck = self._stuck_hosts(replica, now_s - since_s, now_s)
             rules_have_it = any(host in suspected for host in self._phases(replica))

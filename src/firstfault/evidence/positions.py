@@ -21,6 +21,14 @@ class Op(Struct, frozen=True, array_like=True, gc=False):
     name: str  # "all_reduce"; compared between members, except on a send-and-receive channel
 
 
+class Pause(Struct, frozen=True, array_like=True, gc=False):
+    """A rank held still at this point for longer than it usually does, and then moved on."""
+
+    step: int
+    enqueued: int
+    lasted_s: float
+
+
 class Position(Struct, frozen=True, array_like=True, gc=False):
     rank: int
     generation: int
@@ -40,6 +48,9 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     familiar: bool = False
     # The time-out that the script gave the group of that operation; 0 if it gave none.
     timeout_s: float = 0.0
+    # The longest that it holds still in a typical step, in this kind of operation or in none.
+    usual_s: float = 0.0
+    pauses: tuple[Pause, ...] = ()  # its latest, which show how long its twins may need there
 
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):
@@ -48,6 +59,8 @@ class Probe(Struct, frozen=True, array_like=True, gc=False):
     host: str
     result: Literal["answered", "refused", "silent"]  # refused: the host is up, its agent is not
     for_s: float  # how long it has given this result without a break
+    # It was silent until lately. TCP backs off, so training traffic may not have resumed yet.
+    recovering: bool = False
 
 
 class Outage(Struct, frozen=True, array_like=True, gc=False):
@@ -66,3 +79,5 @@ class Snapshot(Struct, frozen=True, array_like=True, gc=False):
     port_down_s: float | None = None  # how long a training port has been down, if one is
     probes: tuple[Probe, ...] = ()
     outage: Outage | None = None  # forgotten when a step is applied or the generation changes
+    # A port has only just come back, so failed probes to or from this host may be out of date.
+    port_just_back: bool = False

@@ -10,6 +10,13 @@ MAX_RANKS = 1 << 21
 FULL_RATE_HOSTS = 8192
 MAX_STALL_LIMIT_S = 50.0  # leaves room for a verdict within a minute
 
+# How far past its usual stillness a rank goes before anything is made of it. In published traces
+# of healthy jobs, one pass takes up to 3 times its twins', and a whole step up to 2 times.
+SETTLED_FACTOR = 2.0
+MAX_SETTLING_S = 5.0  # past the usual, so that with long steps a verdict still comes in a minute
+STOPPED_FACTOR = 4.0
+OVERDUE_FACTOR = 1.25  # a script whose only move is a 45 s step gets its verdict after 56 s
+
 
 def slack_for(hosts: int) -> float:
     """Past this size, a coordinator gets no more heartbeats a second than it did."""
@@ -41,6 +48,20 @@ class Timing(Struct, frozen=True):
     def probe_timeout_s(self) -> float:
         return self.settle_s / 2
 
+    def settled_after_s(self, usual_s: float, timeout_s: float = 0.0) -> float:
+        """How long a rank that is usually still for `usual_s` must be so to be reported."""
+        unusual_s = max(self.settle_s, min(SETTLED_FACTOR * usual_s, usual_s + MAX_SETTLING_S))
+        return min(unusual_s, self.overdue_after_s(usual_s, timeout_s))
+
+    def stopped_after_s(self, needed_s: float) -> float:
+        """How long before it has stopped, and is not merely late, so that the others may go on."""
+        return max(self.settle_s, STOPPED_FACTOR * needed_s)
+
+    def overdue_after_s(self, usual_s: float, timeout_s: float = 0.0) -> float:
+        """How long before it may be blamed. `timeout_s` is its group's own, if that has one."""
+        limit_s = min(timeout_s or self.collective_timeout_s, MAX_STALL_LIMIT_S)
+        return max(limit_s, OVERDUE_FACTOR * usual_s)
+
 
 # For a real job that has not given its own figures. The time-out is PyTorch's for NCCL.
 CAUTIOUS_TIMING = Timing(step_s=10.0, collective_timeout_s=600.0, resync_s=120.0)
@@ -51,6 +72,7 @@ class Policy(Struct, frozen=True):
     sit_out: bool = True  # drop a stalled replica from the view before anyone is blamed
     observe_only: bool = False  # record the plans, but carry none out
     max_strikes: int = 3  # a host is quarantined at this many process failures
+    strike_age_s: float = 7 * 86_400.0  # after which a strike is forgotten
     max_full_restarts: int = 3  # with no new checkpoint between them; then plans are held
     max_restarts: int | None = None  # full restarts of one job in all, as torchrun counts them
     join_timeout_s: float = 120.0  # the job begins without hosts that take longer to appear

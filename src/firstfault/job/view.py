@@ -33,6 +33,7 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     stopping: bool = False  # checkpoint at the next step boundary, then exit
     under_way: bool = False  # the lineage has trained, so `restore` is no state to start from
     first_epoch: int = 0  # in which this job began
+    fresh: bool = False  # the job began at step 0, whatever its checkpoint folder holds
     ledger: int = 0  # tells this ledger's views and lineages from those of any other
 
     def trains(self, replica: int) -> bool:

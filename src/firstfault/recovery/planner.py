@@ -7,15 +7,20 @@ full restart always carries a typed reason. A plan that cannot be made yet is a 
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
-from firstfault.attribution.verdict import Verdict
+from msgspec.structs import replace
+
+from firstfault.attribution.verdict import Finding, Verdict
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import Checkpoint
 from firstfault.recovery.placement import Placement, places_of
-from firstfault.recovery.records import Begin, Escalation, Plan, Trigger
+from firstfault.recovery.records import Begin, Closing, Escalation, Plan, Trigger
+from firstfault.recovery.sanctions import Sanctions
 from firstfault.recovery.state import JobState
 
-_HANGS = ("hang", "stuck_in_operation", "ended_outage", "mismatch", "wait_cycle")
+# An error that has come back this often, with no progress between, is not tried again.
+MAX_REPEATS = 2
+_AFTER_A_FIX = "fix the cause, then run `firstfault resume`"
 _WHY: dict[Escalation, str] = {
     "closure_is_whole_job": "every replica depends on the failed ranks",
     "no_live_holder": "no surviving replica holds the state",
@@ -33,11 +38,18 @@ class Supply:
     unreachable: Collection[str] = ()
     checkpoint: Checkpoint | None = None  # the latest that is complete
     suspected: Collection[str] = ()  # hosts that may soon need a spare of their own
+    away: Collection[str] = ()  # hosts that are known to be off the training network
+    timed_out: Collection[int] = ()  # incidents whose trouble has outlasted the time-out
+    wall_ns: int = 0
 
 
 @dataclass(frozen=True)
 class Hold:
     reason: str
+    advice: str = ""  # for an operator; a job that is about to exit has none
+
+    def __str__(self) -> str:
+        return f"{self.reason}; {self.advice}" if self.advice else self.reason
 
 
 class Planner:
@@ -47,15 +59,29 @@ class Planner:
         self._state, self._supply, self._verdicts = state, supply, verdicts
         self._job, self._view, self._topology = state.job, state.view, state.topology
         self._roots = {host for verdict in verdicts.values() for host in verdict.hosts}
-        self._barred = set(state.aside)
-        for number, verdict in verdicts.items():
-            self._barred.update(state.penalties(verdict, number)[0])
+        self._findings = [f for verdict in verdicts.values() for f in verdict.findings]
+        self._spared: set[str] = set()
+        closings = self.closings()
+        cleared = {number for closing in closings for number in closing.clears}
+        self._barred = {host for host, why in state.aside.items() if why.incident not in cleared}
+        self._barred.update(host for closing in closings for host in closing.aside)
+
+    def closings(self) -> tuple[Closing, ...]:
+        supply = self._supply
+        sanctions = Sanctions(self._state, supply.wall_ns, self._spared)
+        return tuple(
+            sanctions.close(number, verdict, number in supply.timed_out)
+            for number, verdict in self._verdicts.items()
+        )
 
     def for_failure(self) -> Plan | Hold | None:
         """None if nothing that runs depends on the roots."""
-        verdicts = self._verdicts.values()
-        healing = all(f.rule == "healing_stalled" for verdict in verdicts for f in verdict.findings)
-        reason = "; ".join(verdict.summary for verdict in verdicts)
+        healing = all(finding.trouble == "healing" for finding in self._findings)
+        reason = "; ".join(verdict.summary for verdict in self._verdicts.values())
+        for finding in self._futile():
+            if not (finding.failure and finding.failure.followed_rank):
+                # Without this replica, the next would be given the same batch.
+                return Hold(finding.summary, _AFTER_A_FIX)
         return self._restart("stalled_healing" if healing else "failure", reason)
 
     def for_eviction(self, hosts: Collection[str], reason: str) -> Plan | Hold | None:
@@ -72,14 +98,14 @@ class Planner:
 
     def for_refill(self) -> Plan | None:
         """Starts the parked replicas that the pool can now complete."""
-        parked, places = set(self._view.parked), self._state.places
+        parked, places = set(self._view.parked) - self._state.stopped, self._state.places
         self._barred.update(
             host
             for host in self._supply.unreachable  # one that also serves a live replica stays
             if host in places and self._topology.replicas_at(places[host]) <= parked
         )
-        placement = self._placement(self._view.parked)
-        placement.fill(self._view.parked)
+        placement = self._placement(parked)
+        placement.fill(parked)
         replicas = sorted(parked - placement.parked)
         if not replicas or not self._state.holders_of_state():
             return None
@@ -93,17 +119,27 @@ class Planner:
             moves={place: host for place, host in placement.moves.items() if place in needed},
         )
 
+    def _futile(self) -> list[Finding]:
+        """The findings that another try cannot help, unless an operator has asked for one since."""
+        state = self._state
+        return [
+            finding
+            for number, verdict in self._verdicts.items()
+            if number > len(state.incidents) or state.incidents[number - 1].slot >= state.resumed
+            for finding in verdict.findings
+            if self._job.elastic and finding.failure and finding.failure.repeats >= MAX_REPEATS
+        ]
+
     def _restart(self, trigger: Trigger, reason: str) -> Plan | Hold | None:
-        findings = [f for verdict in self._verdicts.values() for f in verdict.findings]
-        stalled = [rank for finding in findings if not finding.hosts for rank in finding.ranks]
+        rootless = [finding for finding in self._findings if not finding.hosts]
+        stalled = [rank for f in rootless if f.trouble != "recurring" for rank in f.ranks]
         holders = {self._view.holder(self._job, self._topology.place(rank)) for rank in stalled}
-        if any(not finding.hosts and finding.rule != "healing_stalled" for finding in findings):
+        if any(finding.trouble not in ("healing", "recurring") for finding in rootless):
             if self._state.full_restarts:  # the last one did not help, so try other hosts
                 self._roots.update(holders)
             return self._full(trigger, "no_root", reason)
-        places = [self._state.places[host] for host in self._roots if host in self._state.places]
-        hit = {replica for place in places for replica in self._topology.replicas_at(place)}
-        hit.update(map(self._topology.replica, stalled))
+        moving = self._state.replicas_on(self._roots) | set(map(self._topology.replica, stalled))
+        hit = moving | self._replicas_that_failed(rootless)
         self._roots.update(holders)
         replicas = self._topology.closure(hit.difference(self._view.parked))
         if not replicas:
@@ -112,14 +148,20 @@ class Planner:
             return self._full(trigger, escalation, reason)
         placement = self._placement(replicas)
         # A host that also serves a healthy replica stays where it is.
-        own = [p for p in placement.holders if self._topology.replicas_at(p) <= replicas]
+        moving = self._topology.closure(moving) & replicas  # an error of the job's is not moved
+        own = [p for p in placement.holders if self._topology.replicas_at(p) <= moving]
         whole = self._job.policy.swap == "replica" and trigger != "eviction"
         others = {self._state.places.get(host) for host in self._supply.suspected} - {None, *own}
         if whole and len(own) + len(others) <= len(placement.spares):
             placement.move(own)
         placement.fill(replicas)
         self._replace_doubtful(placement, own)
-        return self._plan(placement, replicas, trigger, reason)
+        stopped = self._topology.closure(self._replicas_that_failed(self._futile())) & replicas
+        placement.parked.update(stopped)
+        return replace(self._plan(placement, replicas, trigger, reason), stopped=bool(stopped))
+
+    def _replicas_that_failed(self, findings: Iterable[Finding]) -> set[int]:
+        return {self._topology.replica(each.failure.rank) for each in findings if each.failure}
 
     def _escalation(self, replicas: set[int]) -> Escalation | None:
         if not self._job.elastic or len(replicas) == self._job.dp:
@@ -132,17 +174,14 @@ class Planner:
         return None
 
     def _full(self, trigger: Trigger, escalation: Escalation, reason: str) -> Plan | Hold:
-        job, state = self._job, self._state
-        repeats = state.full_restarts if self._supply.checkpoint == state.checkpoint else 0
-        if trigger != "operator" and repeats >= job.policy.max_full_restarts:
-            return Hold(
-                f"{repeats} full restarts have reached no new checkpoint; "
-                "fix the cause, then run `firstfault resume`"
-            )
+        job = self._job
+        progressed = self._has_progressed()
+        if trigger != "operator" and (hold := self._capped(progressed, reason)):
+            return hold
         replicas = set(range(job.dp))
         needed = job.min_replicas if job.elastic else job.dp
-        for reprieved in (set(), self._worth_another_try()):
-            self._barred -= reprieved
+        for spared in (set(), self._worth_another_try()):
+            self._barred -= spared
             placement = self._placement(replicas)
             placement.fill(replicas, at_least=job.min_replicas)
             if job.dp - len(placement.parked) >= needed:
@@ -150,18 +189,46 @@ class Planner:
         if (running := job.dp - len(placement.parked)) < needed:
             return Hold(
                 f"a full restart is needed, as {_WHY[escalation]}, but the healthy hosts make "
-                f"only {running} of the {needed} replicas needed; add spares or release hosts"
+                f"only {running} of the {needed} replicas needed",
+                "add spares or release hosts",
             )
         self._replace_doubtful(placement, list(placement.holders))
-        return self._plan(placement, replicas, trigger, f"{_WHY[escalation]}: {reason}", escalation)
+        self._spared = spared & {placement.holder(place) for place in placement.holders}
+        plan = self._plan(placement, replicas, trigger, f"{_WHY[escalation]}: {reason}", escalation)
+        return replace(plan, follows_progress=progressed)
+
+    def _capped(self, progressed: bool, reason: str) -> Hold | None:
+        state, policy = self._state, self._job.policy
+        if policy.max_restarts is not None and state.restarts >= policy.max_restarts:
+            allowed = f"its {policy.max_restarts} restarts are used up"
+            return Hold(f"{reason}, and {allowed if state.restarts else 'no restart is allowed'}")
+        in_vain = self._supply.checkpoint == state.checkpoint and not progressed
+        repeats = state.full_restarts if in_vain else 0
+        if repeats < policy.max_full_restarts:
+            return None
+        tried = f"{repeats} full restarts have reached no new checkpoint"
+        return Hold(f"{reason}, and {tried if repeats else 'no restart is allowed'}", _AFTER_A_FIX)
+
+    def _has_progressed(self) -> bool:
+        """For a script whose checkpoints are not seen: it ran, and then met some other fault."""
+        state = self._state
+        if self._job.elastic or self._supply.checkpoint or not self._view.under_way:
+            return False
+        answered = state.plans[-1].incidents if state.plans else ()
+        before = {host for each in answered for host in state.incidents[each - 1].verdict.hosts}
+        return all(f.hosts and before.isdisjoint(f.hosts) for f in self._findings)
 
     def _worth_another_try(self) -> set[str]:
-        """Hosts that only hung. If the job cannot run without them, a strike is enough."""
-        findings = [f for verdict in self._verdicts.values() for f in verdict.findings]
-        hung = {host for f in findings if f.rule in _HANGS for host in f.hosts}
-        worse = {host for f in findings if f.rule not in _HANGS for host in f.hosts}
-        strikes, limit = self._state.strikes, self._job.policy.max_strikes
-        return {host for host in hung - worse if strikes.get(host, 0) + 1 < limit}
+        """Hosts that only hung, or are back. If the job needs them, a strike is enough."""
+        mild = ("stuck", "lost", "absent", "cut")
+        named = {host for f in self._findings if f.trouble in mild for host in f.hosts}
+        worse = {host for f in self._findings if f.trouble not in mild for host in f.hosts}
+        worse.update(self._supply.unreachable, self._supply.away, self._state.aside)
+        sanctions, limit = (
+            Sanctions(self._state, self._supply.wall_ns),
+            self._job.policy.max_strikes,
+        )
+        return {host for host in named - worse if sanctions.strikes(host) + 1 < limit}
 
     def _replace_doubtful(self, placement: Placement, places: list[int]) -> None:
         """Struck roots and unreachable hosts may stay, but only for want of a spare."""
@@ -195,6 +262,7 @@ class Planner:
             moves=dict(sorted(placement.moves.items())),
             restore=self._supply.checkpoint if escalation else None,
             incidents=tuple(self._verdicts),
+            closings=self.closings(),
         )
 
 

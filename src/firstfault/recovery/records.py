@@ -9,7 +9,8 @@ from firstfault.attribution.verdict import Verdict
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 
-FORMAT = 1
+FORMAT = 2
+OLDEST_FORMAT = 1  # firstfault.recovery.upgrade brings it up to date
 
 Escalation = Literal[
     "no_live_holder",
@@ -19,6 +20,32 @@ Escalation = Literal[
     "operator",
 ]
 Trigger = Literal["failure", "refill", "eviction", "stalled_healing", "operator"]
+
+
+class Aside(Struct, frozen=True):
+    """Why a host may not hold a place.
+
+    An absent host was silent or unplugged. A held one would have been quarantined and drained,
+    but for the breaker.
+    """
+
+    standing: Literal["quarantined", "suspect", "evicted", "absent", "held"]
+    reason: str
+    incident: int | None = None
+    returns: bool = False  # to the pool by itself, once it is sound; otherwise it needs a release
+
+
+class Closing(Struct, frozen=True):
+    """How a verdict turned out, and what that means for its hosts. The verdict never changes."""
+
+    incident: int
+    # resumed: the root itself moved again. replaced: it was swapped while it still might have.
+    # confirmed: by a record, a failed health check, or the time-out.
+    how: Literal["resumed", "replaced", "confirmed"]
+    reason: str
+    aside: dict[str, Aside] = {}
+    struck: tuple[str, ...] = ()
+    clears: tuple[int, ...] = ()  # earlier incidents whose hosts turn out to be sound
 
 
 class Plan(Struct, frozen=True, kw_only=True):
@@ -34,6 +61,9 @@ class Plan(Struct, frozen=True, kw_only=True):
     moves: dict[int, str] = {}  # place -> its new holder, or "" to leave it vacant
     restore: Checkpoint | None = None  # what a full restart loads; None is step 0
     incidents: tuple[int, ...] = ()  # the verdicts that it answers
+    closings: tuple[Closing, ...] = ()  # one for each of those
+    stopped: bool = False  # its parked replicas wait for `resume`, and not for a host
+    follows_progress: bool = False  # the full restart before this one was not in vain
 
 
 class _Record(Struct, frozen=True, kw_only=True, tag=True):
@@ -47,6 +77,7 @@ class Begin(_Record, frozen=True):
     restore: Checkpoint | None = None
     moves: dict[int, str] = {}  # the decider fills these in, for hosts that may not run ranks
     parked: tuple[int, ...] = ()
+    fresh: bool = False  # from step 0, whatever the checkpoint folder holds
 
 
 class Ruling(_Record, frozen=True):
@@ -58,6 +89,7 @@ class Ruling(_Record, frozen=True):
     held: str = ""  # why a plan that is needed has to wait
     would_plan: Plan | None = None  # in observe-only mode
     spent_s: dict[str, float] = {}  # "notice", "acknowledge" and "decide"
+    closings: tuple[Closing, ...] = ()  # its own, if it needs no plan
 
 
 class Replan(_Record, frozen=True):
@@ -67,9 +99,21 @@ class Replan(_Record, frozen=True):
 
 
 class Dismiss(_Record, frozen=True):
-    """The job moved again before its time-out, so these incidents close with no plan."""
+    """The root moved again before any plan was due, so these incidents close as resumed."""
 
     incidents: tuple[int, ...]
+
+
+class Close(_Record, frozen=True):
+    """Closes incidents with no plan, or confirms ones that had been closed as replaced."""
+
+    closings: tuple[Closing, ...]
+
+
+class Return(_Record, frozen=True):
+    """These hosts are heard, reachable and healthy again, so they go back to the pool."""
+
+    hosts: tuple[str, ...]
 
 
 class SitOut(_Record, frozen=True):
@@ -120,8 +164,10 @@ class Stop(_Record, frozen=True):
 
 
 class End(_Record, frozen=True):
-    reason: Literal["finished", "stopped", "terminated"]
+    reason: Literal["finished", "stopped", "terminated", "failed"]
     checkpoint: Checkpoint | None = None
+    closings: tuple[Closing, ...] = ()  # of the incidents that were still held
+    failure: str = ""  # what a rank gave as its reason, if the job failed
 
 
 class Note(_Record, frozen=True):
@@ -147,7 +193,7 @@ class FullRestart(_Record, frozen=True):
 
 Record = (
     Begin | Ruling | Replan | Dismiss | SitOut | Regroup | Admit | Healed | Checkpointed
-    | AddSpares | Release | Pause | Resume | Stop | End | Note | Evict
+    | AddSpares | Release | Pause | Resume | Stop | End | Note | Evict | Close | Return
 )  # fmt: skip
 Request = Begin | AddSpares | Release | Pause | Resume | Stop | Note | Evict | FullRestart
 
@@ -172,10 +218,20 @@ def encode(entry: Entry) -> bytes:
 
 def decode(value: bytes) -> Entry:
     entry = _decoder.decode(value)
-    if entry.format != FORMAT:
-        raise ValueError(f"a ledger record has format {entry.format}; this release reads {FORMAT}")
+    if not OLDEST_FORMAT <= entry.format <= FORMAT:
+        raise ValueError(
+            f"a ledger record has format {entry.format}; this release reads up to {FORMAT}"
+        )
     return entry
 
 
 def plan_of(record: Record) -> Plan | None:
     return record.plan if isinstance(record, Ruling | Replan | Evict) else None
+
+
+def closings_of(record: Record) -> tuple[Closing, ...]:
+    if isinstance(record, Dismiss):
+        return tuple(Closing(each, "resumed", "it moved again") for each in record.incidents)
+    plan = plan_of(record)
+    own = record.closings if isinstance(record, Ruling | Close | End) else ()
+    return own + (plan.closings if plan else ())

@@ -1,25 +1,19 @@
 """The job's state: a fold over the ledger's records, the same on every coordinator."""
 
-from collections import Counter
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from firstfault.attribution.verdict import Verdict
+from firstfault.attribution.verdict import Failure, Verdict
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import Checkpoint, View
 from firstfault.recovery import records
-from firstfault.recovery.records import Entry, Plan
-
-
-class Aside(Struct, frozen=True):
-    """Why a host may not hold a place until an operator releases it."""
-
-    standing: Literal["quarantined", "suspect", "evicted"]
-    reason: str
-    incident: int | None = None
+from firstfault.recovery.records import Aside, Closing, Entry, Plan
+from firstfault.recovery.standing import Standings
+from firstfault.recovery.upgrade import upgraded
 
 
 class Incident(Struct):
@@ -35,6 +29,15 @@ class Incident(Struct):
     would_plan: Plan | None = None
     spent_s: dict[str, float] = {}
     recovered_wall_ns: int | None = None
+    closing: Closing | None = None  # the latest
+    cleared_by: int | None = None  # the incident that showed its hosts to be sound
+
+    @property
+    def has_recovered(self) -> bool:
+        return self.recovered_wall_ns is not None
+
+    def failures(self) -> list[Failure]:
+        return [finding.failure for finding in self.verdict.findings if finding.failure]
 
 
 class JobState:
@@ -47,19 +50,21 @@ class JobState:
         self.topology = Topology(self.job)
         self.running = False
         self.ended = ""  # why, once it has
+        self.failure = ""  # in words, if it ended as failed
         self.paused = False
         self.views = [View()]  # since the last regroup, oldest first
         self.places: dict[str, int] = {}  # holder -> place
         self.known: dict[str, None] = {}  # the job's hosts and spares, in order of arrival
-        self.aside: dict[str, Aside] = {}
-        self.strikes: dict[str, int] = {}
+        self.standings = Standings()
         self.released: dict[str, int] = {}
         self.unproven: set[int] = set()  # replicas that have not trained since they last joined
         self.sitting: dict[int, bytes] = {}  # replicas that sit out -> the evidence pinned then
         self.since: dict[int, int] = {}  # replica -> the view in which it last left or joined
-        self.sit_outs: Counter[int] = Counter()  # by replica, in its current generation
+        self.stopped: set[int] = set()  # parked replicas that wait for `resume`
+        self.resumed = 0  # `slot` at the latest `resume`
         self.checkpoint: Checkpoint | None = None
-        self.full_restarts = 0  # since the last new checkpoint
+        self.full_restarts = 0  # in a row, with no progress between
+        self.restarts = 0  # full ones of this job, in all
         self.incidents: list[Incident] = []
         self.plans: list[Plan] = []
         self.requests: dict[str, int] = {}  # request id -> the index of its entry
@@ -67,6 +72,18 @@ class JobState:
     @property
     def view(self) -> View:
         return self.views[-1]
+
+    @property
+    def aside(self) -> dict[str, Aside]:
+        return self.standings.aside
+
+    @property
+    def strikes(self) -> dict[str, int]:
+        return {host: len(strikes) for host, strikes in self.standings.strikes.items()}
+
+    def replicas_on(self, hosts: Iterable[str]) -> set[int]:
+        places = (self.places[host] for host in hosts if host in self.places)
+        return {replica for place in places for replica in self.topology.replicas_at(place)}
 
     def pool(self) -> list[str]:
         """Hosts that may be given a place, if they are healthy."""
@@ -90,22 +107,26 @@ class JobState:
             self.requests[entry.request_id] = self.slot
         self.slot += 1
         self.ledger = self.ledger or entry.wall_ns
-        match record := entry.record:
+        record = entry.record if entry.format == records.FORMAT else upgraded(entry.record, self)
+        match record:
             case records.Begin():
                 self._begin(record)
             case records.Ruling():
                 self._rule(record, entry.wall_ns)
             case records.Evict():
-                self._set_aside(dict.fromkeys(record.hosts, Aside("evicted", record.reason)))
+                evicted = dict.fromkeys(record.hosts, Aside("evicted", record.reason))
+                self.standings.set_aside(evicted, entry.wall_ns)
             case records.Dismiss():
                 for number in record.incidents:
                     self.incidents[number - 1].status = "dismissed"
+            case records.Return():
+                self.standings.restore(record.hosts)
+                self.standings.returned_at_ns.update(dict.fromkeys(record.hosts, entry.wall_ns))
             case records.SitOut():
                 self.sitting.update(dict.fromkeys(record.replicas, record.bundle))
                 self.unproven.update(record.replicas)
                 self._next_view(True, healing=_with(self.view.healing, record.replicas))
                 self.since.update(dict.fromkeys(record.replicas, self.view.number))
-                self.sit_outs.update(record.replicas)
             case records.Regroup():
                 self._next_view(True)
             case records.Admit():
@@ -122,33 +143,38 @@ class JobState:
             case records.AddSpares():
                 self.known.update(dict.fromkeys(record.hosts))
             case records.Release():
-                self._release(record.hosts)
+                self.standings.release(record.hosts)
+                self.released.update(dict.fromkeys(record.hosts, self.slot))
             case records.Pause():
                 self.paused = True
             case records.Resume():
                 self.paused, self.full_restarts = False, 0
+                self.stopped, self.resumed = set(), self.slot
             case records.Stop():
                 self._next_view(False, stopping=True)
             case records.End():
-                self.running, self.ended = False, record.reason
+                self.running, self.ended, self.failure = False, record.reason, record.failure
                 self.checkpoint = record.checkpoint or self.checkpoint
                 self._close_incidents()
         if plan := records.plan_of(record):
             self._carry_out(plan)
+        for closing in records.closings_of(record):
+            self._close(closing, entry.wall_ns)
+        self.standings.age(entry.wall_ns - int(self.job.policy.strike_age_s * 1e9))
         self._track_recovery(entry.wall_ns)
 
     def _begin(self, record: records.Begin) -> None:
         epoch, number = (self.view.epoch + 1, self.view.number + 1) if self.begun else (0, 0)
         self._close_incidents()
-        self.begun, self.running, self.ended = self.slot, True, ""
+        self.begun, self.running, self.ended, self.failure = self.slot, True, "", ""
         self.job, self.topology = record.job, Topology(record.job)
         self.checkpoint, self.full_restarts = record.restore, 0
         first = View(number=number, epoch=epoch, regroup=number, lineage=epoch)
-        first = replace(first, first_epoch=epoch, ledger=self.ledger)
+        first = replace(first, first_epoch=epoch, fresh=record.fresh, ledger=self.ledger)
         self.views = [
             replace(first, restore=record.restore, moved=record.moves, parked=record.parked)
         ]
-        self.since, self.sit_outs = {}, Counter()
+        self.since, self.stopped, self.restarts = {}, set(), 0
         self.places = self.view.places(self.job)
         self.known = dict.fromkeys(record.job.hosts + record.job.spares)
         self.unproven, self.sitting = set(range(record.job.dp)), {}
@@ -166,45 +192,16 @@ class JobState:
             spent_s=record.spent_s,
         )
         self.incidents.append(incident)
-        if not record.held and not record.plan:
-            self._penalise(incident)
 
-    def penalties(self, verdict: Verdict, number: int) -> tuple[dict[str, Aside], list[str]]:
-        """The hosts that a verdict sets aside, and those that it gives a strike."""
-        aside: dict[str, Aside] = {}
-        struck: list[str] = []
-        for finding in verdict.findings:
-            for host in finding.hosts:
-                if finding.outcome == "ambiguous":
-                    aside[host] = Aside("suspect", finding.summary, number)
-                elif not finding.sound_hardware:
-                    aside[host] = Aside("quarantined", finding.summary, number)
-                elif host not in struck:
-                    struck.append(host)
-                    if (strikes := self.strikes.get(host, 0) + 1) >= self.job.policy.max_strikes:
-                        reason = f"strike {strikes}: {finding.summary}"
-                        aside.setdefault(host, Aside("quarantined", reason, number))
-        return aside, struck
-
-    def _penalise(self, incident: Incident) -> None:
-        if self.job.policy.observe_only:
-            return
-        aside, struck = self.penalties(incident.verdict, incident.number)
-        self._set_aside(aside)
-        for host in struck:
-            self.strikes[host] = self.strikes.get(host, 0) + 1
-
-    def _set_aside(self, hosts: dict[str, Aside]) -> None:
-        """A quarantine is never replaced: it is what marks the host's fatal record as handled."""
-        for host, why in hosts.items():
-            if host not in self.aside or self.aside[host].standing != "quarantined":
-                self.aside[host] = why
-
-    def _release(self, hosts: tuple[str, ...]) -> None:
-        for host in hosts:
-            self.aside.pop(host, None)
-            self.strikes.pop(host, None)
-            self.released[host] = self.slot
+    def _close(self, closing: Closing, wall_ns: int) -> None:
+        incident = self.incidents[closing.incident - 1]
+        incident.closing = closing
+        if incident.status == "held":
+            incident.status = "recorded"
+        for number in closing.clears:
+            cleared = self.incidents[number - 1]
+            cleared.cleared_by = cleared.cleared_by or closing.incident
+        self.standings.close(closing, wall_ns)
 
     def _carry_out(self, plan: Plan) -> None:
         view = self.view
@@ -214,18 +211,20 @@ class JobState:
         for number in plan.incidents:
             incident = self.incidents[number - 1]
             incident.plan, incident.epoch, incident.status = plan, plan.epoch, "healing"
-            self._penalise(incident)
-        set_aside = {host for host, why in self.aside.items() if why.incident in plan.incidents}
         started = _without(plan.replicas, plan.parked)
         self.unproven.update(plan.replicas)
         self._stop_sitting(plan.replicas)
+        self.stopped.difference_update(plan.replicas)
+        self.stopped.update(plan.parked if plan.stopped else ())
         changes: dict[str, object] = {
             "epoch": plan.epoch,
             "moved": view.moved | plan.moves,
             "parked": _with(_without(view.parked, started), plan.parked),
         }
         if plan.scope == "full":
-            self.full_restarts = self.full_restarts + 1 if plan.restore == self.checkpoint else 1
+            in_vain = plan.restore == self.checkpoint and not plan.follows_progress
+            self.full_restarts = self.full_restarts + 1 if in_vain else 1
+            self.restarts += plan.trigger != "operator"
             self.checkpoint = plan.restore
             changes.update(lineage=plan.epoch, restore=plan.restore, healing=(), generations={})
         else:
@@ -235,12 +234,7 @@ class JobState:
             )
         self._next_view(plan.scope == "full" or any(map(view.trains, plan.replicas)), **changes)
         self.places = self.view.places(self.job)
-        for host in set_aside & self.places.keys():
-            if not self.topology.replicas_at(self.places[host]) <= set(self.view.parked):
-                del self.aside[host]  # the plan could not do without it
-                self.strikes[host] = self.strikes.get(host, 0) + 1
-        for replica in plan.replicas:
-            self.since[replica], self.sit_outs[replica] = self.view.number, 0
+        self.since.update(dict.fromkeys(plan.replicas, self.view.number))
 
     def _stop_sitting(self, replicas: tuple[int, ...]) -> None:
         for replica in replicas:
@@ -265,11 +259,7 @@ class JobState:
 
     def _close_incidents(self) -> None:
         for incident in self.incidents:
-            if incident.status == "held":
-                incident.status = "recorded"
-                if not any(finding.may_resume for finding in incident.verdict.findings):
-                    self._penalise(incident)
-            elif incident.status in ("healing", "parked"):
+            if incident.status in ("held", "healing", "parked"):
                 incident.status = "recorded"
 
 

@@ -27,6 +27,9 @@ class Duty(Struct, frozen=True, array_like=True, gc=False):
     phase: Phase
     view: int  # the lowest that its ranks act in
     step: int  # the lowest that its ranks have applied
+    moving: bool = False  # one of them is within its usual or declared stillness
+    least_still_s: float = 0.0  # since any of them last moved
+    most_still_s: float = 0.0  # since all of them had
 
 
 class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat"):
@@ -45,6 +48,8 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     errors: int = 0  # hardware, software, link and symptom lines read since the epoch changed
     ledger: int = 0  # `Orders.ledger` of the ledger that all this is about; 0 before any
     broken: bool = False  # it has a fatal record, or its latest health check failed
+    checkpoint_trouble: str = ""  # why a rank's latest checkpoint could not be saved
+    refusal: str = ""  # why a rank gave up, where no restart could help
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

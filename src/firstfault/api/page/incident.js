@@ -28,6 +28,7 @@ export function incidentView(detail, ordering) {
   const hidden = verdict.findings.length - MAX_FINDINGS;
   return [
     el("h2", {}, `Incident ${incident.number}`, pill(incident.outcome), pill(incident.status),
+      incident.closed && pill(incident.cleared_by ? "cleared" : incident.closed),
       el("span", { class: "dim" }, time(incident.wall_ns))),
     el("p", { class: "verdict" }, verdict.summary),
     verdict.refines && el("p", {}, "It refines ",

@@ -129,8 +129,9 @@ const quorumView = ({ has_quorum: ok, members, name }) => [
 // The server marks commands with backticks.
 const prose = (text) => text.split("`").map((part, i) => (i % 2 ? el("code", {}, part) : part));
 
-const bannerView = ({ headline, attention, suspects, notes }) => [
-  el("h1", {}, headline, el("span", {}, attention.length ? "Act now:" : "Nothing needs you now.")),
+const bannerView = ({ condition, headline, attention, suspects, notes }) => [
+  el("h1", {}, headline, el("span", {}, attention.length ? "Act now:"
+    : !["stalled", "unheard"].includes(condition) && "Nothing needs you now.")),
   attention.map((text) => el("p", { class: "act" }, prose(text))),
   suspects.map(({ hosts, because }) => el("p", {}, "Suspect, not blamed: ", hostLinks(hosts), because)),
   notes.map((text) => el("p", { class: "dim" }, prose(text))),
@@ -149,6 +150,7 @@ function incidentsView(incidents, chosen) {
     el("a", { class: `row ${one.number === chosen ? "chosen" : ""}`, href: `#incident=${one.number}` },
       el("b", {}, `${one.number}. ${one.hosts.slice(0, 2).join(", ") || one.outcome}`),
       one.hosts.length > 2 && ` +${one.hosts.length - 2}`, pill(one.status),
+      one.closed && pill(one.cleared_by ? "cleared" : one.closed),
       el("small", {}, time(one.wall_ns)));
   return [
     el("h2", {}, "Incidents"),

@@ -1,0 +1,52 @@
+"""Whether the job moves, going by heartbeats. Progress is any rank's move, and never only a step.
+
+An unchanged script has no steps. A rank also counts as moving while its stillness is usual for it,
+or was declared. Ranks that heal do not count: they move for as long as they ask for state.
+"""
+
+from collections import deque
+from math import inf
+
+from firstfault.job.spec import Timing
+from firstfault.job.view import View
+from firstfault.wire.messages import Heartbeat
+
+STEPS_KEPT = 9
+
+
+class Motion:
+    def __init__(self) -> None:
+        self.moving_at_s = -inf  # when a rank was last known to be moving
+        self.moved_at_s = -inf  # when one last really moved
+        self._steps: deque[tuple[int, float]] = deque(maxlen=STEPS_KEPT)  # each, and when seen
+
+    def hear(self, beat: Heartbeat, view: View, now_s: float) -> None:
+        for duty in beat.duties:
+            if duty.generation != view.generation(duty.replica) or not view.trains(duty.replica):
+                continue
+            if duty.phase == "training" or (duty.phase == "loading" and not view.under_way):
+                if duty.moving:
+                    self.moving_at_s = now_s
+                if now_s - duty.least_still_s > self.moved_at_s:
+                    self.moved_at_s = now_s - duty.least_still_s
+                if not self._steps or duty.step > self._steps[-1][0]:
+                    self._steps.append((duty.step, now_s))
+
+    def begin_lineage(self, now_s: float) -> None:
+        """Its ranks get a moment to start, and count their steps again from a checkpoint."""
+        self.moving_at_s = now_s
+        self._steps.clear()
+
+    def step_s(self, timing: Timing) -> float:
+        """How long a step has lately taken. The configured figure is only a guess."""
+        pairs = zip(self._steps, list(self._steps)[1:], strict=False)
+        times_s = sorted((end_s - at_s) / (last - step) for (step, at_s), (last, end_s) in pairs)
+        return times_s[len(times_s) // 2] if times_s else timing.step_s
+
+    def went_on_after(self, at_s: float, timing: Timing, has_steps: bool) -> bool:
+        """Whether the job has since done work that needed every rank of the view."""
+        if has_steps:  # one step may have been all but decided then
+            return len(self._steps) > 2 and self._steps[-2][1] > at_s + timing.settle_s
+        return (
+            self.moved_at_s > at_s + max(timing.step_s, timing.stall_limit_s / 2) + timing.settle_s
+        )

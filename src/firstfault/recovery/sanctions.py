@@ -1,0 +1,129 @@
+"""What a verdict means for the hosts that it names, once it is acted on.
+
+| Trouble | The host |
+|---|---|
+| A fatal record, or a rank that hung | Is quarantined until it is released |
+| A failed process | Gets a strike, and is quarantined at `max_strikes` |
+| Silent, unplugged or rebooted | Is absent until it is sound again. The second time, quarantined |
+| One of an ambiguous verdict's | Is a suspect until it is released |
+| An error that followed the job | Is cleared, with every host that was named for it |
+
+Only a confirmed verdict strikes. Hosts rarely break many at a time, so a run of quarantines more
+likely has one cause, or is our own mistake. The breaker then holds the rest back from being
+drained, and lets those with no fatal record return. It never changes which replicas restart.
+"""
+
+from collections.abc import Collection
+
+from firstfault.attribution.verdict import Failure, Finding, Trouble, Verdict
+from firstfault.recovery.records import Aside, Closing
+from firstfault.recovery.state import JobState
+
+BREAKER_WINDOW_NS = 3600 * 10**9
+MIN_BREAKER_HOSTS = 4
+BREAKER_SHARE = 0.02  # of the job's hosts in an hour: a hundred times a large job's usual rate
+
+_BY_RECORD: tuple[Trouble, ...] = ("broken", "crashed", "lost", "raised", "recurring")
+_AWAY: tuple[Trouble, ...] = ("absent", "cut")
+
+
+def has_record(finding: Finding) -> bool:
+    """Whether a process or a device is known to be gone, so that waiting cannot help."""
+    return finding.trouble in _BY_RECORD
+
+
+def is_away(finding: Finding) -> bool:
+    """Whether it is silent or unplugged. Unlike a live root, it is doing no work meanwhile."""
+    return finding.trouble in _AWAY
+
+
+def breaker_limit(state: JobState) -> int:
+    return max(MIN_BREAKER_HOSTS, round(BREAKER_SHARE * len(state.job.hosts)))
+
+
+class Sanctions:
+    """Drafts the closings of one record. `spared` hosts are needed, and so stay in service."""
+
+    def __init__(self, state: JobState, wall_ns: int, spared: Collection[str] = ()) -> None:
+        self._state, self._standings, self._spared = state, state.standings, spared
+        self._oldest_ns = wall_ns - int(state.job.policy.strike_age_s * 1e9)
+        self._lately_aside = {
+            host
+            for host, why in state.aside.items()
+            if why.standing in ("quarantined", "suspect")
+            and state.standings.aside_at_ns[host] > wall_ns - BREAKER_WINDOW_NS
+        }
+
+    def close(self, number: int, verdict: Verdict, timed_out: bool) -> Closing:
+        recorded = any(map(has_record, verdict.findings))
+        confirmed = recorded or timed_out
+        aside: dict[str, Aside] = {}
+        struck: dict[str, None] = {}
+        for finding in verdict.findings if not self._state.job.policy.observe_only else ():
+            for host in finding.hosts:
+                why = None if host in self._spared else self._aside(host, finding, verdict, number)
+                if why:
+                    aside[host] = self._unless_breaker(host, why, finding)
+                stays = not why or why.returns or finding.trouble == "crashed"
+                if confirmed and stays and self._is_news(host, finding.failure):
+                    struck[host] = None
+        if not confirmed:
+            return Closing(number, "replaced", "swapping cost less than waiting", aside)
+        reason = "by its own record" if recorded else "it outlasted the time-out"
+        return Closing(number, "confirmed", reason, aside, tuple(struck), self._cleared(verdict))
+
+    def strikes(self, host: str) -> int:
+        strikes = self._standings.strikes.get(host, ())
+        return sum(strike.wall_ns >= self._oldest_ns for strike in strikes)
+
+    def _aside(self, host: str, finding: Finding, verdict: Verdict, number: int) -> Aside | None:
+        if finding.outcome == "ambiguous":
+            return Aside("suspect", finding.summary, number)
+        if finding.trouble == "crashed":
+            count = self.strikes(host) + 1
+            if count < self._state.job.policy.max_strikes:
+                return None
+            why = Aside("quarantined", f"strike {count}: {finding.summary}", number)
+            return why if self._is_news(host, finding.failure) else None
+        if finding.trouble not in ("absent", "lost"):
+            return Aside("quarantined", finding.summary, number)
+        # Hosts that go together have a switch or a power feed to blame.
+        if len(verdict.hosts) == 1 and self._has_returned(host):
+            return Aside("quarantined", f"not for the first time, {finding.summary}", number)
+        return Aside("absent", finding.summary, number, returns=True)
+
+    def _unless_breaker(self, host: str, why: Aside, finding: Finding) -> Aside:
+        if why.returns or host in self._lately_aside:
+            return why
+        if len(self._lately_aside) < breaker_limit(self._state):
+            self._lately_aside.add(host)
+            return why
+        returns = finding.trouble != "broken" and not self._has_returned(host)
+        return Aside("held", why.reason, why.incident, returns)
+
+    def _has_returned(self, host: str) -> bool:
+        return self._standings.returned_at_ns.get(host, self._oldest_ns - 1) >= self._oldest_ns
+
+    def _is_news(self, host: str, failure: Failure | None) -> bool:
+        """A rank that fails again in the same way, where it was, says no more against its host."""
+        incidents = self._state.incidents
+        earlier = (incidents[each.incident - 1] for each in self._standings.strikes.get(host, ()))
+        return failure is None or not any(
+            (each.rank, each.signature) == (failure.rank, failure.signature)
+            for incident in earlier
+            for each in incident.failures()
+        )
+
+    def _cleared(self, verdict: Verdict) -> tuple[int, ...]:
+        """The incidents that named a host for an error which has since followed the job."""
+        recurring = (f.failure for f in verdict.findings if f.trouble == "recurring")
+        signatures = {failure.signature for failure in recurring if failure}
+        return tuple(
+            incident.number
+            for incident in self._state.incidents[(verdict.refines or 1) - 1 :]
+            if signatures
+            and incident.verdict.hosts
+            and all(
+                f.failure and f.failure.signature in signatures for f in incident.verdict.findings
+            )
+        )

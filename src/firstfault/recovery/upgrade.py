@@ -1,0 +1,80 @@
+"""Brings a ledger record of format 1 up to date as it is applied. The stored bytes never change.
+
+Format 1 had no closings: what a verdict meant for its hosts followed from the verdict alone. Its
+findings had no `trouble` either.
+"""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from firstfault.attribution.verdict import Finding, Trouble, Verdict
+from firstfault.recovery import records
+from firstfault.recovery.records import Aside, Closing, Plan, Record
+
+if TYPE_CHECKING:
+    from firstfault.recovery.state import JobState
+
+_TROUBLE: dict[str, Trouble] = {
+    "fatal_record": "broken",
+    "shared_exception": "raised",
+    "untried_exception": "raised",
+    "port_down": "absent",
+    "silent_host": "absent",
+    "unreachable_host": "absent",
+    "dead_path": "cut",
+    "stuck_alike": "stalled",
+    "no_root": "stalled",
+    "healing_stalled": "healing",
+    "gave_up": "passed",
+}
+
+
+def upgraded(record: Record, state: JobState) -> Record:
+    verdicts = {incident.number: incident.verdict for incident in state.held()}
+    if isinstance(record, records.Ruling):
+        findings = tuple(map(_with_trouble, record.verdict.findings))
+        record = replace(record, verdict=replace(record.verdict, findings=findings))
+        verdicts[number := len(state.incidents) + 1] = record.verdict
+        if not record.held and not record.plan:
+            return replace(record, closings=(_closing(state, number, record.verdict, None),))
+    if isinstance(record, records.End):
+        over = [
+            each for each in verdicts.items() if not any(f.may_resume for f in each[1].findings)
+        ]
+        return replace(record, closings=tuple(_closing(state, *each, None) for each in over))
+    if isinstance(record, records.Ruling | records.Replan | records.Evict) and record.plan:
+        plan = record.plan
+        closings = tuple(_closing(state, each, verdicts[each], plan) for each in plan.incidents)
+        return replace(record, plan=replace(plan, closings=closings))
+    return record
+
+
+def _with_trouble(finding: Finding) -> Finding:
+    trouble = "crashed" if finding.sound_hardware else _TROUBLE.get(finding.rule, "stuck")
+    return replace(finding, trouble=trouble)
+
+
+def _closing(state: JobState, number: int, verdict: Verdict, plan: Plan | None) -> Closing:
+    aside: dict[str, Aside] = {}
+    struck: dict[str, None] = {}
+    for finding in verdict.findings if not state.job.policy.observe_only else ():
+        for host in finding.hosts:
+            strikes = state.strikes.get(host, 0) + 1
+            if finding.outcome == "ambiguous":
+                aside[host] = Aside("suspect", finding.summary, number)
+            elif not finding.sound_hardware:
+                aside[host] = Aside("quarantined", finding.summary, number)
+            elif strikes >= state.job.policy.max_strikes:
+                aside[host] = Aside("quarantined", f"strike {strikes}: {finding.summary}", number)
+            if finding.sound_hardware:
+                struck[host] = None
+    for host in list(aside):
+        place = state.places.get(host)
+        stays = plan and place is not None and place not in plan.moves
+        if plan and stays and not state.topology.replicas_at(place or 0) <= set(plan.parked):
+            del aside[host]  # the plan could not do without it
+            struck[host] = None
+    return Closing(number, "confirmed", "as release 0.1.0 held", aside, tuple(struck))
