@@ -1,12 +1,14 @@
 """A follower and its donors, with the test carrying their messages."""
 
+from msgspec.structs import replace
+
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.rank.agreement import NOTHING, Ballot
 from firstfault.rank.donor import MAX_BUFFERED_UPDATES, Donor
 from firstfault.rank.fence import Sender
 from firstfault.rank.follower import Follower
-from firstfault.rank.messages import Accepted, Follow, Piece
+from firstfault.rank.messages import Accepted, Follow, News, Piece
 from firstfault.rank.protocol import StepProtocol
 from firstfault.rank.transfer import absorb, make_up
 from firstfault.sim.rank.resync import PIECE_BYTES, Weights
@@ -114,3 +116,13 @@ def test_a_donor_is_kept_while_it_is_at_work_and_changed_once_it_is_silent():
         follower.poll(now_s := follower.wake_at)
     assert follower.donor == ("h1", 1)
     assert now_s < 11 * limit_s + 1
+
+
+def test_a_follower_passes_each_view_once_to_a_twin_that_may_hear_no_coordinator():
+    pair = Pair()
+    pair.follower.poll(0.0)
+    to_donor, sender = (pair.follower.donor,), pair.joiner.sender
+    assert pair.follower.tell() == [(to_donor, News(sender, VIEW))]
+    assert pair.follower.tell() == []
+    pair.joiner.learn(admitted := replace(VIEW, number=2, healing=(), admitted=(2,)))
+    assert pair.follower.tell() == [(to_donor, News(sender, admitted))]

@@ -9,6 +9,8 @@
    that has begun to answer is given as long as the job would give any rank.
 5. The last transfer carries the donor's word that the job waits for the follower. That is how a
    replica learns the step at which it was admitted.
+6. It passes each view to its donor. Members pass views only to each other, so if none of them
+   can hear a coordinator, they would otherwise wait for ever for a replica that has left.
 """
 
 import itertools
@@ -21,14 +23,24 @@ from firstfault.job.channels import pair_channel
 from firstfault.job.view import View
 from firstfault.rank.agreement import NOTHING
 from firstfault.rank.fence import outdated
-from firstfault.rank.messages import Accepted, Answer, Check, Checked, Follow, More, Outgoing, Piece
+from firstfault.rank.messages import (
+    Accepted,
+    Answer,
+    Check,
+    Checked,
+    Follow,
+    More,
+    News,
+    Outgoing,
+    Piece,
+)
 from firstfault.rank.protocol import StepProtocol
 from firstfault.rank.routes import Address, Routes, address, donor_for
 from firstfault.rank.transfer import Transfer
 
 
 class Follower:
-    """While the rank is healing, call `poll` after each answer or view, and at `wake_at`."""
+    """While the rank is healing, call `poll` and `tell` at each answer, view and `wake_at`."""
 
     def __init__(self, protocol: StepProtocol, host: str) -> None:
         self._protocol, self._topology, self._host = protocol, protocol.topology, host
@@ -45,6 +57,7 @@ class Follower:
         self._piece: Piece | None = None
         self._heard = self._begun = False  # from the donor: since the last poll, and at all
         self._give_up_s = 0.0
+        self._told: tuple[Address | None, int] = None, NOTHING  # a twin, and of which view
         self.donor: Address | None = None
         self.wake_at = 0.0
         self.moves = 0  # rises with all that shows the rank not to be hung
@@ -87,6 +100,15 @@ class Follower:
                 self._heard = True
             elif answer.offset == len(self._data):
                 self._heard, self._piece = True, answer
+
+    def tell(self) -> list[Outgoing]:
+        """The latest view, for the twin that it asks or is about to ask, once."""
+        protocol, view = self._protocol, self._protocol.latest
+        twin = self.donor or donor_for(self._topology, view, protocol.sender.rank, self._turn)
+        if twin is None or self._told == (twin, view.number):
+            return []
+        self._told = twin, view.number
+        return [((twin,), News(protocol.sender, view))]
 
     def poll(self, now_s: float) -> list[Outgoing]:
         view, replica = self._protocol.latest, self._topology.replica
