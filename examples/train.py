@@ -114,7 +114,7 @@ def forward_backward(stage, batch):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--checkpoints", required=True, help="a new folder that all hosts reach")
+    parser.add_argument("--checkpoints", required=True, help="a folder that all hosts reach")
     parser.add_argument("--steps", type=int, default=300)
     parser.add_argument("--pause", type=float, default=0.1, help="seconds to idle in each step")
     options = parser.parse_args()

@@ -138,11 +138,13 @@ def test_a_long_section_is_no_stall_and_a_lone_replica_resumes_from_its_checkpoi
     job.finish(shards=2, replicas=1)
 
 
-def test_the_example_ends_with_equal_twins_and_refuses_a_used_folder(run, tmp_path):  # noqa: F811
+def test_the_example_ends_with_equal_twins_and_a_rerun_resumes(run, tmp_path):  # noqa: F811
     script = [EXAMPLE, "--checkpoints", tmp_path / "checkpoints", "--steps=12", "--pause=0"]
     first = run("--elastic", "--local-hosts=2", *script)
     assert first.wait() == 0
     one, other = re.findall(r"step 12: (\w+)", first.output)
     assert one == other and "Verdict" not in first.output
-    second = run("--elastic", "--max-restarts=0", *script)
-    until(lambda: "holds another run's checkpoints" in second.output)
+    second = run("--elastic", "--local-hosts=2", *script)
+    assert second.wait() == 0
+    assert re.findall(r"step 12: (\w+)", second.output) == [one, one]
+    assert "step 0: loss" in first.output and "step 0: loss" not in second.output

@@ -50,11 +50,3 @@ def test_a_damaged_shard_is_not_loaded(tmp_path):
     (path,) = tmp_path.glob("lineage-0/step-10/*")
     path.write_bytes(path.read_bytes()[:-1])
     assert "missing or damaged" in store.handle(Load(FIRST, CHECKPOINT, 0)).error
-
-
-def test_only_earlier_lineages_may_be_in_a_folder_at_the_start(tmp_path):
-    store = DirectoryStore(tmp_path)
-    assert not store.used_by_another_run(FIRST)
-    store.handle(save(b"good"))
-    assert store.used_by_another_run(FIRST)
-    assert not store.used_by_another_run(View(number=1, epoch=1, regroup=1, lineage=1))

@@ -6,4 +6,5 @@ messages, fence          what is sent, and what is refused
 follower, donor          how a replica catches up with its twins
 transfer                 what passes between those two
 checkpoints, directory   the checkpoint store's rules, and its files
+folder                   those files over several runs: resuming, taking over and pruning
 """

@@ -5,7 +5,6 @@
 2. A shard is written once, and a save succeeds only if the store then holds exactly its data.
    So a zombie that writes before the store has heard of its end can at worst cost one
    checkpoint, which is never reported complete.
-3. Nothing is deleted: a plan may name any checkpoint that was ever reported complete.
 """
 
 from abc import ABC, abstractmethod

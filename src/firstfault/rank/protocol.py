@@ -156,6 +156,11 @@ class StepProtocol:
         self._expect("closing")
         self._note_checkpoint(result)
 
+    def reopen(self) -> None:
+        """The script has more steps to run after all, as every rank finds at the same boundary."""
+        self._expect("closing")
+        self.phase = "stepping"
+
     def word_for(self, replica: int) -> View | None:
         """The view that a healing replica may join at this rank's step, if there is one.
 

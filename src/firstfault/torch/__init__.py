@@ -10,8 +10,9 @@ Leaving the `with` block averages the gradients, votes, and steps the optimizer.
 docs/pytorch.md.
 """
 
+from firstfault.torch.refusal import RefusalError
 from firstfault.torch.runtime import Interrupted
 from firstfault.torch.step import Step
 from firstfault.torch.training import Training, join
 
-__all__ = ["Interrupted", "Step", "Training", "join"]
+__all__ = ["Interrupted", "RefusalError", "Step", "Training", "join"]

@@ -6,6 +6,8 @@ import msgspec
 import torch
 from msgspec.msgpack import Ext
 
+from firstfault.torch.refusal import RefusalError
+
 FORMAT = 1
 _TENSOR, _TUPLE = 1, 2
 
@@ -30,7 +32,7 @@ def _unpack(data: memoryview) -> Any:
 
 
 def _plain(tree: object) -> object:
-    if isinstance(tree, torch.Tensor):
+    if isinstance(tree, torch.Tensor) and _is_dense(tree):
         raw = tree.detach().cpu().reshape(-1).contiguous().view(torch.uint8).numpy()
         header = str(tree.dtype).removeprefix("torch."), list(tree.shape)
         return Ext(_TENSOR, msgspec.msgpack.encode([*header, memoryview(raw)]))
@@ -44,10 +46,16 @@ def _plain(tree: object) -> object:
         return [_plain(item) for item in tree]
     if tree is None or isinstance(tree, bool | int | float | str | bytes):
         return tree
-    raise TypeError(
-        f"a tracked state_dict holds the type {type(tree).__name__}; only tensors, numbers, "
-        "strings, bytes and None, in dicts, lists and tuples, can be sent to another rank"
+    raise RefusalError(
+        f"a tracked state_dict holds the type {type(tree).__name__}; only whole dense tensors, "
+        "numbers, strings, bytes and None, in dicts, lists and tuples, can be sent to another rank"
     )
+
+
+def _is_dense(tensor: torch.Tensor) -> bool:
+    """A subclass that does its own dispatch, as FSDP's DTensor does, has no bytes of its own."""
+    own_dispatch = type(tensor).__torch_dispatch__ is not torch.Tensor.__torch_dispatch__
+    return tensor.layout == torch.strided and not own_dispatch
 
 
 def _extension(code: int, data: memoryview) -> object:

@@ -2,6 +2,9 @@
 
 Each call publishes the rank's position, and raises `Interrupted` if the view ends first. Results
 are copied into the caller's tensors when it waits, so an abandoned call can change nothing.
+
+Gloo sees only host memory. Both copies are made by the caller's thread, and so on its current CUDA
+stream: a call is ordered with the caller's kernels as it would be under NCCL.
 """
 
 from collections.abc import Callable, Sequence
@@ -107,7 +110,8 @@ def _refuse_tag(tag: int) -> None:
 
 
 def _private(tensors: Tensors) -> Tensors:
-    return [tensor.detach().clone(memory_format=torch.contiguous_format) for tensor in tensors]
+    layout = torch.contiguous_format
+    return [tensor.detach().to("cpu", copy=True, memory_format=layout) for tensor in tensors]
 
 
 def _is_about_a_peer(error: Exception) -> bool:

@@ -4,14 +4,20 @@ A Gloo call cannot be cancelled, and neither can connecting or closing a group. 
 lives on a thread of its own, a *lane*, and works only on private copies of tensors. To leave a
 view, the training thread just walks away. Groups connect through the fenced mesh, so a replaced
 rank never learns where the new ones listen.
+
+A lane that came back from Gloo while the interpreter shuts down would abort the process. So
+before it exits, a rank breaks the connections of its abandoned calls and waits for their threads.
 """
 
 import queue
 import threading
+import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from datetime import timedelta
 from typing import Any
 
+import torch
 import torch.distributed as dist
 
 from firstfault.evidence.positions import Op
@@ -23,6 +29,8 @@ from firstfault.torch.runtime import Runtime
 # connection has ended, and so it bounds a long section too.
 GLOO_TIMEOUT = timedelta(hours=6)
 MAX_QUEUED = 1024
+EXIT_WAIT_S = 2.0  # a thread that takes longer is connecting to a peer that will never answer
+UNUSED_TAG = 1  # the groups' own sends all have tag 0
 
 
 class Call:
@@ -39,6 +47,7 @@ class Lane:
         self.runtime, self.view, self.channel, self.ranks = runtime, view, channel, ranks
         self.closed = False
         self._seq = 0
+        self._in_call: Any = None  # the Gloo group, while a call is in it
         self._calls: queue.SimpleQueue[Call | None] = queue.SimpleQueue()
         self.thread = threading.Thread(target=self._serve, name=channel, daemon=True)
         self.thread.start()
@@ -48,6 +57,7 @@ class Lane:
         if self._calls.qsize() >= MAX_QUEUED:
             raise RuntimeError(f"more than {MAX_QUEUED} operations are queued on {self.channel}")
         self._seq += 1
+        self.runtime.note_begun(self.channel)
         call = Call(self.runtime.enqueue(self.channel, self._seq, name), start)
         self._calls.put(call)
         return call
@@ -57,6 +67,13 @@ class Lane:
             self.closed = True
             self.runtime.changed.notify_all()
         self._calls.put(None)
+
+    def break_call(self) -> None:
+        """Gloo's `abort` does nothing, but a receive that times out closes all its connections."""
+        if (group := self._in_call) is not None and group.size() > 1:
+            for peer in set(range(group.size())) - {group.rank()}:
+                with suppress(RuntimeError):
+                    group.recv([torch.empty(1)], peer, UNUSED_TAG).wait(timedelta(milliseconds=1))
 
     def _serve(self) -> None:
         group = None
@@ -68,14 +85,16 @@ class Lane:
             error = failure.with_traceback(None)
         while call := self._calls.get():
             try:
+                self._in_call = group
                 if error is None and not self.closed:
                     call.start(group).wait()
                     self.runtime.complete(call.op)
             except (RuntimeError, ValueError, TypeError) as failure:
                 error = failure.with_traceback(None)
             with self.runtime.changed:
-                call.ended, call.error = True, error
+                self._in_call, call.ended, call.error = None, True, error
                 self.runtime.changed.notify_all()
+            del call  # or its tensors would be kept until the next one
 
     def _connect(self, store: "_Rendezvous") -> Any:
         gloo = dist.ProcessGroupGloo
@@ -124,6 +143,7 @@ class Lanes:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
         self._open: dict[str, Lane] = {}
+        self._alive: list[Lane] = []  # open or abandoned
 
     def get(self, channel: str, ranks: Sequence[int], elastic: bool = False) -> Lane:
         with self._runtime.acting() as protocol:
@@ -133,11 +153,18 @@ class Lanes:
                 if lane:
                     lane.close()
                 lane = self._open[channel] = Lane(self._runtime, view, channel, ranks)
+                self._alive = [*(old for old in self._alive if old.thread.is_alive()), lane]
             return lane
 
-    def close(self, wait_s: float = 0.0) -> None:
+    def close(self) -> None:
         lanes, self._open = self._open.values(), {}
         for lane in lanes:
             lane.close()
-        for lane in lanes:
-            lane.thread.join(wait_s)
+
+    def end_threads(self) -> None:
+        self.close()
+        for lane in self._alive:
+            lane.break_call()
+        give_up_s = time.monotonic() + EXIT_WAIT_S
+        for lane in self._alive:
+            lane.thread.join(max(give_up_s - time.monotonic(), 0.0))

@@ -10,6 +10,7 @@ All of it is guarded by `changed`.
 import secrets
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, NoReturn, TypeVar
@@ -55,8 +56,11 @@ class Runtime:
         self.donor = Donor(self.protocol, PIECE_BYTES)
         self.follower = Follower(self.protocol, seat.host)
         self.on_question: Callable[[], None] = lambda: None
+        self.on_traffic: Callable[[], None] = lambda: None  # an operation began, or a part came
         self.on_view: Callable[[View], None] = lambda _: None
         self.mesh = Mesh(config, (seat.host, seat.rank), self.job.ranks_per_host, self._receive)
+        self._begun: Counter[str] = Counter()
+        self._begun_in = (0, 0)  # a view and a step
         # The position.
         self._view, self._step = self.protocol.view, 0
         self.state: RankState = "loading"
@@ -66,6 +70,9 @@ class Runtime:
         self._awaits: tuple[int, ...] = ()
         self._completed: set[tuple[str, str]] = set()  # channels and names, over all views
         self._moved_at_s, self._allowed_s, self._noticed = time.monotonic(), 0.0, False
+        self._copying_s: list[float] = []  # allowed for each copy of the state that is under way
+        self._copied_s = 0.0  # spent on those that have ended since the last move
+        self._checkpoint_trouble = ""
 
     def start(self) -> None:
         self.mesh.start()
@@ -112,16 +119,28 @@ class Runtime:
 
     def reduce(self, route: Route, seq: int, value: V, merge: Callable[[V, V], V]) -> V:
         """A vote or a regroup."""
+        with self.reducing(route, seq, value, merge) as reduction:
+            return self.wait_for(lambda: reduction.result)
+
+    @contextmanager
+    def reducing(
+        self, route: Route, seq: int, value: V, merge: Callable[[V, V], V]
+    ) -> Iterator[Reduction[V]]:
+        """Leaving the block before the reduction has its result withdraws from it."""
         with self.acting() as protocol:
             reduction = Reduction(self.sender, protocol.view.number, route, seq, value, merge)
             self._reduction, key = reduction, reduction.key
             op = self.enqueue(route.channel, seq, "all_reduce")
             self._advance_reduction()
-            value = self.wait_for(lambda: reduction.result)
+            yield reduction
+            if reduction.result is None:
+                self._reduction, self._awaits = None, ()
+                self._pending.remove(op)
+                self._move()
+                return
             for seen in [k for k in self.inbox if k[:2] == key[:2] and k[2] <= seq]:
                 del self.inbox[seen]
             self.complete(op)
-        return value
 
     def enter(self) -> None:
         """Takes notice of the view that interrupted this thread."""
@@ -160,11 +179,51 @@ class Runtime:
         finally:
             self._allow(before)
 
+    def moved(self) -> None:
+        """A part of the runtime's own work is done."""
+        with self.changed:
+            self._move()
+
+    def report_checkpoint_trouble(self, trouble: str) -> None:
+        with self.changed:
+            self._checkpoint_trouble = trouble
+            self._publish()
+
     def _unwind(self) -> NoReturn:
         self.unwound = True
         raise Interrupted
 
     # For any thread.
+
+    @contextmanager
+    def copying(self, seconds: float) -> Iterator[None]:
+        """Declares work on the whole state, which holds up the training thread wherever it runs.
+
+        It is no move, or a donor whose training thread hangs would never show as hung.
+        """
+        began_s = time.monotonic()
+        with self.changed:
+            self._copying_s.append(seconds)
+            self._publish()
+        try:
+            yield
+        finally:
+            with self.changed:
+                self._copying_s.remove(seconds)
+                self._copied_s += min(seconds, time.monotonic() - max(began_s, self._moved_at_s))
+                self._publish()
+
+    def begun(self) -> Counter[str]:
+        """How many operations each channel has had at this step of this view."""
+        now = self.protocol.view.number, self.protocol.step
+        if self._begun_in != now:
+            self._begun, self._begun_in = Counter(), now
+        return self._begun
+
+    def note_begun(self, channel: str) -> None:
+        with self.changed:
+            self.begun()[channel] += 1
+            self.on_traffic()
 
     def enqueue(self, channel: str, seq: int, name: str) -> Op:
         with self.changed:
@@ -198,18 +257,20 @@ class Runtime:
                 self.changed.notify_all()
 
     def _move(self) -> None:
-        self._moved_at_s = time.monotonic()
+        self._moved_at_s, self._copied_s = time.monotonic(), 0.0
         self._publish()
 
     def _publish(self) -> None:
         view, protocol = self._view, self.protocol
+        allowed_s = self._allowed_s + self._copied_s + sum(self._copying_s)
         self.client.publish(
             Progress(
                 view.number, self._step, self._enqueued, self.state, tuple(self._pending),
-                self._done, self._moved_at_s, self._allowed_s, self._noticed, view.epoch,
+                self._done, self._moved_at_s, allowed_s, self._noticed, view.epoch,
                 view.regroup, protocol.trained, protocol.checkpoint, protocol.fence.refused,
                 self._awaits,
                 any((op.channel, op.name) in self._completed for op in self._pending[:1]),
+                checkpoint_trouble=self._checkpoint_trouble,
             )
         )  # fmt: skip
 
@@ -235,6 +296,7 @@ class Runtime:
                 if self._reduction and key == self._reduction.key:
                     self._advance_reduction()
                     return
+                self.on_traffic()
             self.changed.notify_all()
 
     def _speaks_for(self, host: str, sender: Sender) -> bool:
@@ -255,6 +317,8 @@ class Runtime:
             if interrupts and protocol.phase == "regrouping":
                 routes = Routes(self.topology, protocol.view, self.sender.rank)
                 self.mesh.send(routes.gossips_to(told_host), News(self.sender, view))
+            elif protocol.phase == "healing":  # its training thread may be what is stuck
+                self.send(self.follower.tell())
             self.on_view(view)
             self.changed.notify_all()
 

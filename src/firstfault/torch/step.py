@@ -15,7 +15,7 @@ class Step:
         batches: dict[int, int],
         replica: int,
         reduce: Callable[[], None],
-        conclude: Callable[["Step", bool], bool],
+        conclude: Callable[["Step", BaseException | None], bool],
     ) -> None:
         self._reduce, self._conclude = reduce, conclude
         self.number = number  # steps applied before it
@@ -45,7 +45,5 @@ class Step:
         self, kind: type | None, error: BaseException | None, trace: TracebackType | None
     ) -> bool:
         self.ended = True
-        if error is not None and not isinstance(error, Interrupted):
-            return False
-        self.committed = self._conclude(self, error is None)
-        return True
+        self.committed = self._conclude(self, error)
+        return error is None or isinstance(error, Interrupted)

@@ -1,0 +1,35 @@
+"""`firstfault.torch` with its model on a GPU that runs behind the CPU."""
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from tests.pytorch.test_loops import ENDLESS, assert_trained_rightly, loop, spans  # noqa: E402, F401
+from tests.run.conftest import run  # noqa: E402, F401
+
+pytestmark = [
+    pytest.mark.job,
+    pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU"),
+]
+
+
+@pytest.mark.parametrize("stream", ["own stream", "inner stream"])
+def test_a_partial_restart_on_a_side_stream_trains_rightly(loop, stream):  # noqa: F811
+    flags = ["--local-hosts=2", "--spares=1"]
+    job = loop(ENDLESS, "cuda", stream, "kill", "until whole", flags=flags)
+    assert job.blamed == ["node1"]
+    assert_trained_rightly(job)
+
+
+def test_a_checkpoint_holds_the_update_that_a_side_stream_was_still_making(loop):  # noqa: F811
+    first = loop(10, "cuda", "own stream")
+    assert_trained_rightly(first)
+    second = loop(10, "cuda", "own stream")
+    assert spans(second) == [(None, 10)] * 2
+    assert second.ends[0]["digest"] == first.ends[0]["digest"]
+
+
+def test_a_pipeline_sends_tensors_from_a_side_stream(loop):  # noqa: F811
+    job = loop(10, "cuda", "own stream", flags=["--local-hosts=4", "--pp=2"])
+    assert job.blamed == []
+    assert_trained_rightly(job, ranks=4)
