@@ -28,6 +28,7 @@ from firstfault.sim.rank.core import Rank
 from firstfault.sim.rank.messages import Message
 
 MAX_QUEUED_INPUTS = 10_000  # while paused, as a socket's buffer would hold them
+STARVED_S = 0.25  # far more than a timer is late by on a machine with a core to spare
 
 _Input = Callable[[Now], list[effects.Effect]]
 
@@ -60,6 +61,7 @@ class RankShell:
         self._alarm = Alarm(partial(self._apply, self._core.tick))
         self._queued: deque[_Input] | None = None
         self._paused_at_s = 0.0
+        self._starved_since_s = -1.0
         self._alive = True
         self._publishing = False
         self._published = -1
@@ -116,7 +118,7 @@ class RankShell:
 
     def _receive(self, message: Message) -> None:
         if self._queued is None:
-            self._carry_out(self._core.on_message(message, self._clock.now()))
+            self._carry_out(self._core.on_message(message, self._running_now()))
         else:
             self._queued.append(partial(self._core.on_message, message))
 
@@ -128,7 +130,16 @@ class RankShell:
         if self._queued is not None:
             self._queued.append(step)
         elif self._alive:
-            self._carry_out(step(self._clock.now()))
+            self._carry_out(step(self._running_now()))
+
+    def _running_now(self) -> Now:
+        """A rank that its machine did not run has really stopped, and the checks must know."""
+        now, due_s = self._clock.now(), self._core.wake_at
+        if now.mono_s - due_s > STARVED_S and due_s != self._starved_since_s:
+            self._starved_since_s = due_s
+            starved = seen.Starved(now.mono_s, (self._seat.rank,), now.mono_s - due_s)
+            self._around.recorder.add(starved)
+        return now
 
     def _carry_out(self, todo: list[effects.Effect]) -> None:
         for effect in todo:

@@ -8,6 +8,7 @@ from collections.abc import Generator, Iterable
 from math import inf
 from typing import TypeVar
 
+from firstfault.agent.crew import START_ALLOWANCE_S
 from firstfault.effects import Now
 from firstfault.evidence.positions import RankState
 from firstfault.job.spec import Job
@@ -20,8 +21,6 @@ from firstfault.sim.rank.lines import Printer
 
 T = TypeVar("T")
 Work = Generator[None, None, T]
-
-START_UP_S = 10.0  # on top of loading, for the other ranks to appear
 
 
 class Process:
@@ -42,7 +41,7 @@ class Process:
         # Published for the agent.
         self.state: RankState = "loading"
         self.started_at = self.moved_at = now.mono_s
-        self.start_allowance_s = 2 * job.timing.resync_s + START_UP_S
+        self.start_allowance_s = 2 * job.timing.resync_s + START_ALLOWANCE_S
         self.allowed_s = 0.0
         self.noticed = False
         self.changes = 0
