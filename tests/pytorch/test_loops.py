@@ -43,8 +43,8 @@ def spans(job):
 
 def assert_refused(job, cause):
     assert (job.status, job.blamed) == (1, [])
-    assert re.search(f"RefusalError: .*{cause}", job.output)
-    assert "Plan" not in job.output
+    assert re.search(rf"\[firstfault\] .*{cause}", job.output)
+    assert "Verdict" not in job.output
 
 
 def assert_trained_rightly(job, ranks=2):

@@ -84,6 +84,15 @@ def test_a_new_job_on_a_new_folder_ignores_the_checkpoint_of_its_ledgers_last_jo
     assert Lineage(tmp_path, 1, **job).origin is None
 
 
+def test_a_fresh_job_starts_from_step_0_also_when_it_restarts_and_spares_the_last_jobs(tmp_path):
+    Lineage(tmp_path, 1).save(60)
+    assert Lineage(tmp_path, 1, **restart(1, first_epoch=1, fresh=True)).origin is None
+    second = Lineage(tmp_path, 1, **restart(2, first_epoch=1, fresh=True)).save(10, 20)
+    assert second.origin is None
+    second.folder.prune(Checkpoint(2, 20), keep=1)
+    assert kept(tmp_path) == ["lineage-0/step-60", "lineage-2/step-20"]
+
+
 def test_a_later_run_fences_an_earlier_one_which_cannot_take_the_folder_back(tmp_path):
     earlier = Lineage(tmp_path, 1, number=9).save(10)
     later = Lineage(tmp_path, 2).save(20)

@@ -104,7 +104,7 @@ class Folder:
             raise self._taken_over()
         named = view.restore
         if named is None or named.lineage < view.first_epoch:
-            return None if getattr(view, "fresh", False) and not ours else self._latest(owners)
+            return None if view.fresh and not ours else self._latest(owners)
         if named.lineage in ours:
             planned = Checkpoint(ours[named.lineage], named.step)
             if self._is_complete(planned):

@@ -25,8 +25,8 @@ def loop_was_left_on_purpose() -> bool:
     return dis.opname[frame.f_code.co_code[frame.f_lasti]] in _DROPS_AN_ITERATOR
 
 
-def at_exit(handler: Callable[[bool], None]) -> None:
-    """Calls `handler` when this process exits, with whether the script meant it as a success."""
+def at_exit(handler: Callable[[bool, BaseException | None], None]) -> None:
+    """Calls `handler` when this process exits, with whether it succeeded and any uncaught error."""
     pid, plain_exit = os.getpid(), sys.exit
     last_status: Any = None
 
@@ -37,8 +37,8 @@ def at_exit(handler: Callable[[bool], None]) -> None:
 
     def run() -> None:
         if os.getpid() == pid:  # and not a child that it forked
-            uncaught = hasattr(sys, "last_value")
-            handler(not uncaught and last_status in (None, 0))
+            uncaught = getattr(sys, "last_value", None)
+            handler(uncaught is None and last_status in (None, 0), uncaught)
 
     sys.exit = noting_exit
     atexit.register(run)

@@ -291,6 +291,7 @@ class Loop:
             self.refusal = RefusalError(
                 f"the job has no final checkpoint, so mend its folder and run it again: {why}"
             )
+            self._say(str(self.refusal))
         runtime.advance("running" if self.refusal else "finished", AFTERWARDS_S)
 
     def _say(self, text: str) -> None:

@@ -4,8 +4,15 @@
 class RefusalError(RuntimeError, ValueError, TypeError):
     """Its text says what to change. No host is at fault, and no restart can help.
 
-    The coordinators know it by its name. It is each of the built-in errors that a script may
+    A rank that exits after one ends the job. It is each of the built-in errors that a script may
     expect for a bad call.
     """
 
     __module__ = "firstfault.torch"
+
+
+def refusal_behind(error: BaseException | None) -> RefusalError | None:
+    """A script may wrap it in an error of its own."""
+    while error is not None and not isinstance(error, RefusalError):
+        error = error.__context__
+    return error

@@ -72,7 +72,7 @@ class Runtime:
         self._moved_at_s, self._allowed_s, self._noticed = time.monotonic(), 0.0, False
         self._copying_s: list[float] = []  # allowed for each copy of the state that is under way
         self._copied_s = 0.0  # spent on those that have ended since the last move
-        self._checkpoint_trouble = ""
+        self._checkpoint_trouble = self._refusal = ""
 
     def start(self) -> None:
         self.mesh.start()
@@ -189,6 +189,12 @@ class Runtime:
             self._checkpoint_trouble = trouble
             self._publish()
 
+    def report_refusal(self, refusal: BaseException) -> None:
+        """Ends the whole job, so it is for a process that is about to exit."""
+        with self.changed:
+            self._refusal = str(refusal)
+            self._publish()
+
     def _unwind(self) -> NoReturn:
         self.unwound = True
         raise Interrupted
@@ -270,7 +276,7 @@ class Runtime:
                 view.regroup, protocol.trained, protocol.checkpoint, protocol.fence.refused,
                 self._awaits,
                 any((op.channel, op.name) in self._completed for op in self._pending[:1]),
-                checkpoint_trouble=self._checkpoint_trouble,
+                checkpoint_trouble=self._checkpoint_trouble, refusal=self._refusal,
             )
         )  # fmt: skip
 

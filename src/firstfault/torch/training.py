@@ -1,7 +1,6 @@
 """The script's handle on the job."""
 
 import os
-import traceback
 from collections.abc import Iterator
 from contextlib import AbstractContextManager
 from pathlib import Path
@@ -11,13 +10,14 @@ from firstfault.agent.client import RankClient
 from firstfault.agent.seat import Seat
 from firstfault.config import CONFIG_VARIABLE
 from firstfault.config.cluster import load_config
+from firstfault.job.spec import Job
 from firstfault.rank.transfer import digest
 from firstfault.torch import exits, guards
 from firstfault.torch.checkpoints import Checkpoints
 from firstfault.torch.groups import Group
 from firstfault.torch.lanes import Lanes
 from firstfault.torch.loop import Loop
-from firstfault.torch.refusal import RefusalError
+from firstfault.torch.refusal import RefusalError, refusal_behind
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.state import State
 from firstfault.torch.step import Step
@@ -32,22 +32,28 @@ def join(
     keep_checkpoints: int | None = 5,
 ) -> "Training":
     """Takes the place of `init_process_group`. Every host must be able to reach `checkpoints`."""
-    if checkpoint_steps < 1:
-        raise RefusalError(f"checkpoint_steps must be at least 1, not {checkpoint_steps}")
-    if keep_checkpoints is not None and keep_checkpoints < 1:
-        raise RefusalError(f"keep_checkpoints must be at least 1, or None, not {keep_checkpoints}")
     client = RankClient(Seat.from_environment())
     runtime = Runtime(client, load_config(Path(os.environ[CONFIG_VARIABLE])))
-    job = runtime.job
-    if not job.elastic:
-        raise RefusalError("firstfault.torch needs an elastic job: use `firstfault run --elastic`")
-    if job.cp > 1 or job.ep > 1 or job.shard > 1 or job.groups:
-        raise RefusalError("firstfault.torch supports only tensor, pipeline and data parallelism")
+    if cause := _unfit(runtime.job, checkpoint_steps, keep_checkpoints):
+        runtime.report_refusal(refusal := RefusalError(cause))
+        raise refusal
     runtime.advance("loading", START_UP_S)
     runtime.start()
     folder = Checkpoints(runtime, Path(checkpoints).absolute(), keep_checkpoints)
     watch.send_sections_to(runtime.allowing)
     return Training(runtime, folder, checkpoint_steps)
+
+
+def _unfit(job: Job, checkpoint_steps: int, keep_checkpoints: int | None) -> str:
+    if checkpoint_steps < 1:
+        return f"checkpoint_steps must be at least 1, not {checkpoint_steps}"
+    if keep_checkpoints is not None and keep_checkpoints < 1:
+        return f"keep_checkpoints must be at least 1, or None, not {keep_checkpoints}"
+    if not job.elastic:
+        return "firstfault.torch needs an elastic job: use `firstfault run --elastic`"
+    if job.cp > 1 or job.ep > 1 or job.shard > 1 or job.groups:
+        return "firstfault.torch supports only tensor, pipeline and data parallelism"
+    return ""
 
 
 class Training:
@@ -80,10 +86,14 @@ class Training:
         """Names all that a step changes: the model, its optimizer, and any scheduler."""
         if self._loop.has_begun:
             raise RefusalError("call track() once, before steps(), with all that will ever train")
-        guards.check_default_group(self._runtime.topology.shards)
         if self._tracked:
             self._tracked.guards.remove()
-        self._tracked = State(state)
+        try:
+            guards.check_default_group(self._runtime.topology.shards)
+            self._tracked, self._loop.refusal = State(state), None
+        except RefusalError as refusal:
+            self._loop.refusal = refusal  # it stands until the script tracks something sound
+            raise
         self._runtime.moved()
 
     def digest(self) -> str:
@@ -126,12 +136,11 @@ class Training:
             self.pipeline_group.pair_lane(self.stage, neighbour)
             self.pipeline_group.pair_lane(neighbour, self.stage)
 
-    def _exit(self, succeeded: bool) -> None:
+    def _exit(self, succeeded: bool, uncaught: BaseException | None) -> None:
         try:
             if succeeded:
                 self._loop.leave()
+            if refusal := self._loop.refusal or refusal_behind(uncaught):
+                self._runtime.report_refusal(refusal)
         finally:
             self._loop.end_threads()
-        # The agent takes an unfinished rank's last error for its cause, whatever its status.
-        if succeeded and (refusal := self._loop.refusal):
-            self._runtime.client.log("".join(traceback.format_exception_only(refusal)).splitlines())
