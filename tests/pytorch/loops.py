@@ -145,6 +145,8 @@ def off_by():
 if "phases" in traits:
     train(3)
 train(total)
+if "no room" in traits and job.rank == 1:
+    time.sleep(2)  # as if to export the model
 facts = {
     "rank": job.rank,
     "first": min(numbers, default=None),

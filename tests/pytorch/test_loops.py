@@ -110,4 +110,4 @@ def test_a_checkpoint_that_fails_stops_nothing(loop, tmp_path):
 def test_a_final_checkpoint_that_fails_lets_the_script_end_and_then_fails_the_run(loop):
     job = loop(5, "no room")
     assert_refused(job, "no final checkpoint")
-    assert job.ends
+    assert len(job.ends) == 2

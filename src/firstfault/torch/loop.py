@@ -35,7 +35,8 @@ class Vote(IntEnum):
 
     LEAVE = 1
     CLOSE = 2
-    COMMIT = 3
+    EXIT = 3
+    COMMIT = 4
 
 
 def _if_same(one: bytes, other: bytes) -> bytes:
@@ -59,6 +60,7 @@ class Loop:
         self._prepared = Update([], [])
         self._closed_at: tuple[int, int] | None = None  # a view and a step
         self._has_left = False  # since the script last entered the loop
+        self._unsaved = ""  # why the job last closed with no checkpoint
         self._stopped = False  # by an operator
         self._torn = False  # an error has cut the protocol short, perhaps inside an update
         self._undisturbed = self._protocol.phase == "loading"  # it has run each step just once
@@ -92,6 +94,21 @@ class Loop:
         if not self._has_left and not self._torn:
             with suppress(RefusalError):  # nothing could catch it here, so it waits for the exit
                 self.next_step(total=0)
+
+    def exit(self) -> None:
+        """The script has ended well. The job has not, if its last checkpoint is missing.
+
+        That is said only now, and once all ranks are here, since it ends them all: the script
+        may be saving its model somewhere else.
+        """
+        self.leave()
+        if self._unsaved and self._is_closed and not self.refusal:
+            with suppress(Interrupted):
+                self._runtime.reduce(
+                    self._routes.vote, self._seq(Vote.EXIT), Ballot(), Ballot.merge
+                )
+            self._runtime.mesh.flush()
+            self.refusal = RefusalError(self._unsaved)
 
     def end_threads(self) -> None:
         self._lanes.end_threads()
@@ -285,14 +302,11 @@ class Loop:
             protocol.close(result)
         runtime.mesh.flush()
         self._closed_at = self._routes.view.number, self.step
+        self._unsaved = ""
         if self.has_begun and protocol.checkpoint != Checkpoint(protocol.view.lineage, self.step):
-            # It is not raised, so that the script can still save its model somewhere else.
-            why = self._checkpoints.trouble or "the log of the lowest replica says why"
-            self.refusal = RefusalError(
-                f"the job has no final checkpoint, so mend its folder and run it again: {why}"
-            )
-            self._say(str(self.refusal))
-        runtime.advance("running" if self.refusal else "finished", AFTERWARDS_S)
+            why = self._checkpoints.trouble or f"step {self.step} was not saved by every writer"
+            self._unsaved = f"the job has no final checkpoint; mend its folder and rerun it ({why})"
+        runtime.advance("running" if self._unsaved else "finished", AFTERWARDS_S)
 
     def _say(self, text: str) -> None:
         self._runtime.client.log([f"firstfault: {text}"])

@@ -139,7 +139,7 @@ class Training:
     def _exit(self, succeeded: bool, uncaught: BaseException | None) -> None:
         try:
             if succeeded:
-                self._loop.leave()
+                self._loop.exit()
             if refusal := self._loop.refusal or refusal_behind(uncaught):
                 self._runtime.report_refusal(refusal)
         finally:
