@@ -164,7 +164,7 @@ def no_root(case: Case) -> None:
             outcome="unattributed",
             summary="the job is stuck, and the evidence points at no host",
             trouble="stalled",
-            may_resume=stalled_s < patience_s if facts.job.elastic else not case.timed_out,
+            may_resume=not case.timed_out and (stalled_s < patience_s or not facts.job.elastic),
             check=f"Still open: {open_leads}."
             if open_leads
             else "No rank reports what it waits on.",

@@ -6,6 +6,7 @@ from firstfault.attribution.case import Case, Claim, Lead, name_hosts, name_op, 
 from firstfault.attribution.facts import STOPPED
 from firstfault.attribution.twins import (
     compare_with_twins,
+    group_is_alike,
     has_stopped,
     shared_pause_s,
     view_has_settled,
@@ -111,10 +112,14 @@ def _judge_idle(case: Case, ranks: list[Position]) -> None:
         if first.state == "crashed":
             case.leads.append(Lead((host,), f"rank {first.rank} crashed; its record is on its way"))
             continue
-        twins = compare_with_twins(case, first.rank, first, by_point[_point(first)])
+        same_point = by_point[_point(first)]
+        if _point(first) in widespread or group_is_alike(case, first, same_point):
+            alike.append(first)
+            continue
+        twins = compare_with_twins(case, first.rank, first, same_point)
         left_behind = first.view < facts.view.regroup and facts.heals(first.rank)
         exited = first.state in ("terminated", "finished")
-        if twins.mostly_alike or _point(first) in widespread:
+        if twins.mostly_alike:
             alike.append(first)
         elif not (twins.ahead or left_behind or (twins.all_held and exited)):
             if twins.all_held:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from firstfault.attribution.case import Case
 from firstfault.attribution.verdict import Link
 from firstfault.evidence.positions import Position
+from firstfault.job import channels
 
 TWINS_ASKED = 4  # for fresh positions; one that is ahead is enough
 
@@ -70,6 +71,19 @@ def compare_with_twins(
         return Twins(False, mostly_alike, True, all_blocked=True, held_by_it=True)
     held_by_it, as_far = _how_far(case, rank, position, others)
     return Twins(False, mostly_alike, True, all_blocked=True, held_by_it=held_by_it, as_far=as_far)
+
+
+def group_is_alike(case: Case, position: Position, alike: Container[int]) -> bool:
+    """Whether a whole group that it works in, over several hosts, stopped at the same point.
+
+    An unchanged script makes its own groups, which may not be the ones that its layout suggests.
+    """
+    facts = case.facts
+    names = (each for each in position.done if ">" not in each) if not facts.job.elastic else ()
+    groups = (channels.members(each) for each in names if channels.is_within(each, facts.job.ranks))
+    return any(
+        all(rank in alike for rank in group) and len(facts.hosts(group)) > 1 for group in groups
+    )
 
 
 def shared_pause_s(case: Case, position: Position) -> float:

@@ -1,7 +1,7 @@
 """What to record when nothing has failed: the job's start and end, admissions, refills."""
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from firstfault.decider import returns
 from firstfault.decider.roster import Roster
@@ -83,16 +83,11 @@ class Upkeep:
             return records.End("failed", roster.checkpoint, failure=self.refusal)
         if not self.exited and not state.view.stopping:
             return None
-        phases: Counter[str] = Counter()
-        # A replica that was admitted after the others' last vote never joins them.
-        for replica in state.holders_of_state():
-            for host, phase in self._phases(replica).items():
-                gone = roster.silent_s(host, now_s) > roster.patience_s
-                phases[
-                    "unheard" if gone and phase not in ("finished", "terminated") else phase
-                ] += 1
-        if 2 * phases["terminated"] > phases.total():
+        everyone = self._count_phases(state.view.members(state.job), now_s)
+        if 2 * everyone["terminated"] > everyone.total():
             return records.End("terminated", roster.checkpoint)
+        # A replica that was admitted after the others' last vote never joins them.
+        phases = self._count_phases(state.holders_of_state(), now_s)
         if phases["finished"] and phases["finished"] + phases["unheard"] == phases.total():
             return records.End("stopped" if state.view.stopping else "finished", roster.checkpoint)
         # The last checkpoint is all that a stop is for, however the processes then exit.
@@ -100,6 +95,15 @@ class Upkeep:
         if state.view.stopping and saved and phases.keys() <= {"finished", "down", "unheard"}:
             return records.End("stopped", roster.checkpoint)
         return None
+
+    def _count_phases(self, replicas: Iterable[int], now_s: float) -> Counter[str]:
+        roster, phases = self._roster, Counter[str]()
+        for replica in replicas:
+            for host, phase in self._phases(replica).items():
+                gone = roster.silent_s(host, now_s) > roster.patience_s
+                exited = phase in ("finished", "terminated")
+                phases["unheard" if gone and not exited else phase] += 1
+        return phases
 
     def _phases(self, replica: int) -> dict[str, str]:
         state = self._state
