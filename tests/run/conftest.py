@@ -58,11 +58,11 @@ def shared_memory(process):
 class Run:
     """One `firstfault run` command."""
 
-    def __init__(self, folder: Path, arguments):
+    def __init__(self, folder: Path, arguments, program=("-m", "firstfault")):
         folder.mkdir()
         self.folder = folder
         with (folder / "output").open("wb") as output:
-            command = [sys.executable, "-m", "firstfault", "run", "--log-dir", folder, *arguments]
+            command = [sys.executable, *program, "run", "--log-dir", folder, *arguments]
             self.process = subprocess.Popen(list(map(str, command)), stdout=output, stderr=output)
 
     @property
@@ -108,8 +108,8 @@ def run(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "user"))
     runs = []
 
-    def start(*arguments):
-        runs.append(Run(tmp_path / f"run{len(runs)}", arguments))
+    def start(*arguments, **options):
+        runs.append(Run(tmp_path / f"run{len(runs)}", arguments, **options))
         return runs[-1]
 
     yield start

@@ -15,7 +15,7 @@ from firstfault.run.local import free_ports
 from tests.run.conftest import script, until
 
 
-@pytest.mark.processes
+@pytest.mark.job
 def test_ranks_get_torchruns_variables_and_their_own_arguments(run, tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text("import os; os.environ['SITE'] = 'ran'")
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
@@ -27,7 +27,14 @@ def test_ranks_get_torchruns_variables_and_their_own_arguments(run, tmp_path, mo
         "print('\\x1b]0;title\\x07')",
     )
     job = run(
-        "--standalone", "--nproc_per_node=2", "--local-hosts=2", "--tee=3", path, "--nnodes", "$x y"
+        "--standalone",
+        "--nproc_per_node=2",
+        "--local-hosts=2",
+        "--tee=3",
+        "--log-line-prefix-template=[${rank}]",
+        path,
+        "--nnodes",
+        "$x y",
     )
 
     assert job.wait() == 0
@@ -50,7 +57,7 @@ def test_ranks_get_torchruns_variables_and_their_own_arguments(run, tmp_path, mo
     assert "\x1b" not in job.output
 
 
-@pytest.mark.processes
+@pytest.mark.job
 @pytest.mark.parametrize(("flags", "tries"), [([], 1), (["--max-restarts=1"], 2)])
 def test_a_script_that_always_fails_is_restarted_as_often_as_asked(run, tmp_path, flags, tries):
     path = script(tmp_path, "print('trying')\nraise ValueError('bad flag')")
@@ -58,10 +65,10 @@ def test_a_script_that_always_fails_is_restarted_as_often_as_asked(run, tmp_path
 
     assert job.wait() == 1
     assert job.output.count("trying") == tries
-    assert "giving up" in job.output
+    assert job.told("giving up") and "firstfault resume" not in job.output
 
 
-@pytest.mark.processes
+@pytest.mark.job
 @pytest.mark.parametrize("nodes", [1, 2])
 def test_a_local_program_without_the_runs_token_is_refused(run, tmp_path, nodes):
     path = script(tmp_path, "import time\nprint('training')\ntime.sleep(600)")
@@ -77,7 +84,7 @@ def test_a_local_program_without_the_runs_token_is_refused(run, tmp_path, nodes)
     assert next(job.folder.glob("*/firstfault.toml")).parent.stat().st_mode & 0o077 == 0
 
 
-@pytest.mark.processes
+@pytest.mark.job
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGQUIT])
 def test_a_signal_reaches_the_ranks_as_sigterm_and_leaves_nothing_behind(run, tmp_path, number):
     path = script(

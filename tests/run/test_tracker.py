@@ -2,7 +2,9 @@ from itertools import count
 
 import pytest
 
+from firstfault.agent.board import BoardFile
 from firstfault.agent.contract import Progress
+from firstfault.torch_watch.batch import Batch
 from firstfault.torch_watch.tracker import Part, Tracker
 
 
@@ -56,3 +58,48 @@ def test_a_rank_that_left_its_group_may_take_its_time_unless_it_raised(tracker, 
     assert published[-1].allowed_s > 86_400
     tracker.crash()
     assert published[-1].allowed_s == 0
+
+
+def test_a_batch_of_one_channel_waits_in_its_first_operation_and_completes_them_all(
+    tracker, published
+):
+    batch = Batch("graph_replay")
+    for _ in range(3):
+        batch.add(Part("dp@0:4:1", "allreduce"), 0)
+    tracker.complete(tracker.begin(batch.parts(0, 4)))
+    tracker.begin(batch.parts(0, 4))
+    assert (pending(published), published[-1].done) == ([("dp@0:4:1", 4)], {"dp@0:4:1": 3})
+
+
+def test_a_batch_of_several_channels_waits_on_all_its_peers(tracker, published):
+    batch = Batch("batch")
+    batch.add(Part("pp@3>4", "send"), 0)
+    batch.add(Part("pp@1>3", "recv"), 0)
+    call = tracker.begin(batch.parts(3, 8))
+    assert pending(published) == [("peers-of-3@1,3,4", 1), ("pp@3>4", 1), ("pp@1>3", 1)]
+    tracker.complete(call)
+    assert published[-1].done.items() >= {"pp@3>4": 1, "pp@1>3": 1}.items()
+
+
+def test_an_operation_that_has_failed_never_completes(tracker, published):
+    call = tracker.begin([Part("dp", "allreduce")])
+    tracker.fail(call)
+    tracker.complete(call)
+    assert (pending(published), published[-1].done) == ([("dp", 1)], {})
+
+
+def test_an_inner_section_does_not_shorten_the_outer_one(tracker, published):
+    with tracker.long_section(1000):
+        ends_s = published[-1].moved_at_s + published[-1].allowed_s
+        with tracker.long_section(5):
+            tracker.complete(tracker.begin([Part("dp", "allreduce")]))
+        assert published[-1].moved_at_s + published[-1].allowed_s == ends_s
+    assert published[-1].allowed_s == 0
+
+
+def test_a_position_fits_the_board_however_many_channels_are_used(tmp_path):
+    board = BoardFile(tmp_path / "board")
+    tracker = Tracker(board.write, count().__next__, Progress(0, 0, 0, "running", (), {}, 0))
+    for number in range(1000):
+        tracker.complete(tracker.begin([Part(f"{number:0200}@0>1", "send")]))
+    assert f"{999:0200}@0>1" in board.read().done

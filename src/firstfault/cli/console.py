@@ -12,6 +12,7 @@ from firstfault.run.printer import Printer
 class Console:
     def __init__(self, local_ranks: frozenset[int]) -> None:
         """If `local_ranks` is not empty, only their lines are shown."""
+        self._sitting: set[int] = set()
         self.ranks_per_host = 1
         self._local_ranks = local_ranks
         self._printer = Printer(lambda text, err: click.echo(text, err=err))
@@ -35,8 +36,20 @@ class Console:
                 self.say(f"The plan waits: {record.held}")
         if plan := records.plan_of(record):
             self.say(f"Plan: {words.plan_line(plan)}")
+            self._sitting.difference_update(plan.replicas)
+        for closing in records.closings_of(record):
+            self.say(words.closing_line(closing))
+        if isinstance(record, records.SitOut):
+            self._sitting.update(record.replicas)
+            for replica in record.replicas:
+                self.say(f"replica {replica} sits out: {record.reason}")
+        if isinstance(record, records.Admit):
+            for replica in record.replicas:
+                how = "is back from sitting out" if replica in self._sitting else "has rejoined"
+                self.say(f"replica {replica} {how}")
+            self._sitting.difference_update(record.replicas)
         if isinstance(record, records.End):
-            self.say(f"the job has {record.reason}")
+            self.say(": ".join(filter(None, [f"the job has {record.reason}", record.failure])))
 
     def close(self) -> None:
         self._printer.close()

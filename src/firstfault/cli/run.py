@@ -26,10 +26,13 @@ from firstfault.config.loading import validate
 from firstfault.config.writing import dump_toml
 from firstfault.job.spec import Policy
 from firstfault.run import local
-from firstfault.run.session import LocalHost, Session, Terms
+from firstfault.run.host import LocalHost
+from firstfault.run.session import Session, Terms
+from firstfault.store.disk import open_private
 
 NCCL_TIMEOUT_S, GLOO_TIMEOUT_S = 600.0, 1800.0  # PyTorch's defaults
 LONGEST_START_S = 7 * 86_400.0
+MAX_RESTARTS_IN_VAIN = 1000  # the most that `policy.max_full_restarts` may be
 
 
 @dataclass(frozen=True)
@@ -99,6 +102,7 @@ def run(script: str, arguments: tuple[str, ...], **given: Any) -> None:
     command = [*_interpreter(script, flags), script, *arguments]
     with plain_errors(), ExitStack() as stack:
         console = stack.enter_context(closing(Console(flags.local_ranks_filter)))
+        stack.enter_context(local.leaving_no_process())
         if options.config:
             path, config = options.config, load_config(options.config)
             _check_agreement(config, flags, options)
@@ -113,7 +117,9 @@ def run(script: str, arguments: tuple[str, ...], **given: Any) -> None:
         console.ranks_per_host = config.job.ranks_per_host if config.job else 1
         environment = _environment(path, flags, len(hosts) * console.ranks_per_host)
         played = [
-            LocalHost.of(config, host, _paths(config, host, options), command, environment, console)
+            LocalHost(
+                config, host, _paths(config, host, options), command, environment, console.echo
+            )
             for host in hosts
         ]
         try:
@@ -183,19 +189,13 @@ def _own_cluster(flags: Flags, options: Options, stack: ExitStack) -> tuple[Path
     keeper = folder if nodes == 1 else Path(click.get_app_dir("firstfault")).absolute()
     data["credentials"] = str(keeper / "credentials")
     local.keep_strangers_out(keeper / "credentials", [*hosts, *spares])
-    path.write_text(dump_toml(data), "utf-8")
+    with open_private(path, "wb") as file:
+        file.write(dump_toml(data).encode())
     terms = Terms(lasting=False, shutdown_s=flags.shutdown_timeout)
     if node:
         return path, [hosts[node]], terms
-    process = stack.enter_context(local.coordinator(path, log))
-
-    def trouble() -> str:
-        if process.poll() is None:
-            return ""
-        last = log.read_text("utf-8", "replace").strip().rpartition("\n")[2]
-        return f"the coordinator has ended: {last}"
-
-    terms = replace(terms, serves_others=nodes > 1, coordinator_trouble=trouble)
+    coordinator = stack.enter_context(local.coordinator(path, log))
+    terms = replace(terms, serves_others=nodes > 1, coordinator=coordinator)
     return path, [*hosts[: options.local_hosts], *spares], terms
 
 
@@ -222,18 +222,22 @@ def _tables(flags: Flags, options: Options, hosts: int, port: int | None) -> dic
     # A rank is allowed twice `resync_s`. A lone rank may never have an operation to reach.
     start_s = options.startup_timeout / 2 if ranks > 1 else LONGEST_START_S
     timeout_s = NCCL_TIMEOUT_S if options.elastic else GLOO_TIMEOUT_S
-    # An unchanged script may not resume from its checkpoint, and so overwrite it if started again.
-    restarts = Policy().max_full_restarts if options.elastic else 0
-    if flags.max_restarts is not None:
-        restarts = flags.max_restarts
     return local.tables(job, port, agent) | {
         "timing": {
             "step_s": options.step_time,
             "collective_timeout_s": options.collective_timeout or timeout_s,
             "resync_s": start_s,
         },
-        "policy": {"max_full_restarts": restarts, "sit_out": options.sit_out},
+        "policy": _restarts(flags, options) | {"sit_out": options.sit_out},
     }
+
+
+def _restarts(flags: Flags, options: Options) -> dict[str, int]:
+    """For an unchanged script the flag means what it does to torchrun: so many in all, or none."""
+    if options.elastic:
+        return {} if flags.max_restarts is None else {"max_full_restarts": flags.max_restarts}
+    allowed = flags.max_restarts or 0
+    return {"max_restarts": allowed, "max_full_restarts": min(allowed, MAX_RESTARTS_IN_VAIN)}
 
 
 def _paths(config: Config, host: str, options: Options) -> Paths:

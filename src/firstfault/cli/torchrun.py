@@ -17,7 +17,7 @@ DEFAULT_RENDEZVOUS_PORT = 29_400
 _WITHOUT_EFFECT = (
     ("rdzv-backend",), ("rdzv-conf",), ("monitor-interval",), ("start-method",), ("local-addr",),
     ("redirects", "-r"), ("tee", "-t"), ("event-log-handler",), ("logs-specs",),
-    ("duplicate-stdout-filters",), ("duplicate-stderr-filters",),
+    ("duplicate-stdout-filters",), ("duplicate-stderr-filters",), ("log-line-prefix-template",),
 )  # fmt: skip
 
 _Command = TypeVar("_Command", bound=Callable[..., Any])

@@ -13,11 +13,14 @@ import socket
 import subprocess
 import sys
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+import psutil
+
 from firstfault.agent.launch import MASTER_PORTS
+from firstfault.store.disk import open_private
 from firstfault.wire.credentials import write_credentials
 
 COORDINATOR = "coordinator"
@@ -55,28 +58,63 @@ def keep_strangers_out(folder: Path, hosts: Iterable[str]) -> None:
         write_credentials(folder, {COORDINATOR: LOOPBACK}, hosts)
 
 
-@contextmanager
-def coordinator(config_path: Path, log_path: Path) -> Iterator[subprocess.Popen[bytes]]:
+class Coordinator:
     """It has a session of its own, so that Ctrl-C leaves it to record the job's end."""
-    prctl = ctypes.CDLL(None).prctl
-    with log_path.open("ab") as log:
-        process = subprocess.Popen(
-            [sys.executable, "-m", "firstfault", "coordinator", "--config", str(config_path)],
-            stdin=subprocess.DEVNULL,
-            stdout=log,
-            stderr=log,
-            start_new_session=True,
-            preexec_fn=lambda: prctl(_PR_SET_PDEATHSIG, signal.SIGKILL),
-        )
-    try:
-        yield process
-    finally:
-        process.terminate()
+
+    def __init__(self, config_path: Path, log_path: Path) -> None:
+        self._config_path, self._log_path = config_path, log_path
+        self.start()
+
+    def start(self) -> None:
+        prctl = ctypes.CDLL(None).prctl
+        command = [sys.executable, "-m", "firstfault", "coordinator", "--config"]
+        with open_private(self._log_path, "ab") as log:
+            self._process = subprocess.Popen(
+                [*command, str(self._config_path)],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+                preexec_fn=lambda: prctl(_PR_SET_PDEATHSIG, signal.SIGKILL),
+            )
+
+    def trouble(self) -> str:
+        """Why it has ended, if it has."""
+        if (status := self._process.poll()) is None:
+            return ""
+        if status < 0:
+            return f"the coordinator was ended by signal {-status}"
+        last = self._log_path.read_text("utf-8", "replace").strip().rpartition("\n")[2]
+        return f"the coordinator has ended: {last}"
+
+    def close(self) -> None:
+        self._process.terminate()
         try:
-            process.wait(EXIT_WAIT_S)
+            self._process.wait(EXIT_WAIT_S)
         except subprocess.TimeoutExpired:
-            process.kill()
-            process.wait()
+            self._process.kill()
+            self._process.wait()
+
+
+def coordinator(config_path: Path, log_path: Path) -> closing[Coordinator]:
+    return closing(Coordinator(config_path, log_path))
+
+
+@contextmanager
+def leaving_no_process() -> Iterator[None]:
+    """Kills what is left of all that the block started, such as a rank whose agent failed."""
+    own = psutil.Process()
+    inherited = set(own.children())  # from a shell that ran us with `exec`
+    try:
+        yield
+    finally:
+        left = []
+        for child in set(own.children()) - inherited:
+            with suppress(psutil.NoSuchProcess):
+                left += [*child.children(recursive=True), child]
+        for process in left:
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
 
 
 def free_ports(count: int) -> int:

@@ -17,6 +17,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import chain, count
 from pathlib import Path
 from typing import Any
 
@@ -70,14 +71,21 @@ class Keeper:
             case "os.rename", (_, target, _, folder) if folder in _NO_FOLDER:
                 self._keep(_in_real_folder(target))
             case "os.remove", (path, folder) if folder in _NO_FOLDER:
-                if os.path.basename(os.fsdecode(path)) == DCP_METADATA:
-                    self._keep(_in_real_folder(path))
+                is_metadata = os.path.basename(os.fsdecode(path)) == DCP_METADATA
+                if is_metadata and self._keep(_in_real_folder(path)):
+                    _in_real_folder(path).touch()  # for the script to remove
 
-    def _keep(self, path: Path) -> None:
-        """If it cannot, the script's write fails with the error, and the old file stays."""
-        if (saved_s := self._saved_s(path)) and saved_s > self._newest_loaded_s(path.parent):
-            self._move(path, path.parent / self._folder_name / path.name)
+    def _keep(self, path: Path) -> bool:
+        """Whether it was moved. If that fails, so does the script's write, and the file stays."""
+        saved_s = self._saved_s(path)
+        must_keep = bool(saved_s) and saved_s > self._newest_loaded_s(path.parent)
+        # An earlier job that used this folder may have taken the first name.
+        for suffix in chain([""], (f".{number}" for number in count(2))) if must_keep else ():
+            self._move(path, path.parent / f"{self._folder_name}{suffix}" / path.name)
+            if not self._saved_s(path):
+                break
         self._written.add(path)
+        return must_keep
 
     def _move(self, path: Path, kept: Path) -> None:
         """Several ranks may write one file. The first to claim the new name moves the old one."""

@@ -1,0 +1,78 @@
+"""What `firstfault run` says and does for each thing that the coordinator's status can say."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from firstfault.api.errors import Rejected
+from firstfault.api.models import Status
+from firstfault.cli.console import Console
+from firstfault.job.spec import Job
+from firstfault.recovery import records
+from firstfault.run.session import Session, Terms
+
+BLANK = Status(**dict.fromkeys(Status.__struct_fields__, ()))
+TRAINING = replace(BLANK, condition="training", slot=1, held="")
+HELD = replace(TRAINING, condition="held", held="no restarts are left")
+
+
+class Coordinator:
+    """Begins a job, gives each of these answers in turn, and then ends the job."""
+
+    def __init__(self, answers):
+        self.answers = list(answers)
+
+    def entries(self, since, wait_s):
+        if since and self.answers:
+            return []
+        record = records.End("finished") if since else records.Begin(Job(hosts=("h0",)))
+        return [records.Entry(record=record, by="c0", wall_ns=0)]
+
+    def status(self):
+        answer = self.answers.pop(0) if self.answers else TRAINING
+        if isinstance(answer, Exception):
+            raise answer
+        return answer
+
+
+@pytest.fixture
+def follow(capsys):
+    def follow(*answers):
+        console = Console(frozenset())
+        session = Session([], Coordinator(answers), console, Terms(lasting=False, shutdown_s=0))
+        status = asyncio.run(session.run())
+        console.close()
+        return status, [
+            line.removeprefix("[firstfault] ") for line in capsys.readouterr().err.splitlines()
+        ]
+
+    return follow
+
+
+def test_it_gives_up_as_soon_as_the_job_is_held_and_advises_no_resume(follow):
+    dying = replace(TRAINING, attention=("It has no plan; fix it, then run `firstfault resume`.",))
+    assert follow(dying, HELD, TRAINING) == (
+        1,
+        ["Needs attention: It has no plan.", "giving up: no restarts are left"],
+    )
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [
+        replace(TRAINING, condition="stalled"),
+        replace(HELD, paused=True),
+        replace(HELD, spares=("spare0",)),
+        Rejected("the token was withdrawn"),
+    ],
+    ids=["stalled", "paused", "a_spare_is_almost_ready", "no_longer_allowed_to_read"],
+)
+def test_it_stays_with_a_job_that_may_go_on(follow, answer):
+    assert follow(TRAINING, answer, answer, TRAINING) == (0, ["the job has finished"])
+
+
+def test_what_needs_attention_is_said_once(follow):
+    failing = replace(TRAINING, attention=("Checkpoints are failing.",))
+    _, said = follow(failing, failing, TRAINING)
+    assert said == ["Needs attention: Checkpoints are failing.", "the job has finished"]
