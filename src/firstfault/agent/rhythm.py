@@ -39,6 +39,10 @@ class Rhythm:
             return 0.0
         return self._usual_s.get(_kind(at), 0.0) if self._rounds else self._timing.step_s
 
+    def step(self, at: Progress) -> int:
+        """For comparing with twins. An unchanged script may hint its steps on some ranks only."""
+        return at.step if self._has_steps else 0
+
     def pauses(self, now_s: float) -> tuple[Pause, ...]:
         return tuple(pause for end_s, pause in self._pauses if now_s - end_s < PAUSE_KEPT_S)
 
@@ -51,7 +55,7 @@ class Rhythm:
             # Anything shorter is within what any rank is allowed, or has been learned already.
             if still_s > max(usual_s, self._timing.settle_s / STOPPED_FACTOR) * NOTABLE_FACTOR:
                 self._pauses.append(
-                    (after.moved_at_s, Pause(before.step, before.enqueued, still_s))
+                    (after.moved_at_s, Pause(self.step(before), before.enqueued, still_s))
                 )
         if self._longest_s and self._ends_round(before, after):
             self._rounds.append(self._longest_s)

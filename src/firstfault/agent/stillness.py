@@ -155,7 +155,7 @@ class Stillness:
         at, rhythm = process.progress, self._rhythm(process, now_s)
         still_s = self._pauses.awake_s(self._still_since_s(process), now_s)
         return Position(
-            process.rank, process.generation, at.view, at.step, at.enqueued, process.state,
+            process.rank, process.generation, at.view, rhythm.step(at), at.enqueued, process.state,
             at.pending, at.done, still_s, self._allowed_s(process),
             at.noticed or process.ended == "failed", at.awaits, at.familiar, at.timeout_s,
             0.0 if process.ended else rhythm.usual_s(at), rhythm.pauses(now_s),
