@@ -53,6 +53,15 @@ trap finish EXIT
 trap 'if $elastic; then firstfault stop --yes --wait 540 || true; fi' USR1
 
 firstfault start "job-$SLURM_JOB_ID.toml" --wait 0
+# A held job has no rank that can make progress, and may not be restarted. One look could catch a
+# spare that is a moment from ready, so it takes three in a row.
+held=0
 until is ended; do
+  if is held; then held=$((held + 1)); else held=0; fi
+  if ((held == 3)); then
+    firstfault status --json |
+      python3 -c 'import json, sys; print("firstfault: giving up:", json.load(sys.stdin)["held"])' >&2
+    exit 1
+  fi
   sleep 10
 done

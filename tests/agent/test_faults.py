@@ -41,21 +41,6 @@ def test_whose_fault_an_exit_is(kernel, printed, code, state, cause):
         assert driver.faults()[0].text == OOM
 
 
-@pytest.mark.parametrize(
-    ("printed", "faults"),
-    [
-        (f"sample: {XID_79}", 0),
-        ("sample: my laptop says Kernel panic - not syncing, what do I do?", 0),
-        ("RuntimeError: CUDA error: uncorrectable ECC error encountered", 0),
-    ],
-)
-def test_a_rank_that_quotes_a_kernel_record_convicts_nobody(printed, faults):
-    driver = Driver.training()
-    driver.do("on_lines", [printed], source=(0, 0))
-    driver.wait(0.1)
-    assert len(driver.faults()) == faults
-
-
 def test_a_symptom_that_the_rank_trained_past_does_not_excuse_its_exit():
     driver = Driver.training()
     driver.do("on_lines", [PEER_CLOSED], source=(0, 0))

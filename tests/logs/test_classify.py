@@ -154,3 +154,37 @@ def test_any_line_gets_an_answer_that_is_json(row, cut, pieces):
     reading = classify(line)
     assert json.loads(json.dumps(reading.fields)) == reading.fields
     assert classify(line) == Classifier().classify(line)
+
+
+def sign(line, host="", site=""):
+    return signature(classify(line), line, host, site)
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("OSError: [Errno 28] No space left: '/ckpt/tmpab'", "OSError: [Errno 28] No space left"),
+        ("OSError: cannot read /data/cats/a.jpg", "OSError: cannot read /data/dogs/big-one.png"),
+        ("ValueError: loss is -0.25 in batch a3f9c", "ValueError: loss is nan in batch 77"),
+        ("KeyError: 'cat'", "KeyError: 'dog'"),
+        ("RuntimeError: oak.example.org is busy", "RuntimeError: elm.example.org is busy"),
+    ],
+)
+def test_the_same_error_has_one_signature_on_any_host_or_batch(first, second):
+    assert sign(first, "oak", "train.py:9") == sign(second, "elm", "train.py:9")
+
+
+def test_different_errors_have_different_signatures():
+    signatures = [
+        sign("KeyError: 'lr'"),
+        sign("KeyError: 'mask'"),
+        sign("KeyError: 'lr'", site="train.py:9"),
+        sign("KeyError: 'lr'", site="loader.py:40"),
+        sign("AssertionError", site="train.py:9"),
+        sign("AssertionError", site="train.py:12"),
+        sign("ValueError: bad label", site="train.py:9"),
+        sign("ValueError: bad shape", site="train.py:9"),
+        sign("RuntimeError: CUDA error: invalid device ordinal"),
+        sign("RuntimeError: CUDA error: unspecified launch failure"),
+    ]
+    assert len(set(signatures)) == len(signatures)

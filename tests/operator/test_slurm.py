@@ -1,7 +1,9 @@
 """The batch script, with stand-ins for Slurm's programs and for the cluster."""
 
+import json
 import os
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -18,15 +20,29 @@ PROGRAMS = {
 }
 
 
+def stage(folder, job_id, **status):
+    """Returns the script's environment."""
+    for name, body in PROGRAMS.items():
+        (folder / name).write_text(f"#!/bin/sh\n{body}\n")
+        (folder / name).chmod(0o755)
+    shown = json.loads(run("status", "--json").stdout) | {"job": "slurm-7"} | status
+    (folder / "status.json").write_text(json.dumps(shown, separators=(",", ":")))
+    path = f"{folder}:{Path(sys.executable).parent}:{os.defpath}"
+    return {"PATH": path, "SLURM_JOB_ID": str(job_id), "SLURM_JOB_NODELIST": "any"}
+
+
+def test_a_held_job_gives_up_its_allocation_and_says_why(url, tmp_path):
+    reason = 'no spare is left for "gpu07"'
+    env = stage(tmp_path, 7, condition="held", held=reason)
+    ended = subprocess.run(["bash", SCRIPT], env=env, capture_output=True, text=True, timeout=60)
+    assert (ended.returncode, ended.stderr) == (1, f"firstfault: giving up: {reason}\n")
+    assert "stop --now" in (tmp_path / "calls").read_text()
+
+
 @pytest.mark.parametrize(("job_id", "stops"), [(7, True), (8, False)])
 def test_a_cancelled_allocation_stops_its_own_job_and_no_other(url, tmp_path, job_id, stops):
-    for name, body in PROGRAMS.items():
-        (tmp_path / name).write_text(f"#!/bin/sh\n{body}\n")
-        (tmp_path / name).chmod(0o755)
-    status = run("status", "--json").stdout
-    (tmp_path / "status.json").write_text(status.replace('"job":"job"', '"job":"slurm-7"'))
-    env = {"PATH": f"{tmp_path}:{os.defpath}", "SLURM_JOB_ID": str(job_id)}
-    with subprocess.Popen(["bash", SCRIPT], env=env | {"SLURM_JOB_NODELIST": "any"}) as script:
+    env = stage(tmp_path, job_id)
+    with subprocess.Popen(["bash", SCRIPT], env=env) as script:
         until((tmp_path / "waiting").exists)
         script.terminate()
     assert ("stop --now" in (tmp_path / "calls").read_text()) == stops

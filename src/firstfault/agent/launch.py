@@ -142,6 +142,7 @@ class Subprocesses:
         job, view = files.read_job(Path(seat.run_dir)), files.read_view(Path(seat.run_dir))
         given, first = self._environment, seat.rank - seat.local_rank
         holders = (view.holder(job, place) for place in range(len(job.hosts)))
+        cap = job.policy.max_restarts
         variables = {
             "RANK": seat.rank,
             "LOCAL_RANK": seat.local_rank,
@@ -156,7 +157,7 @@ class Subprocesses:
             "MASTER_PORT": self._config.agent.master_port + view.lineage % MASTER_PORTS,
             "TORCHELASTIC_RUN_ID": job.name,
             "TORCHELASTIC_RESTART_COUNT": seat.generation - view.first_epoch,
-            "TORCHELASTIC_MAX_RESTARTS": job.policy.max_full_restarts,
+            "TORCHELASTIC_MAX_RESTARTS": job.policy.max_full_restarts if cap is None else cap,
             "TORCHELASTIC_USE_AGENT_STORE": False,
             "TORCH_NCCL_ASYNC_ERROR_HANDLING": given.get("TORCH_NCCL_ASYNC_ERROR_HANDLING", 1),
         }

@@ -1,0 +1,198 @@
+"""Real agents meet floods, backlogs and a lost run folder, and lose no evidence."""
+
+import os
+import shutil
+import signal
+import socket
+import sys
+
+import psutil
+import pytest
+import uvloop
+
+from firstfault.agent import follow as follow_module
+from firstfault.agent import host as host_module
+from firstfault.agent.follow import KernelFollower
+from firstfault.job.view import View
+from tests.agent.driver import XID_79, orders
+from tests.agent.test_host import cluster_in
+from tests.wire.waiting import until
+
+FLOOD_LINES = 60_000
+# Its log is written at a stroke, and it is gone before the agent has read much of that.
+FLOODER = f"""
+import atexit, os, sys, time
+while not os.path.exists(sys.argv[2]):
+    time.sleep(0.02)
+def flood():
+    os.write(1, b"".join(b"sample %d %s\\n" % (n, b"." * 100) for n in range({FLOOD_LINES})))
+if os.environ["RANK"] == "0":
+    flood() if sys.argv[1] == "before" else atexit.register(flood)
+    raise RuntimeError("CUDA error: uncorrectable ECC error encountered")
+"""
+
+
+def skipped(cluster):
+    return [event.text for event in cluster.events.values() if event.kind == "skipped"]
+
+
+@pytest.mark.parametrize("then", ["reads on", "restarts", "finishes"])
+@pytest.mark.parametrize("flood", ["before", "after"])
+def test_last_words_decide_at_once_and_a_flood_is_stored_or_counted(tmp_path, flood, then):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            command = (sys.executable, "-c", FLOODER, flood, str(tmp_path / "go"))
+            agent = await cluster.start("h0", command)
+            cluster.tell("h0", orders())
+            await until(lambda: cluster.beats["h0"].duties)
+            agent.close()
+            (tmp_path / "go").touch()
+            await until(lambda: (tmp_path / "h0/run/rank-0-g0.exit").exists())
+            agent = await cluster.start("h0", command)
+            if then == "restarts":
+                agent.close()
+                await cluster.start("h0", command)
+            elif then == "finishes":
+                await agent.finish(60)
+
+            def accounted():
+                counted = sum(int(text.split()[0]) for text in skipped(cluster))
+                return counted + len(cluster.found("sample "))
+
+            await until(lambda: accounted() >= FLOOD_LINES and cluster.faults())
+            assert accounted() == FLOOD_LINES
+            assert then == "finishes" or not skipped(cluster)
+            assert [(e.fault.cause, e.kind) for e in cluster.faults()] == [
+                ("device", "ecc_uncorrectable")
+            ]
+
+    uvloop.run(scenario())
+
+
+def test_an_ending_is_read_before_the_rest_however_far_behind_the_reader_is(tmp_path):
+    async def scenario():
+        path, first, rest = tmp_path / "log", [], []
+        lines = [f"{number} {'.' * 1000}" for number in range(9000)]
+        lines[4000] = "Traceback (most recent call last):"
+        path.write_text("\n".join(lines))
+        log = follow_module.FileFollower(path, lambda x, _: first.extend(x), follow_module.START)
+        for stretch in log.read_ending():
+            later = follow_module.FileFollower(path, lambda x, _: rest.extend(x), stretch)
+            await until(lambda later=later: later.finished)
+            later.close()
+        log.close()
+        assert (first[0], first[-1]) == (lines[4000], lines[-1]) and len(first) < 2200
+        assert sorted(first + rest) == sorted(lines)
+
+    uvloop.run(scenario())
+
+
+def test_overwritten_kernel_records_are_counted_even_across_a_restart(tmp_path, monkeypatch):
+    ring = []
+
+    def open_device(path, sink, cursor):
+        """Like /dev/kmsg, it gives what the ring still holds, one record a read."""
+        kernel, reader = socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
+        for number in ring:
+            kernel.send(b"6,%d,99,-;record\n" % number)
+        devices.append(kernel)
+        return KernelFollower(reader.detach(), sink, cursor)
+
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            ring[:] = [40, 41]
+            agent = await cluster.start("s0")
+            for number in (42, 50):
+                devices[0].send(b"6,%d,99,-;record\n" % number)
+            await until(lambda: len(cluster.found(";record")) == 2)
+            agent.close()
+            ring[:] = [151, 152]
+            await cluster.start("s0")
+            await until(lambda: len(cluster.found(";record")) == 4)
+            assert skipped(cluster) == [f"{n} {host_module.OVERWRITTEN}" for n in (7, 100)]
+
+    devices = []
+    monkeypatch.setattr(host_module, "follow", open_device)
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("reported", [True, False], ids=["read twice", "never read"])
+def test_a_record_from_before_a_release_does_not_convict_again(tmp_path, reported):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+
+            def log(text):
+                with (tmp_path / "s0" / "kern.log").open("a") as file:
+                    file.write(text)
+
+            agent = await cluster.start("s0")
+            cluster.tell("s0", orders())
+            await until(lambda: cluster.beats["s0"].slot)
+            if reported:
+                log(f"{XID_79}\n")
+                await until(cluster.faults)
+            agent.close()
+            log("[1.0] usb 1-1: new device\n" * 60_000 + f"{XID_79}\n[2.0] the last old line\n")
+
+            await cluster.start("s0")
+            cluster.tell("s0", orders(5, released={"s0": 5}))
+            await until(lambda: cluster.found("last old line") and cluster.beats["s0"].slot == 5)
+            await until(lambda: cluster.beats["s0"].healthy)
+            assert {event.slot for event in cluster.faults()} == {1}
+            log(f"{XID_79}\n")
+            await until(lambda: any(event.slot == 5 for event in cluster.faults()))
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("agent_runs", [True, False], ids=["running", "with no agent"])
+def test_a_job_goes_on_and_restarts_after_its_run_folder_is_removed(tmp_path, agent_runs):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            agent, pids = await cluster.train()
+            if not agent_runs:
+                agent.close()
+            shutil.rmtree(tmp_path / "h0" / "run")
+            if not agent_runs:
+                await cluster.start("h0")
+            cluster.tell("h0", orders(2, View(number=1)))
+            await until(lambda: {event.rank for event in cluster.found("has view 1")} == {0, 1})
+            await until(lambda: cluster.beats["h0"].duties[0].phase == "training")
+            assert not cluster.faults()
+
+            shutil.rmtree(tmp_path / "h0" / "run")
+            os.kill(pids[0], signal.SIGSEGV)
+            await until(cluster.faults)
+            assert [event.kind for event in cluster.faults()] == ["segfault"]
+            cluster.tell("h0", orders(3, View(number=2, epoch=1, regroup=2, lineage=1)))
+            await until(lambda: {event.rank for event in cluster.found("has view 2")} == {0, 1})
+            await until(lambda: cluster.beats["h0"].duties[0].generation == 1)
+            await until(lambda: cluster.beats["h0"].duties[0].phase == "training")
+            assert not any(map(psutil.pid_exists, pids.values()))
+
+    uvloop.run(scenario())
+
+
+def test_ranks_are_watched_on_a_python_without_pidfd_open(tmp_path, monkeypatch):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            _, pids = await cluster.train()
+            os.kill(pids[1], signal.SIGKILL)
+            await until(cluster.faults)
+            assert cluster.faults()[0].fault.ranks == (1,)
+
+    monkeypatch.delattr(os, "pidfd_open", raising=False)
+    uvloop.run(scenario())
+
+
+def test_a_later_job_counts_its_restarts_from_zero(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            await cluster.start("h0", ("sh", "-c", "echo restart $TORCHELASTIC_RESTART_COUNT"))
+            for count in (0, 1):
+                view = View(number=count, epoch=4 + count, lineage=4 + count, first_epoch=4)
+                cluster.tell("h0", orders(9 + count, view))
+                await until(lambda count=count: len(cluster.found(f"restart {count}")) == 2)
+            assert len(cluster.found("restart ")) == 4
+
+    uvloop.run(scenario())
