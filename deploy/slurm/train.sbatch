@@ -45,6 +45,13 @@ agents=$!
 is() { # whether the coordinators' job is this one, in a condition that starts so
   [[ $(firstfault status --json || true) == *'"job":"slurm-'$SLURM_JOB_ID'","condition":"'$1* ]]
 }
+say() { # one field of the status
+  firstfault status --json | python3 -c 'import json, sys; print(json.load(sys.stdin)[sys.argv[1]])' "$1"
+}
+give_up() {
+  echo "firstfault: giving up: $(say "$1")" >&2
+  exit 1
+}
 finish() { # after scancel too. A job that is left running would have its hosts blamed for silence
   if is "" && ! is ended; then firstfault stop --now --yes --wait 0 || true; fi
   kill "$agents"
@@ -58,10 +65,7 @@ firstfault start "job-$SLURM_JOB_ID.toml" --wait 0
 held=0
 until is ended; do
   if is held; then held=$((held + 1)); else held=0; fi
-  if ((held == 3)); then
-    firstfault status --json |
-      python3 -c 'import json, sys; print("firstfault: giving up:", json.load(sys.stdin)["held"])' >&2
-    exit 1
-  fi
+  if ((held == 3)); then give_up held; fi
   sleep 10
 done
+if [[ $(say headline) == "The job has ended (failed)"* ]]; then give_up headline; fi

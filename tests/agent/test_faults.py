@@ -9,6 +9,7 @@ from firstfault.job.view import View
 from tests.agent.driver import JOB, OOM, PEER_CLOSED, XID_79, Driver, orders
 
 OWN_ERROR = "[rank0]: KeyError: 'shard 17'"
+UNSAVED = "firstfault.torch.RefusalError: no last checkpoint: Socket Timeout"
 RESTARTED = View(number=1, epoch=1, regroup=1, healing=(0,), generations={0: 1})
 
 
@@ -30,7 +31,7 @@ RESTARTED = View(number=1, epoch=1, regroup=1, healing=(0,), generations={0: 1})
     ],
 )
 def test_whose_fault_an_exit_is(kernel, printed, code, state, cause):
-    driver = Driver.training()
+    driver = Driver.training(replace(JOB, elastic=False))
     driver.do("on_lines", kernel)
     driver.do("on_lines", printed, source=(0, 0))
     driver.do("on_exit", 0, 0, code)
@@ -39,6 +40,24 @@ def test_whose_fault_an_exit_is(kernel, printed, code, state, cause):
     assert [event.fault.cause for event in driver.faults()] == ([cause] if cause else [])
     if kernel:
         assert driver.faults()[0].text == OOM
+
+
+@pytest.mark.parametrize(
+    ("published", "printed", "code", "text"),
+    [
+        ({"state": "finished"}, [], 0, None),
+        ({}, [], 0, "rank 0 exited with status 0 before the job's last step"),
+        ({}, [UNSAVED], 0, UNSAVED),
+        ({"refusal": "step the scheduler"}, [OWN_ERROR], 1, None),
+    ],
+)
+def test_an_elastic_rank_must_say_why_it_exits(published, printed, code, text):
+    driver = Driver.training(replace(JOB, elastic=True))
+    driver.publish(0, **published)
+    driver.do("on_lines", printed, source=(0, 0))
+    driver.do("on_exit", 0, 0, code)
+    faults = [(event.fault.cause, event.text) for event in driver.faults()]
+    assert faults == ([("exception", text)] if text else [])
 
 
 def test_a_symptom_that_the_rank_trained_past_does_not_excuse_its_exit():

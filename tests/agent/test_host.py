@@ -9,6 +9,7 @@ from contextlib import asynccontextmanager, suppress
 import psutil
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from firstfault.agent.host import HostAgent
 from firstfault.agent.launch import Subprocesses
@@ -23,7 +24,7 @@ from firstfault.wire.messages import Ack, Ask, Heartbeat
 from firstfault.wire.network import Accept, Network
 from firstfault.wire.peers import Address, Peer
 from firstfault.wire.tls import CredentialsError
-from tests.agent.driver import XID_79, orders
+from tests.agent.driver import JOB, XID_79, orders
 from tests.wire.waiting import until
 
 # It waits in an operation for ever, and prints each view that it is given.
@@ -107,9 +108,9 @@ class Cluster:
         snapshots = [e for e in self.events.values() if e.host == host and e.snapshot]
         return max(snapshots, key=lambda event: event.hlc) if snapshots else None
 
-    async def train(self, *command):
+    async def train(self, *command, job=JOB):
         agent = await self.start("h0", *command)
-        self.tell("h0", orders())
+        self.tell("h0", orders(job=job))
         await until(lambda: len(self.found("of 4 has view 0")) == 2)
         return agent, {event.rank: int(event.text.split()[1]) for event in self.found("view 0")}
 
@@ -205,7 +206,8 @@ exit "$(cat "$0")"
 def test_a_successor_knows_how_any_program_ended(tmp_path, agent_runs, ending, phase, faults):
     async def scenario():
         async with cluster_in(tmp_path) as cluster:
-            agent, pids = await cluster.train(("sh", "-c", PLAIN_RANK, str(tmp_path / "status")))
+            command = ("sh", "-c", PLAIN_RANK, str(tmp_path / "status"))
+            agent, pids = await cluster.train(command, job=replace(JOB, elastic=False))
             waiters = [psutil.Process(pid).parent() for pid in pids.values()]
             agent.close()
             if agent_runs:

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.run import conftest
-from tests.run.conftest import needs_torch, script
+from tests.run.conftest import needs_torch, script, until
 
 run = conftest.run  # the fixture
 
@@ -71,3 +71,22 @@ def test_the_jobs_own_hardware_fault_convicts_its_host_alone(run, tmp_path, trou
     assert job.wait() == 1
     (verdict,) = job.told("Verdict")
     assert "attributed node1:" in verdict and kind in verdict
+
+
+ELASTIC = """
+import os, sys, time, torch, firstfault.torch
+job = firstfault.torch.join(sys.argv[1])
+model = torch.nn.Linear(4, 4)
+job.track(model, torch.optim.SGD(model.parameters(), lr=0.1))
+for step in job.steps(8):
+    with step:
+        model(torch.ones(4)).sum().backward()
+        if step.number == 3 and job.rank == 1 and os.environ["TORCHELASTIC_RESTART_COUNT"] == "0":
+            sys.exit(0)
+"""
+
+
+def test_an_elastic_rank_that_exits_early_with_status_0_is_named(run, tmp_path):
+    job = run("--elastic", "--local-hosts=2", script(tmp_path, ELASTIC), tmp_path / "checkpoints")
+    until(lambda: "status 0 before the job's last step" in job.output or job.process.poll() == 0)
+    assert "attributed node1:" in job.told("Verdict")[0]

@@ -83,7 +83,7 @@ def test_a_rank_cannot_print_a_port_back_up():
         ([ECC], 3, "exception"),
         ([ECC], -9, "killed"),
         ([ECC, PEER_CLOSED], 1, None),
-        ([ECC], 0, None),
+        ([ECC], 0, "exception"),
     ],
 )  # fmt: skip
 def test_a_hardware_error_in_a_ranks_log_counts_only_if_it_dies_of_it(printed, code, cause):

@@ -31,12 +31,19 @@ def stage(folder, job_id, **status):
     return {"PATH": path, "SLURM_JOB_ID": str(job_id), "SLURM_JOB_NODELIST": "any"}
 
 
-def test_a_held_job_gives_up_its_allocation_and_says_why(url, tmp_path):
-    reason = 'no spare is left for "gpu07"'
-    env = stage(tmp_path, 7, condition="held", held=reason)
+@pytest.mark.parametrize(
+    ("status", "code", "reason"),
+    [
+        ({"condition": "held", "held": 'no spare for "gpu07"'}, 1, 'no spare for "gpu07"'),
+        ({"condition": "ended", "headline": "The job has ended (failed): no disk"}, 1, "no disk"),
+        ({"condition": "ended", "headline": "The job has ended (finished)."}, 0, ""),
+    ],
+)
+def test_a_job_that_cannot_go_on_gives_up_its_allocation(url, tmp_path, status, code, reason):
+    env = stage(tmp_path, 7, **status)
     ended = subprocess.run(["bash", SCRIPT], env=env, capture_output=True, text=True, timeout=60)
-    assert (ended.returncode, ended.stderr) == (1, f"firstfault: giving up: {reason}\n")
-    assert "stop --now" in (tmp_path / "calls").read_text()
+    assert ended.returncode == code and ended.stderr.strip().endswith(reason)
+    assert ("stop --now" in (tmp_path / "calls").read_text()) == (status["condition"] == "held")
 
 
 @pytest.mark.parametrize(("job_id", "stops"), [(7, True), (8, False)])

@@ -3,7 +3,8 @@
 - A signal that nobody's failure would send (SIGKILL, SIGSEGV, ...) is this host's doing.
 - A rank that dies of an error that its GPU's runtime raised about the hardware has a dead device.
 - A rank that aborts or exits non-zero after a peer's error or a time-out is a victim.
-- Any other non-zero exit is the rank's own error.
+- Any other non-zero exit is the rank's own error. So is status 0 from an elastic rank that has not
+  said that it finished. An unchanged script cannot say so.
 """
 
 import signal
@@ -67,7 +68,10 @@ class Process:
         record of a GPU's fault that could not be tied to this job until now.
         """
         code = _THROUGH_A_SHELL.get(code or 0, code)
-        if code == 0 or (code is None and self.progress.state == "finished"):
+        if self.progress.refusal:
+            return Ending("failed")  # on purpose: the job ends with its reason
+        said_finished = self.progress.state == "finished"
+        if (code == 0 and not elastic) or (code in (0, None) and said_finished):
             return Ending("finished")
         if code == -SIGTERM:
             return Ending("terminated")
@@ -96,7 +100,8 @@ class Process:
             return Ending("failed")
         if code is None or code < 0:
             return self._killed(code, kernel)
-        text = f"rank {self.rank} exited with status {code}"
+        early = "" if code else " before the job's last step"
+        text = f"rank {self.rank} exited with status {code}{early}"
         return Ending("crashed", "exit", text, "exception", f"exit status {code}")
 
     def _killed(self, code: int | None, *clues: Clue | None) -> Ending:
