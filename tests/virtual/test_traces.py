@@ -135,5 +135,6 @@ def test_a_healthy_trace_trains_undisturbed_at_the_real_jobs_pace(name):
     scenario = scenarios.load(SHIPPED / f"{name}.toml")
     outcome = outcome_of(scenario)
     assert outcome.verdicts == [] and outcome.plans == []
+    assert set(outcome.step_members) == {scenario.job.dp}
     # `step_s` is the real job's median, which also had communication and an optimizer in it.
     assert 0.9 < median(steps_s(outcome)) / scenario.timing.step_s < 1.0

@@ -39,14 +39,36 @@ def test_a_seed_repeats_exactly_under_any_hash_seed():
     assert digest(run(eventful(8))) not in elsewhere
 
 
-def test_a_long_time_out_delays_the_plan_but_not_the_verdict():
+def hang_under_a_long_time_out(duration_s, **job):
     timing = {"step_s": 2.0, "collective_timeout_s": 600.0}
-    outcome = outcome_of(scene(fault("gpu_hang", "h3"), timing=timing, duration_s=640))
+    scenario = scene(fault("gpu_hang", "h3"), job=job, timing=timing, duration_s=duration_s)
+    outcome = outcome_of(scenario)
+    (verdict,), (plan,) = outcome.verdicts, outcome.plans
     assert outcome.violations == []
-    assert outcome.verdicts[0].hosts == ["h3"]
-    assert outcome.verdicts[0].at_s - outcome.faults[0].at_s < 60
-    assert [plan.at_s >= 600 for plan in outcome.plans] == [True]
+    assert verdict.hosts == ["h3"] and verdict.at_s - outcome.faults[0].at_s < 60
     assert outcome.final.replicas == 4
+    return verdict, plan
+
+
+def test_a_hung_replica_is_swapped_with_its_verdict_while_spares_are_idle():
+    verdict, plan = hang_under_a_long_time_out(90)
+    assert plan.scope == "partial" and plan.at_s - verdict.at_s < 0.1
+
+
+def test_a_plan_that_rolls_back_waits_for_the_time_out_but_the_verdict_does_not():
+    _, plan = hang_under_a_long_time_out(640, elastic=False)
+    assert plan.scope == "full" and plan.at_s >= 600
+
+
+def test_replicas_cut_off_from_management_hear_of_views_from_the_one_that_sits_out():
+    scenario = scene(
+        fault("mgmt_partition", "h0..h3"), fault("gpu_hang", "h5", at_s=10.0, for_s=4.0),
+        job={"dp": 3}, timing={"collective_timeout_s": 600.0}, duration_s=30,
+    )  # fmt: skip
+    outcome = outcome_of(scenario)
+    assert (outcome.violations, outcome.plans) == ([], [])
+    assert 2 in outcome.step_members and outcome.step_members[-1] == 3
+    assert outcome.steps_at_s[-1] > 29
 
 
 @pytest.mark.parametrize("kind", ["nic_down", "host_freeze", "gpu_hang", "switch_down"])

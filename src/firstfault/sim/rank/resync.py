@@ -59,7 +59,7 @@ class Resync:
         while protocol.phase == "healing":
             yield from process.while_stuck()
             step, moves = protocol.step, follower.moves
-            self._post(follower.poll(process.now.mono_s))
+            self._post(follower.poll(process.now.mono_s) + follower.tell())
             process.changes += 1
             if follower.moves != moves:
                 process.move()
