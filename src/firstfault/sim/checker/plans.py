@@ -7,7 +7,7 @@ from zlib import crc32
 
 from firstfault.recovery import records
 from firstfault.sim import faults
-from firstfault.sim.checker.run import Run
+from firstfault.sim.checker.run import Judgement, Run
 from firstfault.sim.checker.verdicts import served
 from firstfault.sim.history import Accepted, Chosen, Started
 
@@ -47,7 +47,7 @@ def only_dependents_are_touched(run: Run) -> Iterator[str]:
                 yield f"the full restart of epoch {plan.epoch} has no recorded reason"
             continue
         judged = (each for each in run.judgements if each.number in plan.incidents)
-        roots = set().union(*(served(run, each.before, each.verdict.hosts) for each in judged))
+        roots = set().union(*(_failed(run, each) for each in judged))
         if isinstance(made.record, records.Evict):
             roots |= served(run, made.before, made.record.hosts)
         roots.update(made.before.parked)
@@ -106,6 +106,13 @@ def nothing_without_a_quorum(run: Run) -> Iterator[str]:
             split = isinstance(hit.fault, faults.CoordPartition) and _is_even(hit.fault, everyone)
             if split and hit.at_s + DELIVERY_S < made.at_s < hit.until_s:
                 yield f"slot {made.slot} was decided while no side had a majority"
+
+
+def _failed(run: Run, judged: Judgement) -> set[int]:
+    """The replicas of a verdict's hosts. An error that recurs clears its hosts, and names ranks."""
+    findings = (found for found in judged.verdict.findings if found.rule == "recurring_error")
+    ranks = (rank for found in findings for rank in found.ranks)
+    return served(run, judged.before, judged.verdict.hosts) | set(map(run.topology.replica, ranks))
 
 
 def _is_even(partition: faults.CoordPartition, everyone: tuple[str, ...]) -> bool:
