@@ -17,20 +17,21 @@ from rich.table import Table
 from firstfault.cli.options import FOLDER
 from firstfault.config.writing import dump_toml
 from firstfault.sim.fuzz import modes, report
-from firstfault.sim.fuzz.draft import Tables
+from firstfault.sim.fuzz.pace import Tables
 from firstfault.sim.fuzz.trial import Result, shrink, trial
 
 MAX_RUNS = 200_000
 PLAIN_PROGRESS_RUNS = 500  # between progress lines, where there is no terminal for a bar
 MAX_LISTED = 40  # failing seeds, one a line
-TABLE_WIDTH = 160
+TABLE_WIDTH = 170
 
 
 @click.command()
 @click.option(
     "--mode", type=click.Choice(list(modes.MODES)), default="attribution", show_default=True,
     help="attribution: each class of fault among decoys. everything: all kinds at once. "
-    "harmless: ten minutes of disturbances that must change nothing. brief: 24,576 ranks.",
+    "outage: one that ends inside the time-out. harmless: ten minutes of disturbances that must "
+    "change nothing. healthy: no fault. brief: 24,576 ranks.",
 )  # fmt: skip
 @click.option("--runs", type=click.IntRange(1, MAX_RUNS), default=300, show_default=True)
 @click.option("--seed", type=click.IntRange(0), default=0, show_default=True, help="The first.")
@@ -71,6 +72,8 @@ def fuzz(mode: str, runs: int, seed: int, jobs: int | None, out: Path | None) ->
         click.echo(f"\n{_scenario_file(*shrunk[0])}")
     if any(result.incidents for result in results):
         _print_accuracy(results)
+    if failures:
+        click.echo(f"Runs that failed each check: {report.failures_by_check(failures)}")
     click.echo(report.summary(results))
     sys.exit(1 if failures else 0)
 

@@ -1,6 +1,6 @@
 """Every check, under the name that begins its violations."""
 
-from firstfault.sim.checker import evidence, expectations, plans, state, verdicts
+from firstfault.sim.checker import evidence, expectations, plans, state, status, stops, verdicts
 from firstfault.sim.checker.run import Run
 from firstfault.sim.history import History, Trouble
 from firstfault.sim.scenario import Scenario
@@ -20,6 +20,9 @@ _CHECKS = {
     "quorum": plans.nothing_without_a_quorum,
     "fencing": state.old_epochs_are_fenced,
     "state": state.states_match_recomputation,
+    "dropped": stops.only_the_stopped_are_dropped,
+    "aside": stops.no_sound_host_stays_aside,
+    "status": status.status_tells_the_truth,
     "triggers": expectations.every_trigger_fired,
     "expect": expectations.expectations_hold,
 }

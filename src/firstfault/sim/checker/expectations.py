@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from firstfault.attribution.verdict import Finding
 from firstfault.sim import targets
 from firstfault.sim.checker.run import Run
-from firstfault.sim.checker.verdicts import causes
+from firstfault.sim.checker.verdicts import causes, long_pauses
 from firstfault.sim.faults import CommonCause
 
 _Answer = tuple[str, frozenset[str]]  # an outcome, and its hosts
@@ -65,7 +65,10 @@ def _answered(run: Run, names: Sequence[str], accept: Sequence[str]) -> Iterator
 
 
 def _findings_about(run: Run, names: Sequence[str]) -> list[Finding]:
-    """A finding is about the faults on its hosts, or about the latest one if it names none."""
+    """A finding is about the faults on its hosts, or about the latest one if it names none.
+
+    During a long pause, one that names nobody is about the pause.
+    """
     refined = {judged.verdict.refines for judged in run.judgements}
     findings = []
     for judged in run.judgements:
@@ -81,7 +84,8 @@ def _findings_about(run: Run, names: Sequence[str]) -> list[Finding]:
                 and not set(hit.targets).isdisjoint(finding.hosts)
             ]
             if not any(hit in real for hit in about):
-                about += [hit for hit in real if isinstance(hit.fault, CommonCause)] or real[-1:]
+                latest = real[-1:] if finding.hosts or not long_pauses(run, judged) else []
+                about += [hit for hit in real if isinstance(hit.fault, CommonCause)] or latest
             if any(hit.fault.id in names for hit in about):
                 findings.append(finding)
     return findings

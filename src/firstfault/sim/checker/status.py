@@ -1,13 +1,12 @@
 """`status` agrees with what the ranks are doing. Only virtual runs record what it says."""
 
 from bisect import bisect_left, bisect_right
-from collections import defaultdict
 from collections.abc import Iterator
-from itertools import groupby
 
 from firstfault.sim.checker.run import Run
 from firstfault.sim.history import Reported
 
+ASK_EVERY_S = 2.0
 SAYS_TRAINING = ("training", "degraded")
 # Healthy ranks move at least once a step, and a healthy pass can take three times the usual.
 USUAL_STEPS = 3
@@ -15,17 +14,27 @@ NEWS_S = 10.0  # for a change on the hosts to reach a coordinator, over a networ
 
 
 def status_tells_the_truth(run: Run) -> Iterator[str]:
-    by_coordinator: dict[str, list[Reported]] = defaultdict(list)
+    for spell in _spells(run):
+        if lie := _lie(run, spell):
+            yield f"{spell[0].coordinator} {lie}"
+
+
+def _spells(run: Run) -> list[list[Reported]]:
+    """Each is one coordinator's reports of one condition, with no break between them."""
+    spells: list[list[Reported]] = []
+    latest: dict[str, list[Reported]] = {}
     for report in run.history.of(Reported):
-        by_coordinator[report.coordinator].append(report)
-    for name, reports in by_coordinator.items():
-        for condition, spell in groupby(reports, key=lambda report: report.condition):
-            if lie := _lie(run, condition, list(spell)):
-                yield f"{name} {lie}"
+        spell = latest.get(report.coordinator, [])
+        missed_one = spell and report.at_s - spell[-1].at_s >= 2 * ASK_EVERY_S
+        if not spell or missed_one or report.condition != spell[-1].condition:
+            spell = latest[report.coordinator] = []
+            spells.append(spell)
+        spell.append(report)
+    return spells
 
 
-def _lie(run: Run, condition: str, spell: list[Reported]) -> str:
-    """`spell` is a coordinator's reports, in a row, of this one condition."""
+def _lie(run: Run, spell: list[Reported]) -> str:
+    condition = spell[0].condition
     if condition in SAYS_TRAINING:
         worst = max(spell, key=lambda report: report.still_s)
         if worst.still_s > USUAL_STEPS * run.job.timing.step_s + NEWS_S:

@@ -22,7 +22,6 @@ RETURN_S = 60.0  # for a host that is back to pass its health check and be recor
 
 _OUTAGES = faults.HostCrash | faults.HostFreeze | faults.NicDown | faults.SwitchDown
 _HIDES_EVIDENCE = faults.ReporterCrash | faults.MgmtPartition | faults.TelemetryLag
-_COORDINATORS = faults.CoordCrash | faults.CoordStall | faults.CoordPartition
 
 
 @dataclass(frozen=True)
@@ -57,21 +56,24 @@ def only_the_stopped_are_dropped(run: Run) -> Iterator[str]:
 
 
 def no_sound_host_stays_aside(run: Run) -> Iterator[str]:
-    """A suspect is one of a few hosts that the evidence cannot tell apart, so it may be sound."""
     excused = {host for outside in run.history.of(Disturbed) for host in outside.hosts}
     for judged in run.judgements:
         for paused in run.pauses_at(judged.at_s):
             if paused.pause.replica is not None:  # it cannot be told from a hang
                 excused |= run.hosts_of(paused.pause.replica, judged.before)
+    # Of two members that disagree, nothing says which is the sound one.
+    mismatched = any(hit.fault.kind == "collective_mismatch" for hit in run.faults.values())
     for host, why in run.state.aside.items():
-        if why.standing == "quarantined" and host not in excused and (sound := _sound(run, host)):
-            yield f"{host} is still quarantined at the end, though {sound}"
+        if why.standing == "evicted" or (why.standing == "suspect" and mismatched):
+            continue
+        if host not in excused and (sound := _sound(run, host)):
+            yield f"{host} is still set aside ({why.standing}) at the end, though {sound}"
 
 
 def _sound(run: Run, host: str) -> str:
     """Why the host belongs in the pool, or nothing if it may stay aside."""
     hits = [hit for hit in run.faults.values() if host in hit.targets]
-    own = [hit for hit in hits if _stops_its_hosts(hit) and not faults.is_job_wide(hit.fault)]
+    own = [hit for hit in hits if stops_its_hosts(run, hit) and not faults.is_job_wide(hit.fault)]
     if not own:
         return "it had no fault of its own"
     if any(isinstance(hit.fault, _HIDES_EVIDENCE) for hit in hits):
@@ -79,7 +81,7 @@ def _sound(run: Run, host: str) -> str:
     if all(isinstance(hit.fault, faults.RankCrash) for hit in own):
         few = len(own) < run.job.policy.max_strikes
         return "only a process of its died, and it has strikes left" if few else ""
-    troubles = [hit for hit in run.faults.values() if isinstance(hit.fault, _COORDINATORS)]
+    troubles = [hit for hit in run.faults.values() if hit.fault.hits == "coordinators"]
     judged_s = (each.at_s for each in run.judgements if host in each.verdict.hosts)
     back_s = max([*(hit.until_s for hit in own + troubles), *judged_s])
     if len(own) == 1 and isinstance(own[0].fault, _OUTAGES) and back_s + RETURN_S < run.end_s:
@@ -107,7 +109,7 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
 
     for hit in run.faults.values():
         if not faults.is_job_wide(hit.fault):
-            if _stops_its_hosts(hit):
+            if stops_its_hosts(run, hit):
                 until_s = hit.at_s if isinstance(hit.fault, faults.RankCrash) else hit.until_s
                 yield _Stop(served(run, made.before, hit.targets), hit.at_s, until_s)
         elif isinstance(hit.fault, faults.CommonCause) and hit.fault.mode == "raise":
@@ -130,9 +132,11 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
         yield _Stop(replicas, until_s - starved.for_s, until_s)
 
 
-def _stops_its_hosts(hit: Injected) -> bool:
+def stops_its_hosts(run: Run, hit: Injected) -> bool:
     if isinstance(hit.fault, faults.Straggler):
-        return hit.fault.factor > HEALTHY_SLOWDOWN  # a longer pass cannot be told from a pause
+        # A pass that is longer than any healthy one cannot be told from a pause.
+        uneven = run.scenario.timing.uneven or run.scenario.timing.trace
+        return hit.fault.factor > (1.0 if uneven else HEALTHY_SLOWDOWN)
     return isinstance(hit.fault, KILLS | BLOCKS | faults.CommonCause)
 
 

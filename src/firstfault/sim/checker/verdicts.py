@@ -70,8 +70,7 @@ def served(run: Run, view: View, hosts: tuple[str, ...]) -> set[int]:
 
 def no_innocent_host(run: Run) -> Iterator[str]:
     for judged in run.judgements:
-        long_pauses = _long_pauses(run, judged)
-        if not causes(run, judged.at_s) and not long_pauses and not run.history.of(Disturbed):
+        if not (causes(run, judged.at_s) or long_pauses(run, judged) or run.history.of(Disturbed)):
             yield f"verdict {judged.number} came with no fault that the job could not ride out"
         for finding, innocent in wrongly_named(run, judged):
             verb = "blames" if finding.outcome == "attributed" else "suspects only"
@@ -83,7 +82,7 @@ def wrongly_named(run: Run, judged: Judgement) -> Iterator[tuple[Finding, list[s
     own = (h for h in causes(run, judged.at_s) if not isinstance(h.fault, faults.CommonCause))
     guilty = {host for hit in own for host in hit.targets}
     guilty.update(host for outside in run.history.of(Disturbed) for host in outside.hosts)
-    for pause in _long_pauses(run, judged):
+    for pause in long_pauses(run, judged):
         if pause.replica is not None:  # it cannot be told from a hang
             guilty |= run.hosts_of(pause.replica, judged.before)
     for finding in judged.verdict.findings:
@@ -93,7 +92,7 @@ def wrongly_named(run: Run, judged: Judgement) -> Iterator[tuple[Finding, list[s
             yield finding, innocent
 
 
-def _long_pauses(run: Run, judged: Judgement) -> list[Pause]:
+def long_pauses(run: Run, judged: Judgement) -> list[Pause]:
     """Undeclared pauses that kept ranks still for the stall limit, the next pass included."""
     least_s = RIDES_OUT * run.job.timing.stall_limit_s - longest_pass_s(run.scenario)
     return [

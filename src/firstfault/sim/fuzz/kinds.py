@@ -3,9 +3,12 @@
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from firstfault.sim.fuzz.draft import Draft, Tables
+from firstfault.sim.fuzz.draft import Draft
+from firstfault.sim.fuzz.pace import WITHIN, Tables
 
 ALL_TO_ALL = 8  # members of a larger group talk only to their neighbours in a tree
+LONGEST_FLOOD_S = 20.0  # each line costs as much as a rank's pass
+LONGEST_OUTAGE_S = 200.0  # a longer one shows nothing more, and costs more
 
 
 class Lasting(NamedTuple):
@@ -109,11 +112,34 @@ def lasting(draft: Draft, names: Sequence[str]) -> Lasting:
     return drawn
 
 
+BLOCKING = ("gpu_hang", "host_freeze", "nic_down", "path_blackhole", "switch_down")
+
+
 def blip(draft: Draft) -> Tables:
-    """Blocks the job for less than its time-out: a third of the time, for 90% of it."""
-    names = ("gpu_hang", "host_freeze", "nic_down", "path_blackhole", "switch_down")
-    share = 0.9 if draft.rng.random() < 1 / 3 else draft.rng.uniform(0.01, 0.9)
-    return lasting(draft, names).fault | {"for_s": round(share * draft.limit_s, 3)}
+    """Blocks the job for less than the stall limit: a third of the time, for nearly all of it."""
+    share = 1.0 if draft.rng.random() < 1 / 3 else draft.rng.uniform(0.01, 1.0)
+    for_s = round(share * draft.rides_out_s(draft.limit_s), 3)
+    return lasting(draft, BLOCKING).fault | {"for_s": for_s}
+
+
+def outage(draft: Draft) -> Lasting:
+    """Lasts long enough for a verdict, and ends inside the time-out. It may hit several hosts."""
+    drawn = lasting(draft, (*BLOCKING, "nic_down", "common_cause, storage"))
+    fault = {key: value for key, value in drawn.fault.items() if key != "until"}
+    if fault["kind"] in ("nic_down", "host_freeze") and draft.rng.random() < 0.5:
+        fault["target"] = draft.rng.sample(draft.job.hosts, len(draft.job.hosts) // 2)
+    longest_s = min(LONGEST_OUTAGE_S, draft.rides_out_s(draft.timeout_s))
+    fault["for_s"] = draft.seconds(min(draft.limit_s, longest_s), longest_s)
+    return drawn._replace(fault=fault)
+
+
+def recurs(draft: Draft, fault: Tables) -> bool:
+    """Whether it repeats a process error. That points at the job, and is held for an operator."""
+    error = fault.get("cause") or fault.get("mode") == "raise"
+    same = ("kind", "cause", "mode")
+    return bool(error) and any(
+        all(other.get(key) == fault.get(key) for key in same) for other in draft.tables["fault"]
+    )
 
 
 def decoy(draft: Draft, host: str) -> Tables:
@@ -121,11 +147,12 @@ def decoy(draft: Draft, host: str) -> Tables:
     rng, for_s = draft.rng, draft.seconds(0.1, 3 * draft.limit_s)
     codes = ("xid45", "xid63", "ecc_corrected", "ib_retry_exceeded")
     late = {"lag_s": draft.seconds(0.05, draft.limit_s), "duplicate": 0.3, "reorder": True}
+    factor = round(min(rng.choice((1.5, 2.0)), WITHIN * draft.limit_s / draft.longest_pass_s), 3)
     options: tuple[Tables, ...] = (
         {"kind": "benign_error", "code": rng.choice(codes), "count": rng.choice((1, 40))},
-        {"kind": "log_flood", "per_s": 50.0, "for_s": for_s},
+        {"kind": "log_flood", "per_s": 50.0, "for_s": min(for_s, LONGEST_FLOOD_S)},
         {"kind": "clock_step", "by_ms": rng.choice((-60_000.0, -400.0, 400.0, 60_000.0))},
-        {"kind": "straggler", "factor": rng.choice((1.5, 2.0)), "for_s": for_s},
+        {"kind": "straggler", "factor": factor, "for_s": for_s},
         {"kind": "telemetry_lag", "for_s": for_s, **late},
         {"kind": "reporter_crash", "for_s": for_s},
         {"kind": "mgmt_partition", "for_s": for_s},

@@ -4,16 +4,12 @@ import random
 from collections.abc import Callable
 from typing import NamedTuple
 
-from firstfault.sim.fuzz import kinds
-from firstfault.sim.fuzz.draft import (
-    BRIEF_JOB,
-    BRIEF_TIMING,
-    Draft,
-    Tables,
-    small_job,
-    small_timing,
-    tied,
-)
+from firstfault.job.spec import MAX_STALL_LIMIT_S
+from firstfault.sim.benchmark import REAL_TIMING
+from firstfault.sim.checker.stops import RETURN_S
+from firstfault.sim.fuzz import kinds, pace
+from firstfault.sim.fuzz.draft import BRIEF_JOB, UNCHANGED_SHARE, Draft, small
+from firstfault.sim.fuzz.pace import Tables
 
 OVERLAPPING = "two or three at once"
 EARLY = "before the first step"
@@ -21,6 +17,8 @@ CLASSES = (*kinds.LASTING, OVERLAPPING, EARLY)
 
 HARMLESS_S = 600.0  # so 144 seeds are 24 hours
 DISTURBANCES = 7  # in each of them, so 1,008 in all
+HEALTHY_STEPS = 25  # enough for the rarest pause to come
+OUTAGE_TIMEOUT_S = 120.0  # at least, so that an outage can lie between the stall limit and it
 
 PHASES = ("compute", "allreduce", "commit")
 MOMENTS = ("injected", "first_symptom", "verdict", "plan", "resync", "recovered")
@@ -41,13 +39,16 @@ def _attribution(rng: random.Random, seed: int) -> tuple[str, Draft]:
     label = CLASSES[seed % len(CLASSES)]
     count = rng.choice((2, 3)) if label == OVERLAPPING else 1
     while True:
-        draft = Draft(rng, small_job(rng), small_timing(rng))
+        draft = small(rng, may_tie=False)
         if incidents := _independent(draft, label, count):
             break
     _add_incidents(draft, label, incidents)
     # A host that is out of reach while its replica heals may be replaced, by a plan of its own.
     hidden = sum(f["kind"] in ("reporter_crash", "mgmt_partition") for f in draft.tables["fault"])
-    draft.tables["expect"] |= {"plans": [1, count + hidden], "final_replicas": draft.job.dp}
+    # A storage stall ends with its verdict, so it gets a plan only if ranks had timed out by then.
+    timed_out = draft.job.elastic and draft.limit_s == draft.timeout_s
+    fewest = 0 if "until" in incidents[0].fault and not timed_out else 1
+    draft.tables["expect"] |= {"plans": [fewest, count + hidden], "final_replicas": draft.job.dp}
     needed = sum(incident.costs for incident in incidents)
     draft.tables["job"]["spares"] = needed + rng.choice((0, len(draft.job.hosts) // 2))
     _allow_time(draft)
@@ -58,7 +59,7 @@ def _brief(rng: random.Random, seed: int) -> tuple[str, Draft]:
     """The same classes on 24,576 ranks. A run ends with its verdicts."""
     label = CLASSES[seed % len(CLASSES)]
     layout = rng.choice(("replica_major", "stage_major"))
-    draft = Draft(rng, BRIEF_JOB | {"layout": layout}, dict(BRIEF_TIMING))
+    draft = Draft(rng, BRIEF_JOB | {"layout": layout}, {"timing": dict(REAL_TIMING)})
     while not (incidents := _independent(draft, label, 2 if label == OVERLAPPING else 1)):
         pass
     _add_incidents(draft, label, incidents)
@@ -67,12 +68,17 @@ def _brief(rng: random.Random, seed: int) -> tuple[str, Draft]:
 
 
 def _independent(draft: Draft, label: str, count: int) -> list[kinds.Lasting]:
-    """Overlapping faults hit different replicas and spare one, so that no plan hides a fault."""
+    """Overlapping faults hit different replicas and spare one, so that no plan hides a fault.
+
+    No process error comes twice, since that would point at the job and not at its hosts.
+    """
     if label in kinds.LASTING:
         return list(filter(None, [kinds.LASTING[label](draft)]))
     drawn = [kinds.lasting(draft, list(kinds.ON_ONE_HOST)) for _ in range(count)]
     hit = [replica for incident in drawn for replica in draft.replicas(incident.hosts)]
-    return drawn if count == 1 or len(set(hit)) == len(hit) < draft.job.dp else []
+    apart = draft.job.elastic and len(set(hit)) == len(hit) < draft.job.dp
+    errors = [incident.fault["cause"] for incident in drawn if "cause" in incident.fault]
+    return drawn if count == 1 or (apart and len(set(errors)) == len(errors)) else []
 
 
 def _add_incidents(draft: Draft, label: str, incidents: list[kinds.Lasting]) -> None:
@@ -99,12 +105,14 @@ def _add_incidents(draft: Draft, label: str, incidents: list[kinds.Lasting]) -> 
 
 def _everything(rng: random.Random, seed: int) -> tuple[str, Draft]:
     """Any fault at any moment of another's recovery. The job must be whole once they stop."""
-    draft = Draft(rng, tied(rng, small_job(rng)), small_timing(rng))
+    draft = small(rng)
     first = kinds.lasting(draft, list(kinds.LASTING))
     names = [draft.add(first.fault, {"at_s": draft.seconds(0, 12 * draft.step_s)})]
     lost = first.costs
     for _ in range(rng.randint(1, 5)):
         fault, hosts = _any_fault(draft, first)
+        if kinds.recurs(draft, fault):
+            continue
         when = _any_moment(draft, fault, rng.choice(names))
         if fault["kind"] == "stale_rejoin":
             when = {"on": rng.choice(("resync", "recovered")), "of": names[0]}
@@ -116,8 +124,12 @@ def _everything(rng: random.Random, seed: int) -> tuple[str, Draft]:
     draft.tables["job"]["spare_arrivals"] = [
         {"at_s": draft.seconds(0, 12 * draft.step_s + 3 * draft.limit_s), "count": 2 * lost + 1}
     ]
-    draft.tables["policy"] = {"swap": rng.choice(("replica", "root")), "max_full_restarts": 20}
-    draft.tables["policy"]["sit_out"] = rng.random() < 0.6
+    if rng.random() < 0.5:
+        policy = {"swap": rng.choice(("replica", "root")), "sit_out": rng.random() < 0.6}
+        draft.tables["policy"] = policy
+    # Full restarts with no checkpoint between them are capped, and then wait for an operator.
+    if len(names) >= draft.job.policy.max_full_restarts:
+        draft.tables["policy"] = draft.tables.get("policy", {}) | {"max_full_restarts": 20}
     draft.tables["expect"]["final_replicas"] = draft.job.dp
     _allow_time(draft)
     return "everything", draft
@@ -148,7 +160,7 @@ def _any_fault(draft: Draft, first: kinds.Lasting) -> tuple[Tables, int]:
     if roll < 0.52:
         fault = kinds.blip(draft)
         return fault, draft.job.hosts_per_rack  # it can prolong a stall that has already begun
-    if roll < 0.6 and first.hosts and first.fault["kind"] != "rank_crash":
+    if roll < 0.6 and draft.job.elastic and first.hosts and first.fault["kind"] != "rank_crash":
         return {"kind": "stale_rejoin", "target": first.hosts[:1]}, 0
     drawn = kinds.lasting(draft, list(kinds.LASTING))
     fault = drawn.fault
@@ -164,9 +176,13 @@ def _any_fault(draft: Draft, first: kinds.Lasting) -> tuple[Tables, int]:
 def _harmless(rng: random.Random, seed: int) -> tuple[str, Draft]:
     """Ten minutes on 64 hosts, with disturbances that the job rides out. Nothing may happen."""
     pp, dp = rng.choice(((8, 8), (16, 4), (4, 16)))
-    job = {"tp": 2, "pp": pp, "dp": dp, "ranks_per_host": 2, "hosts_per_rack": 8}
-    timing = {"step_s": 2.0, "collective_timeout_s": rng.choice((6.0, 6.0, 30.0))}
-    draft = Draft(rng, job | {"layout": rng.choice(("replica_major", "stage_major"))}, timing)
+    job: Tables = {"tp": 2, "pp": pp, "dp": dp, "ranks_per_host": 2, "hosts_per_rack": 8}
+    job |= {"layout": rng.choice(("replica_major", "stage_major"))}
+    job |= {"elastic": rng.random() >= UNCHANGED_SHARE}
+    timing = REAL_TIMING | pace.passes(rng, REAL_TIMING["step_s"])
+    # A pause that reaches the stall limit may get a verdict, so these stay well under it.
+    pauses = [pace.pause(rng, MAX_STALL_LIMIT_S / 2)] if rng.random() < 0.5 else []
+    draft = Draft(rng, job, {"timing": timing, "pause": pauses})
     slot_s = HARMLESS_S / DISTURBANCES
     for turn in range(DISTURBANCES):
         at_s = draft.seconds(turn * slot_s, (turn + 1) * slot_s - 1.5 * draft.limit_s)
@@ -182,10 +198,36 @@ def _harmless(rng: random.Random, seed: int) -> tuple[str, Draft]:
     return "harmless", draft
 
 
+def _healthy(rng: random.Random, seed: int) -> tuple[str, Draft]:
+    """No fault at all, at any pace. The job must train exactly as if it were only watched."""
+    draft = small(rng)
+    draft.tables["expect"] = {"plans": [0, 0], "final_replicas": draft.job.dp}
+    draft.tables["duration_s"] = float(round(HEALTHY_STEPS * draft.round_s + draft.pauses_s))
+    return "healthy", draft
+
+
+def _outage(rng: random.Random, seed: int) -> tuple[str, Draft]:
+    """An outage that the job would ride out by itself. Acting on it must not leave it worse off."""
+    draft = small(rng, least_timeout_s=OUTAGE_TIMEOUT_S)
+    timing, hosts = draft.job.timing, len(draft.job.hosts)
+    fault, at_s = kinds.outage(draft).fault, draft.seconds(0, 12 * draft.step_s)
+    draft.add(fault, {"at_s": at_s})
+    draft.tables["job"]["spares"] = rng.choice((0, 1, 2, hosts // 2))
+    draft.tables["expect"]["final_replicas"] = draft.job.dp
+    # A rollback waits for a live root's time-out, and for a silent one as long as it would cost.
+    live = fault["kind"] in ("gpu_hang", "common_cause")
+    if live or fault["for_s"] < draft.rides_out_s(draft.limit_s) + timing.resync_s:
+        draft.tables["expect"]["full_restarts"] = [0, 0]
+    recovery_s = RETURN_S + 2 * timing.resync_s + 8 * draft.round_s + draft.pauses_s
+    draft.tables["duration_s"] = float(round(at_s + fault["for_s"] + recovery_s))
+    return "outage", draft
+
+
 def _allow_time(draft: Draft) -> None:
     """Enough for each fault to end, be found and be recovered from, one after another."""
     timing, faults = draft.job.timing, draft.tables["fault"]
-    each_s = 3 * draft.limit_s + 3 * timing.resync_s + 6 * draft.step_s + 10
+    waits_s = 2 * draft.limit_s + draft.timeout_s + draft.pauses_s
+    each_s = waits_s + 3 * timing.resync_s + 6 * draft.round_s + 10
     own_s = (f.get(key, 0) for f in faults for key in ("at_s", "delay_s", "for_s", "lag_s"))
     draft.tables["duration_s"] = float(round(sum(own_s) + each_s * len(faults)))
 
@@ -193,6 +235,8 @@ def _allow_time(draft: Draft) -> None:
 MODES: dict[str, Callable[[random.Random, int], tuple[str, Draft]]] = {
     "attribution": _attribution,
     "everything": _everything,
+    "outage": _outage,
     "harmless": _harmless,
+    "healthy": _healthy,
     "brief": _brief,
 }

@@ -1,5 +1,6 @@
 """Sums a batch of results into a table, by class of fault."""
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from statistics import median
 
@@ -9,7 +10,7 @@ from firstfault.sim.fuzz.trial import Result
 
 COLUMNS = (
     "class", "runs", "failed", "incidents", "exact", "innocent blamed",
-    *baselines.NAMES, "verdict, median / max s",
+    *baselines.NAMES, "verdict, median / max s", "late",
 )  # fmt: skip
 
 
@@ -19,6 +20,13 @@ def accuracy(results: Sequence[Result]) -> Iterator[tuple[str, ...]]:
         if alike := [result for result in results if result.label == label]:
             yield _row(label, alike)
     yield _row("all", results)
+
+
+def failures_by_check(results: Sequence[Result]) -> str:
+    """A run counts once for each check that it failed."""
+    names = ({text.partition(":")[0] for text in result.violations} for result in results)
+    counts = Counter(name for failed in names for name in sorted(failed))
+    return ", ".join(f"{name} {runs:,}" for name, runs in counts.most_common())
 
 
 def summary(results: Sequence[Result]) -> str:
@@ -47,6 +55,7 @@ def _row(label: str, results: Sequence[Result]) -> tuple[str, ...]:
             for index in range(len(baselines.NAMES))
         ),
         f"{median(times):.2f} / {max(times):.2f}" if times else "-",
+        f"{sum(result.late for result in results):,}",
     )
 
 

@@ -7,17 +7,20 @@ from msgspec import Struct
 
 from firstfault.config.loading import validate
 from firstfault.sim.checker import violations
+from firstfault.sim.checker.deadline import late_verdicts
 from firstfault.sim.checker.expectations import expectations_hold
 from firstfault.sim.checker.run import Run
 from firstfault.sim.checker.verdicts import causes
 from firstfault.sim.fuzz import baselines, modes
-from firstfault.sim.fuzz.draft import Tables
+from firstfault.sim.fuzz.harm import harm_done
+from firstfault.sim.fuzz.pace import Tables
 from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.run import play
 from firstfault.sim.virtual.world import World
 
 HINDSIGHT_S = 1.0  # the baselines also get the errors of this long after the verdict
 IDLE_STEPS = 6  # a job that has not stepped for this many steps' time is not training
+TIMED = ("attribution", "brief")  # the modes in which a late verdict fails the run
 
 
 class Result(Struct, frozen=True):
@@ -28,6 +31,7 @@ class Result(Struct, frozen=True):
     exact: int  # those that got it
     baselines: tuple[bool, ...]  # whether each named a faulty host; () if there is none to name
     verdict_s: float | None  # from the first lasting fault to the first verdict
+    late: int  # faults whose verdict missed its deadline
     faults: int  # that fired
     simulated_s: float
 
@@ -50,9 +54,14 @@ def score(mode: str, label: str, tables: Tables) -> Result:
     found = [text for text in violations(run) if not text.startswith(("triggers:", "traffic:"))]
     if mode != "brief" and not _training(world):
         found.append("liveness: the job is not training at the end")
+    if mode != "brief":  # its twin would take minutes more
+        found += [f"harm: {text}" for text in harm_done(run)]
     real = causes(run, math.inf)
     began_s = real[0].at_s if real else 0.0
-    verdict_s = run.judgements[0].at_s if run.judgements else None
+    verdict_s = next((each.at_s for each in run.judgements if each.at_s >= began_s), None)
+    late = list(late_verdicts(run))
+    if mode in TIMED:
+        found += [f"deadline: {text}" for text in late]
     faulty = {host for hit in real if hit.fault.kind != "common_cause" for host in hit.targets}
     guesses: tuple[str, ...] = ()
     if faulty and scenario.expect.incidents:
@@ -65,7 +74,8 @@ def score(mode: str, label: str, tables: Tables) -> Result:
         incidents=len(scenario.expect.incidents),
         exact=sum(_exact(run)),
         baselines=tuple(guess in faulty for guess in guesses),
-        verdict_s=None if verdict_s is None else verdict_s - began_s,
+        verdict_s=verdict_s - began_s if real and verdict_s is not None else None,
+        late=len(late),
         faults=len(run.faults),
         simulated_s=world.scheduler.now_s - run.zero_s,
     )
@@ -92,9 +102,16 @@ def _smaller(tables: Tables) -> Iterator[Tables]:
     for fault in reversed(faults):
         if fault["id"] not in needed:
             yield tables | {"fault": [other for other in faults if other is not fault]}
-    for key in ("network", "clock"):
-        if key in tables:
-            yield {name: table for name, table in tables.items() if name != key}
+    for key in ("pause", "network", "clock"):
+        if tables.get(key):
+            yield _without(tables, key)
+    for key in ("uneven", "pass_s"):
+        if key in tables["timing"]:
+            yield tables | {"timing": _without(tables["timing"], key)}
+
+
+def _without(table: Tables, key: str) -> Tables:
+    return {name: value for name, value in table.items() if name != key}
 
 
 def _exact(run: Run) -> Iterator[bool]:
@@ -107,7 +124,8 @@ def _exact(run: Run) -> Iterator[bool]:
 
 def _training(world: World) -> bool:
     idle_s = world.scheduler.now_s - world.observer.stepped_s
-    return idle_s < IDLE_STEPS * world.job.timing.step_s
+    pauses_s = sum(pause.for_s for pause in world.scenario.pauses)
+    return idle_s < IDLE_STEPS * world.job.timing.step_s + pauses_s
 
 
 def _settled(world: World) -> bool:

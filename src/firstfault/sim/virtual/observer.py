@@ -10,6 +10,7 @@ from firstfault.api.status import status
 from firstfault.evidence.batch import Batch
 from firstfault.recovery import records
 from firstfault.sim import history as seen
+from firstfault.sim.checker.status import ASK_EVERY_S
 from firstfault.sim.physical.injector import holds_hardware_record
 from firstfault.sim.rank import effects
 
@@ -17,7 +18,6 @@ if TYPE_CHECKING:
     from firstfault.sim.virtual.world import World
 
 TOGETHER_S = 0.02  # ranks that apply a step this close together share one observation
-ASK_EVERY_S = 2.0  # for the status
 
 _StepKey = tuple[int, int, int, tuple[int, ...]]
 

@@ -1,0 +1,53 @@
+"""A fault that stops a rank gets its verdict within a minute.
+
+The clock stops while no verdict could be had: while coordinators are in trouble, while the host's
+evidence is held up, and during a pause that all replicas share, in which a hung rank looks like
+all the others.
+"""
+
+import math
+from collections.abc import Iterator
+
+from firstfault.sim import faults
+from firstfault.sim.checker.run import Injected, Run
+from firstfault.sim.checker.verdicts import causes, served
+
+DEADLINE_S = 60.0
+
+
+def late_verdicts(run: Run) -> Iterator[str]:
+    for hit in causes(run, math.inf):
+        view = next((made.before for made in run.decisions if made.at_s > hit.at_s), run.view)
+        if isinstance(hit.fault, faults.Straggler) or not served(run, view, hit.targets):
+            continue
+        answers = (
+            judged.at_s
+            for judged in run.judgements
+            if judged.at_s >= hit.at_s and _answers(judged.verdict.hosts, hit)
+        )
+        began_s, until_s = _began_s(run, hit), min(next(answers, run.end_s), hit.until_s)
+        if (took_s := until_s - began_s - _blind_s(run, began_s, until_s)) > DEADLINE_S:
+            yield f"fault {hit.fault.id!r} went for {took_s:.1f} s without its verdict"
+
+
+def _answers(named: tuple[str, ...], hit: Injected) -> bool:
+    return isinstance(hit.fault, faults.CommonCause) or not set(named).isdisjoint(hit.targets)
+
+
+def _began_s(run: Run, hit: Injected) -> float:
+    """A common cause stops the ranks only once they have finished the step in hand."""
+    if isinstance(hit.fault, faults.CommonCause):
+        return next((step.at_s for step in run.steps if step.at_s >= hit.at_s), hit.at_s)
+    return hit.at_s
+
+
+def _blind_s(run: Run, from_s: float, to_s: float) -> float:
+    """Periods that overlap are each counted, which errs towards patience."""
+    hiding = (
+        hit
+        for hit in run.faults.values()
+        if hit.fault.hits == "coordinators" or isinstance(hit.fault, faults.TelemetryLag)
+    )
+    periods = [(each.at_s, each.until_s) for each in hiding]
+    periods += [(each.at_s, each.until_s) for each in run.pauses if each.pause.replica is None]
+    return sum(max(0.0, min(end_s, to_s) - max(start_s, from_s)) for start_s, end_s in periods)
