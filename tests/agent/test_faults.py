@@ -60,6 +60,16 @@ def test_an_elastic_rank_must_say_why_it_exits(published, printed, code, text):
     assert faults == ([("exception", text)] if text else [])
 
 
+@pytest.mark.parametrize(("upgraded", "faults"), [(True, 0), (False, 1)])
+def test_a_rank_that_the_first_release_started_finishes_without_saying_so(upgraded, faults):
+    driver = Driver()
+    driver.do("on_message", "c0", orders())
+    memory = replace(driver.memory, from_first_release=None) if upgraded else driver.memory
+    driver = Driver(memory=memory, alive=[(0, 0), (1, 0)])
+    driver.do("on_exit", 0, 0, 0)
+    assert len(driver.faults()) == faults
+
+
 def test_a_symptom_that_the_rank_trained_past_does_not_excuse_its_exit():
     driver = Driver.training()
     driver.do("on_lines", [PEER_CLOSED], source=(0, 0))

@@ -100,6 +100,9 @@ class Memory(Struct, frozen=True, kw_only=True):
     deferred: Record | None = None  # a hardware fault that the running job does not depend on
     ports_down_at_s: dict[str, float] = {}
     ledger: int = 0  # that all this is about; 0 before any orders
+    # Adopted ranks of release 0.1.0, which never say that they have finished. That release's
+    # memory has None here, which stands for all of `started`.
+    from_first_release: tuple[tuple[int, int], ...] | None = None
 
 
 class Ping(Struct, frozen=True, array_like=True, gc=False, tag="ping"):

@@ -83,6 +83,9 @@ class Agent:
         )
         self._orders: Orders | None = None
         self._view = memory.view
+        adopted = tuple((started.rank, started.generation) for started in memory.started)
+        old = memory.from_first_release
+        self._from_first_release = adopted if old is None else old
         # None: the check has not run since the host last had ranks.
         self._passed_check: bool | None = None if settings.checks_health else True
         self._pulse = Pulse(settings, self._crew, self._recorder, now.mono_s)
@@ -330,6 +333,8 @@ class Agent:
     def _judge(self, process: Process, code: int | None, now: Now) -> None:
         self._reporter.look(now.mono_s)
         elastic = bool(self._job and self._job.elastic)
+        if code == 0 and (process.rank, process.generation) in self._from_first_release:
+            elastic = False  # like an unchanged script, it has only its status to speak for it
         kill, device = self._triage.recent_kill(now.mono_s), self._hardware.suspect(now.mono_s)
         ending = process.judge(code, kill, device, elastic, self._settings.host)
         process.ended, self._crew.changed = ending.state, True
@@ -364,5 +369,6 @@ class Agent:
             deferred=self._hardware.deferred,
             ports_down_at_s=self._ports.down_at_s,
             ledger=self.ledger,
+            from_first_release=self._from_first_release,
         )
         self._out.append(Remember(memory, sync))

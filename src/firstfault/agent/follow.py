@@ -21,7 +21,7 @@ from firstfault.agent.seat import EPOCH_PREFIX
 CHUNK_BYTES = 64 << 10  # also the longest line; a longer one is passed on in pieces
 # This much of a rank's log is read at once when it ends, which takes about a tenth of a second.
 ENDING_BYTES = 1 << 20
-MAX_SEARCH_BYTES = 1 << 30  # for its last traceback, at several GB a second
+MAX_SEARCH_BYTES = 1 << 30  # for its last traceback, at about 1 GB a second
 POLL_S = 0.05  # for a file that cannot be watched, or is being rotated
 CHECK_S = 2.0  # for one that is watched: a network file system sends no notices
 TRIM_BYTES = 1 << 20  # disk is given back in multiples of this

@@ -134,7 +134,6 @@ def _address(text: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
 def _devices_under(entry: Path) -> Iterator[Path]:
     """A bond or a VLAN has no device of its own, but links to the interfaces under it."""
     if (entry / "device").exists():
-        device = (entry / "device").resolve()
-        yield from (device, device.parent)  # virtio puts a device of its own under the adapter
+        yield (entry / "device").resolve()
     for lower in entry.glob("lower_*"):
         yield from _devices_under(lower)
