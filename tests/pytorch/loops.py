@@ -107,13 +107,20 @@ def train(total):
             backward(forward, step.batch)
             if "nan" in traits and (job.replica, step.number) == (1, 3):
                 model[0].bias.grad[0] = float("nan")
+            if "skips" in traits:
+                if step.number < 4:
+                    model[0].bias.grad[job.replica] = float("inf")
+                step.reduce()
+                if not model[0].bias.grad.isfinite().all():
+                    optimizer.zero_grad()
             if step.number == LEAVES_AT and "exit" in traits:
                 sys.exit(0)
             if (job.rank, step.number, first_life) == (1, 3, True) and "one exits" in traits:
                 sys.exit(0)
             time.sleep(0.1 * (len(step.batches) == 1))  # leaves a replacement time to start
         if step.committed:
-            history.append(list(step.batches.values()))
+            skipped = model[0].bias.grad is None
+            history.append([] if skipped else list(step.batches.values()))
         if job.step == LEAVES_AT and "raise" in traits:
             raise KeyError("loss")
         if job.step == LEAVES_AT and "break" in traits:
@@ -131,7 +138,7 @@ def train(total):
 
 def off_by():
     alone, its_optimizer = build()
-    for batches in history:
+    for batches in filter(None, history):
         its_optimizer.zero_grad()
         for batch in batches:
             backward(alone, batch)

@@ -125,6 +125,23 @@ def test_a_scheduler_that_is_not_tracked_is_refused(train, model, optimizer, mak
         train(model, optimizer)
 
 
+def test_a_scheduler_that_is_made_in_a_later_step_is_refused(train, model, optimizer):
+    made = []
+
+    def decay_from_the_third_step():
+        made.append(schedulers.ConstantLR(optimizer) if len(made) == 2 else None)
+
+    with pytest.raises(RefusalError, match="is not tracked"):
+        train(model, optimizer, body=decay_from_the_third_step)
+
+
+def test_a_loop_may_set_its_own_learning_rate(train, model, optimizer):
+    def halve():
+        optimizer.param_groups[0]["lr"] /= 2
+
+    assert train(model, optimizer, body=halve).batches == 3
+
+
 def test_a_scaler_that_is_not_tracked_is_refused_if_it_scales(train, model, optimizer):
     scaler = torch.amp.GradScaler("cpu")
     with pytest.raises(RefusalError, match="GradScaler"):

@@ -101,8 +101,9 @@ def test_a_loop_that_would_train_wrongly_ends_the_run_and_blames_nobody(loop, tr
     assert_refused(loop(10, trait), cause)
 
 
-def test_a_checkpoint_that_fails_stops_nothing(loop, tmp_path):
-    job = loop(10, "no room")
+def test_a_checkpoint_that_fails_and_a_step_that_the_loop_skips_stop_nothing(loop, tmp_path):
+    job = loop(10, "no room", "skips")
+    assert_trained_rightly(job)
     assert spans(job) == [(0, 10)] * 2 and saved_steps(tmp_path) == [10]
     assert "the checkpoint of step 5 was not saved" in job.output
 

@@ -3,6 +3,7 @@
 Leaving `with step:` averages the gradients, and steps each tracked optimizer and scheduler once.
 So the loop itself must step none of them, and nothing that needs a step may go without one.
 What was never tracked is found among the process's live objects, before its first update.
+That search is made once more if the script ever changes a learning rate itself.
 """
 
 import gc
@@ -21,6 +22,7 @@ from firstfault.torch.tracked import SCALER_ADVICE, Stateful, Tracked, name, par
 
 # A loop may skip a step or two by dropping its gradients. One that drops all is not training.
 STEPS_TO_SHOW_A_GRADIENT = 3
+MAX_SEARCHES = 2  # each takes about 50 ms, and some loops set their rate at every step
 
 
 class Guards:
@@ -29,7 +31,9 @@ class Guards:
         self._model = {p for module in tracked.modules for p in module.parameters()}
         self._hooks: list[Any] = []
         self._epochs: list[object] = []  # of the schedulers, as firstfault left them
-        self._applying = self._has_applied = self._has_searched = False
+        self._rates: list[float] = []  # likewise
+        self._applying = self._has_applied = False
+        self._searches = 0
         self._ran_backward = self._has_had_a_gradient = False
         self._steps_with_no_gradient = 0
         self.looping = False  # the script is inside `for step in job.steps(...)`
@@ -51,6 +55,7 @@ class Guards:
 
     def note_schedules(self) -> None:
         self._epochs = self._scheduler_epochs()
+        self._rates = self._learning_rates() if self._searches < MAX_SEARCHES else []
 
     def check_before_the_loop(self) -> None:
         """By now the script has made its hooks, and has set its schedulers as it wants them."""
@@ -61,13 +66,19 @@ class Guards:
                 raise _never_stepped(each)
 
     def check_before_the_update(self) -> None:
-        if not self._has_searched:
+        may_search = self._searches < MAX_SEARCHES
+        if may_search and (not self._searches or self._learning_rates() != self._rates):
             if self._stray():
                 gc.collect()  # the script may have dropped it
                 if refusal := self._stray():
                     raise refusal
-            self._has_searched = True
+            self._searches += 1
         self.check_schedules()
+
+    def note_reduced(self, gradients: list[torch.Tensor]) -> None:
+        self.reduced = True
+        if not self._has_had_a_gradient and not all(map(_is_finite, gradients)):
+            self._steps_with_no_gradient = 0  # the loop has good cause to drop this one
 
     def check_schedules(self) -> None:
         now = zip(self._tracked.stepped_schedulers, self._scheduler_epochs(), strict=True)
@@ -101,6 +112,10 @@ class Guards:
 
     def _scheduler_epochs(self) -> list[object]:
         return [getattr(each, "last_epoch", None) for each in self._tracked.stepped_schedulers]
+
+    def _learning_rates(self) -> list[float]:
+        groups = (group for each in self._tracked.optimizers for group in each.param_groups)
+        return [float(group.get("lr") or 0.0) for group in groups]
 
     def _check_gradients_arrive(self) -> None:
         if self._has_had_a_gradient or not self._ran_backward:
@@ -165,13 +180,17 @@ def check_default_group(ranks_in_a_replica: int) -> None:
 
 
 def check_finite(gradients: list[torch.Tensor], step: int) -> None:
-    for flat in gradients:
-        real = torch.view_as_real(flat) if flat.is_complex() else flat
-        if not torch.stack(real.aminmax()).isfinite().all():
-            raise RefusalError(
-                f"the gradient of step {step} is not finite, and was not applied; to skip such a "
-                "step, call step.reduce(), test the gradients, and call optimizer.zero_grad()"
-            )
+    if not all(map(_is_finite, gradients)):
+        raise RefusalError(
+            f"the gradient of step {step} is not finite, and was not applied; to skip such a "
+            "step, call step.reduce(), test the gradients, and call optimizer.zero_grad()"
+        )
+
+
+def _is_finite(flat: torch.Tensor) -> bool:
+    """One pass, with no temporary as large as the tensor, and no sum that could overflow."""
+    real = torch.view_as_real(flat) if flat.is_complex() else flat
+    return bool(torch.stack(real.aminmax()).isfinite().all())
 
 
 def _steps_and_has_state(kind: type) -> bool:

@@ -227,8 +227,9 @@ class Loop:
         return gradients
 
     def _reduce_early(self) -> None:
-        self._state.set_gradients(self._average_gradients())
-        self._state.guards.reduced = True
+        gradients = self._average_gradients()
+        self._state.set_gradients(gradients)
+        self._state.guards.note_reduced(gradients)
 
     def _commit(self, step: Step) -> None:
         runtime, state = self._runtime, self._state
