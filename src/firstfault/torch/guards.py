@@ -22,7 +22,7 @@ from firstfault.torch.tracked import SCALER_ADVICE, Stateful, Tracked, name, par
 
 # A loop may skip a step or two by dropping its gradients. One that drops all is not training.
 STEPS_TO_SHOW_A_GRADIENT = 3
-MAX_SEARCHES = 2  # each takes about 50 ms, and some loops set their rate at every step
+MAX_SEARCHES = 2  # each takes over 0.1 s, and some loops set their rate at every step
 
 
 class Guards:
