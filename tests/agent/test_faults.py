@@ -80,6 +80,29 @@ def test_a_symptom_that_the_rank_trained_past_does_not_excuse_its_exit():
     assert (event.text, event.fault.signature) == (OWN_ERROR, "KeyError: shard")
 
 
+@pytest.mark.parametrize(
+    ("printed", "regrouped", "last", "faults"),
+    [
+        ([PEER_CLOSED], True, [OWN_ERROR], 1),
+        ([PEER_CLOSED], True, [], 1),
+        ([PEER_CLOSED], False, [OWN_ERROR], 0),
+        (['  File "train.py", line 9, in <module>', PEER_CLOSED], True, [OWN_ERROR], 0),
+    ],
+)
+def test_a_symptom_that_an_elastic_rank_regrouped_past_excuses_nothing(
+    printed, regrouped, last, faults
+):
+    driver = Driver.training(replace(JOB, elastic=True))
+    driver.block(0, noticed=True)
+    driver.do("on_lines", printed, source=(0, 0))
+    driver.wait(0.1)
+    if regrouped:
+        driver.publish(0, view=1, regroup=1, pending=(), noticed=False)
+    driver.do("on_lines", last, source=(0, 0))
+    driver.do("on_exit", 0, 0, 1)
+    assert len(driver.faults()) == faults
+
+
 def test_a_rank_has_not_finished_until_it_exits():
     driver = Driver.training()
     for rank in (0, 1):

@@ -37,7 +37,7 @@ def test_init_writes_a_private_configuration(tmp_path):
 def test_a_runs_logs_and_data_are_private_and_its_ranks_keep_the_umask(tmp_path):
     assert "umask 0\n" in run_rank(tmp_path, "import os; print('umask', os.umask(0))")
     (folder,) = (tmp_path / "logs").iterdir()
-    kept = [*folder.glob("*/**/*.log"), *folder.rglob("memory")]
+    kept = [folder / "firstfault.toml", *folder.rglob("*.log"), *folder.rglob("memory")]
     assert {"rank-0-g0.log", "spool.log", "ledger.log", "memory"} <= {path.name for path in kept}
     assert not open_to_others({folder, *kept, *(path.parent for path in kept)})
 

@@ -40,6 +40,7 @@ class LastWords:
     def __init__(self) -> None:
         self.symptom_at_s = -inf
         self.raised_symptom_at_s = -inf
+        self.uncaught_symptom_at_s = -inf  # one that came with a traceback
         self._error: Clue | None = None
         self._previous = ""
         self._site = ""
@@ -58,6 +59,8 @@ class LastWords:
             self.symptom_at_s = now_s
             if "Error: " in line:
                 self.raised_symptom_at_s = now_s
+                if self._site_now(now_s):
+                    self.uncaught_symptom_at_s = now_s
         else:
             self._note_error(reading, line, previous, now_s)
 
@@ -88,5 +91,7 @@ class LastWords:
         chained, self._chained = self._chained, False
         if chained and self._error and self._error.reading.role == "hardware":
             return  # the script has wrapped its device's error in one of its own
-        site = self._site if now_s - self._site_at_s <= CLUE_SLACK_S else ""
-        self._error = Clue(reading, line, now_s, site)
+        self._error = Clue(reading, line, now_s, self._site_now(now_s))
+
+    def _site_now(self, now_s: float) -> str:
+        return self._site if now_s - self._site_at_s <= CLUE_SLACK_S else ""

@@ -78,6 +78,12 @@ class Process:
         words, since_s = self.words, self.progress.moved_at_s - CLUE_SLACK_S
         # An elastic rank that notices a peer's error waits for a view. Any other exits.
         gave_up = self.progress.noticed and not elastic
+        symptom_at_s, raised_at_s = words.symptom_at_s, words.raised_symptom_at_s
+        if elastic and not self.progress.noticed:
+            # It logs each peer's error and regroups, so it can leave one behind in an instant.
+            raised_at_s = words.uncaught_symptom_at_s
+            if symptom_at_s < self.progress.moved_at_s:
+                symptom_at_s = raised_at_s
         error = words.error(self.progress.moved_at_s)
         if device and error and error.reading.kind in _OF_CUDA:
             return Ending("crashed", device.reading.kind, device.line, "device")
@@ -90,13 +96,13 @@ class Process:
             return self._killed(code, kernel, error)
         if error:
             # A script may wrap its peer's error in one of its own.
-            if gave_up or words.raised_symptom_at_s >= since_s:
+            if gave_up or raised_at_s >= since_s:
                 return Ending("failed")
             alike = signature(error.reading, error.line, host, error.site)
             return Ending("crashed", error.reading.kind, error.line, "exception", alike)
         if code is None and kernel and not gave_up:
             return self._killed(code, kernel)
-        if self.progress.noticed or words.symptom_at_s >= since_s:
+        if self.progress.noticed or symptom_at_s >= since_s:
             return Ending("failed")
         if code is None or code < 0:
             return self._killed(code, kernel)
