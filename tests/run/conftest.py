@@ -14,6 +14,7 @@ import psutil
 import pytest
 
 from firstfault.agent.seat import VARIABLE
+from firstfault.api.errors import Unreachable
 from firstfault.cli.connect import connect
 from firstfault.recovery import records
 
@@ -79,7 +80,12 @@ class Run:
 
     def records(self):
         client = connect(next(self.folder.glob("*/firstfault.toml")), (), None)
-        return [entry.record for entry in client.entries(0)]
+
+        def read():
+            with suppress(Unreachable):  # ranks can start before the coordinator's API listens
+                return client.entries(0)
+
+        return [entry.record for entry in until(read)]
 
     def verdicts(self):
         return [r.verdict for r in self.records() if isinstance(r, records.Ruling)]

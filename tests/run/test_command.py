@@ -1,6 +1,7 @@
 """`firstfault run` as a launcher. These scripts do not need torch."""
 
 import json
+import random
 import signal
 import ssl
 from pathlib import Path
@@ -124,6 +125,14 @@ def test_a_mistake_is_named_before_anything_starts(tmp_path, flags, cause):
     result = CliRunner().invoke(main, arguments)
     assert result.exit_code in (1, 2) and cause in result.output
     assert not (tmp_path / "logs").exists()
+
+
+def test_two_runs_never_draw_the_same_ports(monkeypatch):
+    first = free_ports(20)
+    draws, later = [first + 16, first], random.choice
+    monkeypatch.setattr(random, "choice", lambda blocks: draws.pop() if draws else later(blocks))
+
+    assert free_ports(4) not in range(first, first + 20)
 
 
 def test_an_unchanged_script_is_not_run_as_an_elastic_job(tmp_path):

@@ -55,11 +55,6 @@ HEALTHY = {
         dist.barrier(group=patient)
         train(5)
         """,
-    "all_ranks_evaluate_and_nobody_waits": """
-        train(5)
-        time.sleep(24)
-        train(5)
-        """,
     "a_declared_section_with_operations_inside": """
         with watch.long_section(300 if rank == 0 else 0):
             train(5)
@@ -75,6 +70,14 @@ def test_a_healthy_script_finishes_with_no_verdict(start, name):
 
     assert job.wait() == 0
     assert not job.told("Verdict")
+
+
+def test_ranks_may_all_evaluate_for_longer_than_the_time_out_while_nobody_waits(start):
+    """It looks just like an outage of storage, so it may be told of. Nothing may be done."""
+    job = start("train(5)\ntime.sleep(24)\ntrain(5)", "--local-hosts=3", "--collective-timeout=6")
+
+    assert job.wait() == 0
+    assert job.told("Verdict") == job.told("Verdict: unattributed") and not job.told("Plan")
 
 
 def test_a_port_that_the_job_does_not_use_may_go_down(start, tmp_path):

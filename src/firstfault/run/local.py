@@ -4,6 +4,7 @@ Every port follows from the master port, so several `firstfault run` commands wi
 torchrun flags arrive at the same cluster without talking first.
 """
 
+import atexit
 import ctypes
 import fcntl
 import itertools
@@ -26,7 +27,7 @@ from firstfault.wire.credentials import write_credentials
 COORDINATOR = "coordinator"
 LOOPBACK = "127.0.0.1"
 COORDINATOR_PORTS = 4
-FREE_PORTS = range(20_000, 29_000)  # below those that the kernel hands out
+FREE_BLOCKS = range(20_000, 29_000, 16)  # of ports, below those that the kernel hands out
 MAX_PORT_DRAWS = 100
 EXIT_WAIT_S = 5.0
 _PR_SET_PDEATHSIG = 1
@@ -118,14 +119,23 @@ def leaving_no_process() -> Iterator[None]:
 
 
 def free_ports(count: int) -> int:
+    """The first of a row that is free now, and that no other run takes while this process lives.
+
+    Most of the row is bound only later, some of it not until a restart. So each block of it is
+    claimed by a socket in the abstract namespace, which like a port ends with its process.
+    """
     for _ in range(MAX_PORT_DRAWS):
-        base = random.choice(FREE_PORTS)
-        with ExitStack() as held:
+        base = random.choice(FREE_BLOCKS)
+        with ExitStack() as claims, ExitStack() as probes:
             try:
+                for block in range(base, base + count, FREE_BLOCKS.step):
+                    claim = claims.enter_context(socket.socket(socket.AF_UNIX))
+                    claim.bind(f"\0firstfault-ports-{block}")
                 for port in range(base, base + count):
                     for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
-                        held.enter_context(socket.socket(type=kind)).bind((LOOPBACK, port))
+                        probes.enter_context(socket.socket(type=kind)).bind((LOOPBACK, port))
             except OSError:
                 continue
+            atexit.register(claims.pop_all().close)
             return base
     raise OSError(f"found no {count} free ports in a row; choose some with --master-port")

@@ -7,7 +7,6 @@ script's own `wait`, or, if C++ waits for it, at the next operation or sweep.
 import threading
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -37,13 +36,15 @@ class Works:
 
     def release(self) -> None:
         """Lets go of what has ended, so that a fast loop does not outrun the sweeps."""
-        with suppress(IndexError):  # another thread may empty the queue first
+        try:
             while self._polled:
-                oldest = self._polled[0]
-                self._tracker.sweep([oldest])
+                if (oldest := self._polled[0]).poll:
+                    self._tracker.sweep([oldest])
                 if oldest.poll:
                     break
                 self._polled.popleft()
+        except IndexError:  # another thread emptied the queue first
+            pass
 
     def wait(self, work: Any, *arguments: Any, **options: Any) -> Any:
         self._latest.work = None

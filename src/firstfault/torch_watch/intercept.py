@@ -66,8 +66,7 @@ def install() -> Any:
             _wrap(owner, name, around)
     os.register_at_fork(after_in_child=_observer.cache_clear)  # a child has no sweeping thread
     if int(os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")):
-        _wrap(torch, "save", overwrite.install().save)
-        _hide_from_compiler(overwrite.Keeper.on_event)
+        _wrap(torch, "save", overwrite.install(_hide_from_compiler).save)
         torch.serialization.save = torch.save
     return library
 

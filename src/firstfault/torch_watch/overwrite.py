@@ -51,7 +51,7 @@ class Keeper:
         plain(*arguments, **options)
 
     def on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event not in _EVENTS or getattr(self._inside, "now", False):
+        if getattr(self._inside, "now", False):
             return
         self._inside.now = True
         try:
@@ -127,9 +127,15 @@ class Keeper:
         return 0.0
 
 
-def install() -> Keeper:
+def install(prepare: Callable[[Any], Any] = lambda hook: hook) -> Keeper:
     keeper = Keeper(int(os.environ["TORCHELASTIC_RESTART_COUNT"]))
-    sys.addaudithook(keeper.on_event)
+
+    def hook(event: str, arguments: tuple[Any, ...]) -> None:
+        """Python calls it for every `id()` too, and a bound method would cost far more."""
+        if event in _EVENTS:
+            keeper.on_event(event, arguments)
+
+    sys.addaudithook(prepare(hook))
     return keeper
 
 
