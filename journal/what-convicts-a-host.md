@@ -36,6 +36,9 @@ needed that second chance anyway. Only "surely used" convicts at once, which cov
 for each GPU. Walking 426 processes for a wrapper's children took 16 ms, and is done only when the
 ranks themselves do not hold the GPU.
 
+This was tested with real processes beside a made-up driver folder. No machine with several GPUs was
+at hand, so what CUDA opens there is assumed. If it opens fewer, more records are surely tied.
+
 Where the driver lists no such GPU, the record convicts. That is how a container without
 `/proc/driver` and every simulated host look, and most hosts give all their GPUs to one job. The
 exception is a record that names a live process which is not the job's. The name must match too,
