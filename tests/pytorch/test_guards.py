@@ -155,6 +155,13 @@ def test_a_scheduler_that_the_loop_steps_too_is_refused(train, model, optimizer)
         train(model, optimizer, scheduler, body=scheduler.step)
 
 
+def test_a_scheduler_that_a_hook_steps_too_is_refused(train, model, optimizer):
+    scheduler = schedulers.StepLR(optimizer, 1)
+    optimizer.register_step_post_hook(lambda *_: scheduler.step())
+    with pytest.raises(RefusalError, match=r"do not call StepLR\.step"):
+        train(model, optimizer, scheduler)
+
+
 def test_a_hook_does_not_excuse_a_scheduler_that_it_leaves_unstepped(train, model, optimizer):
     optimizer.register_step_post_hook(lambda *_: None)
     with pytest.raises(RefusalError, match="WarmUp has a step"):

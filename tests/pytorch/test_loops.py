@@ -76,9 +76,9 @@ def test_a_loop_that_all_leave_by_an_error_does_not_close_the_job(loop, tmp_path
     assert (job.status, saved_steps(tmp_path)) == (1, [5])
 
 
-@pytest.mark.parametrize("trait", ["one exits", "one breaks"])
-def test_a_rank_that_leaves_alone_has_failed_and_the_job_goes_on(loop, trait):
-    job = loop(ENDLESS, trait, "until whole", flags=["--local-hosts=2", "--spares=1"])
+@pytest.mark.parametrize(("trait", "more"), [("one exits", ["phases"]), ("one breaks", [])])
+def test_a_rank_that_leaves_alone_has_failed_and_the_job_goes_on(loop, trait, more):
+    job = loop(ENDLESS, trait, "until whole", *more, flags=["--local-hosts=2", "--spares=1"])
     assert job.blamed == ["node1"] and "others train on" in job.output
     assert_trained_rightly(job)
 

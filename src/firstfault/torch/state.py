@@ -99,8 +99,11 @@ class State:
     def apply(self, update: Update) -> None:
         self.set_gradients(update.gradients)
         with self._settled(), self.guards.applying():
-            for stepper in (*self.tracked.optimizers, *self.tracked.schedulers):
-                stepper.step()
+            for optimizer in self.tracked.optimizers:
+                optimizer.step()
+            self.guards.check_schedules()  # a hook may have stepped one
+            for scheduler in self.tracked.schedulers:
+                scheduler.step()
         self._marked = []
         last, used = max(update.batches), set(update.batches)
         passed = range(self.batches + len(self._skipped), last)
