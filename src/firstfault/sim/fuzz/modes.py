@@ -174,9 +174,9 @@ def _any_fault(draft: Draft, first: kinds.Lasting) -> tuple[Tables, int]:
 
 
 def _harmless(rng: random.Random, seed: int) -> tuple[str, Draft]:
-    """Ten minutes on 64 hosts, with disturbances that the job rides out. Nothing may happen."""
-    pp, dp = rng.choice(((8, 8), (16, 4), (4, 16)))
-    job: Tables = {"tp": 2, "pp": pp, "dp": dp, "ranks_per_host": 2, "hosts_per_rack": 8}
+    """Ten minutes on 32 hosts, with disturbances that the job rides out. Nothing may happen."""
+    pp, dp = rng.choice(((4, 8), (8, 4), (2, 16)))
+    job: Tables = {"tp": 2, "pp": pp, "dp": dp, "ranks_per_host": 2, "hosts_per_rack": 4}
     job |= {"layout": rng.choice(("replica_major", "stage_major"))}
     job |= {"elastic": rng.random() >= UNCHANGED_SHARE}
     timing = REAL_TIMING | pace.passes(rng, REAL_TIMING["step_s"])
