@@ -34,6 +34,27 @@ def test_a_fixed_batch_of_everything_at_once_keeps_every_promise(seed):
     assert trial("everything", seed).violations == []
 
 
+@pytest.mark.parametrize(("mode", "runs"), [("healthy", 12), ("outage", 4)])
+def test_a_fixed_batch_that_needs_no_help_comes_to_no_harm(mode, runs):
+    assert [trial(mode, seed).violations for seed in range(runs)] == [[]] * runs
+
+
+def test_the_draws_span_real_jobs():
+    drawn = [modes.draw("healthy", seed).tables for seed in range(300)]
+    timings = [tables["timing"] for tables in drawn]
+    for key, ends in {
+        "step_s": (0.2, 45),
+        "collective_timeout_s": (2, 1800),
+        "resync_s": (1, 420),
+    }.items():
+        assert (min(t[key] for t in timings), max(t[key] for t in timings)) == ends
+    assert {tables["job"]["elastic"] for tables in drawn} == {True, False}
+    assert any(t.get("pass_s") == t["step_s"] for t in timings)
+    assert any("uneven" in t for t in timings)
+    kinds = {pause["kind"] for tables in drawn for pause in tables["pause"]}
+    assert kinds == {"loader", "evaluation", "checkpoint"}
+
+
 def test_a_failing_seed_loses_its_decoys(monkeypatch):
     seed = next(n for n in range(99) if len(modes.draw("attribution", n).tables["fault"]) > 2)
     monkeypatch.setattr(StepProtocol, "open", None)

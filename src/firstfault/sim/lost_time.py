@@ -8,12 +8,13 @@ work shows as lag too.
 
 The twin of a small virtual run is exact. Real processes add an overhead to each step, and a large
 job's twin has only its first replicas. In those two cases each of the twin's steps is lengthened
-by the median amount by which the run's own undisturbed steps exceed it.
+by the usual amount by which the run's own undisturbed steps exceed it. The options are compared
+in journal/lost-time-and-harm.md.
 """
 
 from bisect import bisect_left, bisect_right
 from itertools import pairwise
-from statistics import median
+from statistics import fmean, median
 
 from firstfault.config.loading import validate
 from firstfault.sim.checker.run import Run, Step
@@ -31,8 +32,7 @@ class Lag:
         twin = undisturbed_twin(run.scenario)
         highest = max((step.step for step in run.steps), default=0)
         self._twin_s = _schedule(twin, highest + 1, run.end_s)
-        exact = run.virtual and twin.job.dp == run.job.dp
-        self.overhead_s = 0.0 if exact else self._median_overhead_s()
+        self.overhead_s = self._overhead_s(whole=twin.job.dp == run.job.dp)
         self.normal_step_s = (self._due_s(highest + 1) - self._due_s(1)) / max(highest, 1)
         self._times_s = [step.at_s for step in run.steps]
 
@@ -57,14 +57,22 @@ class Lag:
     def _due_s(self, step: int) -> float:
         return self._twin_s[step - 1] + (step - 1) * self.overhead_s
 
-    def _median_overhead_s(self) -> float:
+    def _overhead_s(self, whole: bool) -> float:
+        """`whole` says that the twin has every replica of the job."""
         beyond_s = [
             (after.at_s - before.at_s)
             - (self._twin_s[after.step - 1] - self._twin_s[before.step - 1])
             for before, after in pairwise(self._run.steps)
             if _undisturbed(self._run, before, after)
         ]
-        return median(beyond_s) if beyond_s else 0.0
+        if not beyond_s or (whole and self._run.virtual):
+            return 0.0
+        # The median leaves a machine's hiccups to count as lost. But if passes vary, the missing
+        # replicas lengthen only some steps, and it is the mean of that which adds up.
+        timing = self._run.scenario.timing
+        return (
+            fmean(beyond_s) if not whole and (timing.uneven or timing.trace) else median(beyond_s)
+        )
 
 
 def undisturbed_twin(scenario: Scenario) -> Scenario:
