@@ -39,6 +39,7 @@ class _Target:
         self.since_s = 0.0
         self.crossed = 0
         self.recovered_at_s: float | None = None  # set while it is recovering
+        self.confirm_at_s = inf  # when to report that its return has lasted
         self.relayed: tuple[Event, ...] = ()  # its latest answer to a relay
 
 
@@ -108,6 +109,8 @@ class Prober:
             lingers = silent and now_s < target.asked_at_s + 2 * self.timing.collective_timeout_s
             if target.recovered_at_s is not None and now_s >= target.recovered_at_s:
                 target.recovered_at_s, report = None, True
+            if target.confirm_at_s <= now_s:
+                target.confirm_at_s, report = inf, True
             lingers |= target.recovered_at_s is not None
             if not lingers and not self._lasts(target.asked_at_s, now_s):
                 del self._targets[host]
@@ -177,6 +180,7 @@ class Prober:
             # Probing starts only once ranks have waited, so the cut is older than the silence.
             cut_s = since_s - target.since_s + 2 * self.timing.settle_s
             target.recovered_at_s = since_s + min(cut_s, MAX_BACK_OFF_S)
+            target.confirm_at_s = since_s + self.timing.settle_s + PAST_S
         target.result, target.since_s, target.crossed = result, since_s, 0
         target.relayed = ()  # a host that has stopped answering may have moved on
         if self._first_results_due and all(other.result for other in self._targets.values()):

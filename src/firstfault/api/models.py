@@ -20,9 +20,19 @@ Standing = Literal[
 ]
 # later: its error was stored after the verdict, which therefore says nothing of it.
 Relation = Literal["root", "candidate", "chain", "waits", "unrelated", "later"]
-# unheard: no host of the job is. held: no rank can make progress, and no plan is allowed.
+# quiet: no rank moves, as the script declared or usually does. unheard: no host is heard.
+# held: no rank can make progress, and no plan is allowed.
 Condition = Literal[
-    "waiting", "starting", "training", "stalled", "degraded", "stopping", "ended", "unheard", "held"
+    "waiting",
+    "starting",
+    "training",
+    "stalled",
+    "degraded",
+    "stopping",
+    "ended",
+    "quiet",
+    "unheard",
+    "held",
 ]
 
 

@@ -12,7 +12,6 @@ from collections import deque
 from contextlib import suppress
 from typing import Any
 
-from msgspec import to_builtins
 from msgspec.structs import replace
 
 from firstfault.api import posting
@@ -199,7 +198,7 @@ def _request(verb: str, action: Action, state: JobState) -> records.Request:
         if action.job is None and not state.begun:
             raise ValueError("no job has run here yet, so `start` needs one")
         last = replace(state.job, spares=_pool_of(state))
-        job = _checked(to_builtins(last) if action.job is None else action.job)
+        job = last if action.job is None else _checked(action.job)
         return records.Begin(job, None if action.fresh else state.checkpoint, fresh=action.fresh)
     requests: dict[str, records.Request] = {
         "stop": records.Stop(),

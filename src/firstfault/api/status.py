@@ -78,6 +78,8 @@ def _condition(state: JobState, live: Live | None) -> Condition:
         return "stalled"
     if starting:
         return "starting"
+    if live and live.quiet_s:
+        return "quiet"
     return "degraded" if state.view.healing or state.view.parked else "training"
 
 
@@ -94,6 +96,9 @@ def _headline(state: JobState, live: Live | None, condition: Condition, training
         case "ended":
             why = f": {state.failure}" if state.failure else "."
             return f"The job has ended ({state.ended}){why}"
+        case "quiet":
+            quiet = words.seconds(live.quiet_s if live else 0.0)
+            return f"No rank has moved for {quiet}, in a pause that is declared or usual."
         case "unheard":
             return "No host of the job is heard."
         case "held":
@@ -152,10 +157,10 @@ def _job_attention(state: JobState, live: Live | None) -> Iterator[str]:
         yield from (f"Incident {each.number} has no plan: {each.held}." for each in stuck)
     elif live.blocked and held:
         yield f"Incident {held[-1].number} has no plan: {live.blocked}."
-    elif not live.moving and not state.job.elastic and any(not i.verdict.hosts for i in held):
+    elif not live.moving and any(not each.verdict.hosts for each in held):
         yield (
-            "No rank moves, and no host stands out. The job is restarted only once a rank times "
-            "out; if it is not saving or evaluating, run `firstfault restart --full`."
+            "No rank moves, and no host stands out. Unless the job is saving or evaluating, "
+            "check what its hosts share, such as storage."
         )
     if live and (unheard_s := _unheard_s(state, live)) >= UNHEARD_ALARM_S:
         yield (

@@ -78,8 +78,20 @@ class Case:
         return claims + [(lead.hosts, lead.because) for lead in self.leads]
 
     def sinks_with(self, hosts: Iterable[str]) -> list[Node]:
-        """The sinks that have a member on every one of these hosts."""
-        return [sink for sink in self.graph.sinks if set(hosts) <= set(self.hosts_in(sink))]
+        """The operations in which waiting may end, and that have a member on all these hosts."""
+        ends = [*self.graph.sinks, *self._out_of_sight]
+        return [node for node in ends if set(hosts) <= set(self.hosts_in(node))]
+
+    @cached_property
+    def _out_of_sight(self) -> list[Node]:
+        """Operations that all may have reached, as the rest are on a host whose agent is down."""
+        facts = self.facts
+        refusing = (
+            h for h, by in facts.probes.items() if any(p.result == "refused" for p in by.values())
+        )
+        unseen = {r for host in refusing for r in facts.ranks_on(host) if not facts.positions[r]}
+        nodes = self.graph.nodes if unseen else []
+        return [n for n in nodes if n.in_view and n.blockers and unseen.issuperset(n.blockers)]
 
     def hosts_in(self, node: Node) -> tuple[str, ...]:
         return self.facts.hosts(node.members)
@@ -95,6 +107,10 @@ def name_op(op: Op) -> str:
 def name_hosts(hosts: Sequence[str]) -> str:
     """Part of a verdict's bytes, so it is spelled here and changes only with the rules."""
     return ", ".join(hosts[:3]) + (f" and {len(hosts) - 3:,} more hosts" if len(hosts) > 3 else "")
+
+
+def count_hosts(hosts: Sequence[str]) -> str:
+    return "1 host" if len(hosts) == 1 else f"{len(hosts):,} hosts"
 
 
 def name_ranks(ranks: Sequence[int]) -> str:

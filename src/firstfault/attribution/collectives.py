@@ -152,7 +152,9 @@ def no_root(case: Case) -> None:
     waiters = (waiter for node in case.graph.nodes for waiter in node.unordered)
     timeout_s = min(map(facts.timeout_s, waiters), default=timing.collective_timeout_s)
     patience_s = PATIENCE_TIMEOUTS * timeout_s + timing.step_s
-    if stalled_s < (patience_s if facts.recovering else min(patience_s, MAX_WAIT_S)):
+    # Operators have an answer already if a root is named, though its evidence may be out of sight.
+    answered = facts.recovering or any(ruled.hosts for ruled in facts.bundle.ruled)
+    if stalled_s < (patience_s if answered else min(patience_s, MAX_WAIT_S)):
         return
     open_leads = "; ".join(
         f"{name_hosts(lead.hosts)}: {lead.because}" if lead.hosts else lead.because
@@ -164,7 +166,7 @@ def no_root(case: Case) -> None:
             outcome="unattributed",
             summary="the job is stuck, and the evidence points at no host",
             trouble="stalled",
-            may_resume=not case.timed_out and (stalled_s < patience_s or not facts.job.elastic),
+            may_resume=not case.timed_out and stalled_s < patience_s,
             check=f"Still open: {open_leads}."
             if open_leads
             else "No rank reports what it waits on.",

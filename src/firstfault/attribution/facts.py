@@ -92,14 +92,17 @@ class Facts:
         self.reports = {event.host: event for event in self.events if event.snapshot}  # the latest
         self.snapshots = {host: e.snapshot for host, e in self.reports.items() if e.snapshot}
         self.probes: dict[str, dict[str, Probe]] = {}  # target -> prober -> result
+        # Failed probes to or from a host that has only just come back may be out of date.
         back = {host for host, snapshot in self.snapshots.items() if snapshot.port_just_back}
+        healed = [p for each in self.snapshots.values() for p in each.probes if p.recovering]
+        back.update(probe.host for probe in healed if probe.for_s < self.timing.settle_s)
         for host, snapshot in self.snapshots.items():
             if snapshot.probes and snapshot.port_down_s is None:  # a dead port reaches nobody
                 for probe in snapshot.probes:
                     if probe.result != "silent" or back.isdisjoint((host, probe.host)):
                         self.probes.setdefault(probe.host, {})[host] = probe
-        back.update(h for h, by in self.probes.items() if any(p.recovering for p in by.values()))
-        self.recovering = sorted(back)  # hosts whose training traffic may not have resumed yet
+        # Hosts whose training traffic may not have resumed yet.
+        self.recovering = sorted(back.union(probe.host for probe in healed))
         self._settle_share = settle_share
         self._settle_s = -1.0 if bundle.final else settle_share * self.timing.settle_s
         self.positions: list[Position | None] = [None] * self.job.ranks

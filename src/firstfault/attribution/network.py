@@ -111,7 +111,7 @@ def is_up(case: Case, host: str) -> bool:
     return _responds(case, host) or case.facts.silences[host].served
 
 
-def paths_answer(case: Case, host: str, apart_from: str = "") -> bool:
+def paths_answer(case: Case, host: str) -> bool:
     """Whether a probe, in either direction, got through to each host that this one waits with."""
     probes = case.facts.probes
     return case.facts.bundle.final or all(
@@ -120,7 +120,7 @@ def paths_answer(case: Case, host: str, apart_from: str = "") -> bool:
             for probe in (probes.get(peer, {}).get(host), probes.get(host, {}).get(peer))
         )
         for peer in case.want_probe.get(host, ())
-        if peer != apart_from
+        if peer not in case.facts.silences or not _is_mute(case, peer)
     )
 
 
@@ -145,7 +145,7 @@ def _judge_path(
     long_enough = facts.past_limit(probe.for_s) or (steady and _waited_out(case, ends, own))
     heard_of = all(_responds(case, host) for host in ends) or facts.heard <= 2
     if not long_enough or not (cut_off or heard_of):
-        known = bool(cut_off or heard_of)
+        known = bool(cut_off or (heard_of and steady))
         case.leads.append(Lead(tuple(cut_off) or ends, "probes between them fail", known))
         return
     for host, failed in cut_off.items():

@@ -2,7 +2,7 @@
 
 from math import inf
 
-from firstfault.attribution.case import Case, Claim, Lead, name_ranks
+from firstfault.attribution.case import Case, Claim, Lead, count_hosts, name_ranks
 from firstfault.attribution.facts import position_in
 from firstfault.attribution.recurrence import failure_of
 from firstfault.attribution.twins import compare_with_twins, trained_past
@@ -144,7 +144,7 @@ def job_wide_claim(case: Case, event: Event, ranks: list[int]) -> Claim:
         rule="shared_exception",
         trouble="raised",
         outcome="unattributed",
-        summary=f"{len(ranks):,} ranks on {len(hosts):,} hosts failed with the same error",
+        summary=f"{len(ranks):,} ranks on {count_hosts(hosts)} failed with the same error",
         links=[Link("record", event.host, event.text, (event.id,))],
         check="No host is at fault. Check the job's code, configuration and data at this step.",
     )

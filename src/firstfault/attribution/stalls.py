@@ -2,7 +2,15 @@
 
 from msgspec.structs import replace
 
-from firstfault.attribution.case import Case, Claim, Lead, name_hosts, name_op, name_ranks
+from firstfault.attribution.case import (
+    Case,
+    Claim,
+    Lead,
+    count_hosts,
+    name_hosts,
+    name_op,
+    name_ranks,
+)
 from firstfault.attribution.facts import STOPPED
 from firstfault.attribution.twins import (
     compare_with_twins,
@@ -203,9 +211,9 @@ def _hung(case: Case, host: str, hung: list[Position], twin_links: list[Link]) -
 
 
 def _may_resume(case: Case, idle: list[Position]) -> bool:
-    """A time-out runs for those who wait. With nobody waiting, an unchanged script has none."""
+    """A time-out runs for those who wait on it. With nobody waiting, the job's own is applied."""
     facts = case.facts
-    if facts.job.elastic and case.graph.blocking_view.isdisjoint(each.rank for each in idle):
+    if case.graph.blocking_view.isdisjoint(each.rank for each in idle):
         return facts.may_resume(idle)
     return not case.timed_out and all(each.state not in STOPPED for each in idle)
 
@@ -237,7 +245,7 @@ def _stuck_alike(case: Case, stuck: list[Position], crowd: int) -> None:
         Claim(
             rule="healing_stalled" if healing_only else "stuck_alike",
             outcome="unattributed",
-            summary=f"ranks on {len(hosts):,} hosts stopped at the same point, with no error",
+            summary=f"ranks on {count_hosts(hosts)} stopped at the same point, with no error",
             ranks=tuple(position.rank for position in stuck) if listed else (),
             links=[Link("absence", host, text, facts.cite(host), first.rank)],
             trouble="healing" if healing_only else "stalled",

@@ -27,7 +27,7 @@ def unseen_root(case: Case) -> None:
     waiters = [waiter for node in nearest for waiter in node.waiters]
     askers = facts.hosts(waiter.rank for waiter in waiters)
     overdue = [waiter for waiter in waiters if facts.overdue(waiter)]
-    sound = all(paths_answer(case, asker, apart_from=host) for asker in askers)
+    sound = all(paths_answer(case, asker) for asker in askers)
     if not overdue or not sound or not all(map(_was_given_up, elsewhere)):
         case.leads.append(Lead((host,), "all waiting ends there, and its agent is not heard"))
         return

@@ -130,7 +130,7 @@ class Decider:
         state.apply(entry)
         self._requests.pop(entry.request_id, None)
         if state.view.lineage != before.lineage or isinstance(entry.record, records.Begin):
-            roster.begin_lineage(state.job.timing, now.mono_s)
+            roster.begin_lineage(state.job.timing)
             self._upkeep.exited.clear()
             self._upkeep.refusal = ""
             self._incidents.regrouped_at_step = None
@@ -207,6 +207,7 @@ class Decider:
             stalled=tuple(self._docket.stalled),
             unheard_s=roster.overdue_s(now.mono_s),
             moving=roster.is_moving(now.mono_s),
+            quiet_s=roster.motion.quiet_s(roster.timing, now.mono_s),
             blocked=self._incidents.blocked if self.state.running else None,
             checkpoint_trouble=next((troubles[h] for h in troubles if h in self.state.places), ""),
             ready_spares=tuple(roster.supply(self.state, now).spares),

@@ -51,11 +51,12 @@ class Holds:
         calm = now_s - watch.suspected_at_s >= CALM_SETTLES * roster.timing.settle_s
         if not calm or any(map(has_record, verdict.findings)):
             return False
+        moved_at_s = [roster.all_moved_at_s(host, now_s) for host in verdict.hosts]
+        seen = bool(moved_at_s) and inf not in moved_at_s  # otherwise the job speaks for them
         return (
-            roster.motion.moved_at_s > watch.since_s
-            and roster.is_moving(now_s)
+            min([roster.motion.moved_at_s, *moved_at_s]) > watch.since_s
+            and (seen or roster.is_moving(now_s))
             and state.replicas_on(verdict.hosts).isdisjoint(state.sitting)
-            and all(roster.all_moved_at_s(host, now_s) > watch.since_s for host in verdict.hosts)
         )
 
     def has_timed_out(self, number: int, verdict: Verdict, case: Case | None, now_s: float) -> bool:
@@ -65,11 +66,11 @@ class Holds:
         expired = [claim.hosts for claim in case.claims if _has_expired(claim)] if case else []
 
         def is_over(finding: Finding) -> bool:
+            hidden = self._is_hidden(finding, now_s)
             if is_away(finding):
-                return _is_open(finding, case) and (left_s <= 0 or bool(case and case.timed_out))
-            if not finding.may_resume or finding.hosts in expired:
-                return True
-            return left_s <= 0 and self._sits_unseen(finding, case)
+                out = hidden or _is_open(finding, case)
+                return out and (left_s <= 0 or bool(case and case.timed_out))
+            return not finding.may_resume or finding.hosts in expired or (hidden and left_s <= 0)
 
         return any(map(is_over, verdict.findings))
 
@@ -95,8 +96,9 @@ class Holds:
     def _cost_s(self, plan: Plan) -> float:
         """The work that it would lose, and the restart. Infinite where that is not known."""
         roster, timing = self._roster, self._roster.timing
-        if plan.scope == "partial":
-            return timing.resync_s
+        if plan.scope == "partial":  # parking a replica that is out already gains nothing
+            useless = plan.parked and not any(map(self._state.view.trains, plan.replicas))
+            return inf if useless else timing.resync_s
         if not self._state.job.elastic and not (plan.restore and roster.step):
             return inf
         steps = max(0, roster.step - (plan.restore.step if plan.restore else 0))
@@ -105,10 +107,12 @@ class Holds:
     def _held_s(self, number: int, now_s: float) -> float:
         return now_s - self._watches[number].since_s if number in self._watches else 0.0
 
-    def _sits_unseen(self, finding: Finding, case: Case | None) -> bool:
-        """Nobody waits on a root that sits out, so with no agent nothing else would time it."""
-        sitting = not self._state.replicas_on(finding.hosts).isdisjoint(self._state.sitting)
-        return sitting and case is not None and set(finding.hosts) <= case.facts.silences.keys()
+    def _is_hidden(self, finding: Finding, now_s: float) -> bool:
+        """Whether its host is unheard, so that no report will time it, and has not trained on."""
+        state, roster = self._state, self._roster
+        sitting = not state.replicas_on(finding.hosts).isdisjoint(state.sitting)
+        unheard = any(roster.silent_s(host, now_s) > roster.patience_s for host in finding.hosts)
+        return unheard and (sitting or not roster.is_moving(now_s))
 
 
 def _has_expired(claim: Claim) -> bool:

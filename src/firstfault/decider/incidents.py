@@ -115,7 +115,10 @@ class Incidents:
         plan = _PAUSED if state.paused else agenda.plan
         if isinstance(plan, Plan):
             return records.Replan(plan)
-        self.waiting_for, self.blocked = plan.reason, plan
+        # Ranks that all pause, and that nobody waits for, may be evaluating. They are left to it.
+        troubles = {each.trouble for verdict in agenda.due.values() for each in verdict.findings}
+        pause = troubles == {"stalled"} and state.view.under_way and not (case and case.timed_out)
+        self.waiting_for, self.blocked = plan.reason, None if pause else plan
         return None
 
     def _agenda(self, new: dict[int, Verdict], case: Case | None, now: Now) -> _Agenda:

@@ -20,6 +20,7 @@ class Live(Struct, frozen=True, kw_only=True):
     stalled: tuple[str, ...]  # hosts with a rank that holds still
     unheard_s: dict[str, float]  # hosts whose heartbeats are overdue here
     moving: bool  # a rank of the view moves, or is within its usual or declared stillness
+    quiet_s: float = 0.0  # since one really did, once that is well over a step
     blocked: Hold | None = None  # why a plan that is due cannot be made
     checkpoint_trouble: str = ""
     ready_spares: tuple[str, ...]

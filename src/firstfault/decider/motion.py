@@ -32,9 +32,8 @@ class Motion:
                 if not self._steps or duty.step > self._steps[-1][0]:
                     self._steps.append((duty.step, now_s))
 
-    def begin_lineage(self, now_s: float) -> None:
-        """Its ranks get a moment to start, and count their steps again from a checkpoint."""
-        self.moving_at_s = now_s
+    def begin_lineage(self) -> None:
+        """Its ranks count their steps again from a checkpoint."""
         self._steps.clear()
 
     def step_s(self, timing: Timing) -> float:
@@ -42,6 +41,11 @@ class Motion:
         pairs = zip(self._steps, list(self._steps)[1:], strict=False)
         times_s = sorted((end_s - at_s) / (last - step) for (step, at_s), (last, end_s) in pairs)
         return times_s[len(times_s) // 2] if times_s else timing.step_s
+
+    def quiet_s(self, timing: Timing, now_s: float) -> float:
+        """Since any rank really moved, once that is well over a step; otherwise 0."""
+        still_s = now_s - self.moved_at_s
+        return still_s if inf > still_s > 2 * (self.step_s(timing) + timing.settle_s) else 0.0
 
     def went_on_after(self, at_s: float, timing: Timing, has_steps: bool) -> bool:
         """Whether the job has since done work that needed every rank of the view."""

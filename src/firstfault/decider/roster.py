@@ -44,9 +44,9 @@ class Roster:
         self.timing, self.patience_s = timing, MISSED_BEATS * timing.heartbeat_s
         self.fresh_s = timing.settle_s - timing.heartbeat_s / 2  # a heartbeat vouches this long
 
-    def begin_lineage(self, timing: Timing, now_s: float) -> None:
+    def begin_lineage(self, timing: Timing) -> None:
         self.set_timing(timing)
-        self.motion.begin_lineage(now_s)
+        self.motion.begin_lineage()
         self.step, self.checkpoint = 0, None
 
     def hear(self, host: str, beat: Heartbeat, lineage: int, now_s: float) -> Heartbeat | None:
