@@ -156,6 +156,39 @@ def test_a_step_hint_on_one_rank_does_not_hide_its_hang(start):
     assert "attributed node0:" in job.told("Verdict")[0]
 
 
+@pytest.mark.parametrize(
+    "peers",
+    ["[(rank + 1) % 4], [(rank - 1) % 4]", "[(rank + 1) % 4, (rank - 1) % 4], " * 2],
+    ids=["ring", "both_ways"],
+)
+def test_a_rank_that_hangs_between_batches_of_sends_and_receives_is_named(start, peers):
+    """Gloo does not coalesce, so the script publishes each batch as NCCL's would be."""
+    job = start(
+        f"""
+        from firstfault.torch_watch.batch import Batch
+        from firstfault.torch_watch.cpu import blocked, plain_wait
+        from firstfault.torch_watch.publisher import publisher
+        from firstfault.torch_watch.tracker import Part
+
+        (targets, sources), tracker, batch = ({peers}), publisher().tracker, Batch("batch")
+        for peer in targets:
+            batch.add(Part(f"p2p@{{rank}}>{{peer}}", "send"), 0)
+        for peer in sources:
+            batch.add(Part(f"p2p@{{peer}}>{{rank}}", "recv"), 0)
+        for step in range(20):
+            time.sleep(600 if (rank, step) == (2, 5) else 0)
+            works = [dist.isend(torch.ones(1), peer) for peer in targets]
+            works += [dist.irecv(torch.ones(1), peer) for peer in sources]
+            blocked(tracker, tracker.begin(batch.parts(rank, 4)), lambda: list(map(plain_wait, works)))
+        """,
+        "--local-hosts=4",
+        "--collective-timeout=6",
+    )
+
+    assert job.wait() == 1
+    assert "Verdict: attributed node2:" in job.told("Verdict")[0]
+
+
 def test_a_rank_that_exits_early_with_status_0_is_named_and_the_run_fails(start):
     job = start("train(5)\nif rank == 2: sys.exit(0)\ntrain(5)", "--local-hosts=3")
 

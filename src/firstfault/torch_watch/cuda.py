@@ -25,6 +25,7 @@ CAPTURE_MODE_RELAXED = 2  # CU_STREAM_CAPTURE_MODE_RELAXED, and HIP's namesake
 WATCHDOG_LAG_S = 0.5
 
 NCCL: Any = getattr(dist, "ProcessGroupNCCL", None)  # absent from a build for the CPU
+_HAS_ERRORS = hasattr(NCCL, "get_error")  # older releases of PyTorch do not tell a group's error
 
 
 def has_watchdog(backend: Any) -> bool:
@@ -54,7 +55,7 @@ class Streams:
         """The call ends with what has been enqueued on the device's current stream."""
         event = torch._C._CudaEventBase()
         event.record(_stream(*torch._C._cuda_getCurrentStream(device)))
-        watched = [ref(group) for group in groups if self.is_nccl(group)]
+        watched = [ref(group) for group in groups if _HAS_ERRORS and self.is_nccl(group)]
         call.poll = partial(self._has_fired, event, device, watched)
 
     def abandon(self, is_aborted: Callable[[Call], bool]) -> None:
