@@ -21,6 +21,7 @@ folder, total, traits = Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3:]
 device = "cuda" if "cuda" in traits else "cpu"
 LEAVES_AT = 7
 torch.set_num_threads(1)
+firstfault.torch.twins.PIECE_BYTES = 10_000  # so that even this model goes in several
 
 
 def build():
