@@ -108,9 +108,12 @@ def _standing(aside: Aside | None) -> str:
 
 def _record_text(record: records.Record, incidents: int) -> str:
     match record:
-        case records.Begin(job, restore):
+        case records.Begin(job):
             size = f"{words.count(job.ranks, 'rank')} on {words.count(len(job.hosts), 'host')}"
-            return f"{job.name} begins at step {restore.step if restore else 0}: {size}"
+            if record.restore:
+                step = record.restore.step
+                return f"{job.name} begins at step {step}, if its folder holds that: {size}"
+            return f"{job.name} begins{' at step 0' if record.fresh else ''}: {size}"
         case records.Ruling(verdict):
             return (
                 f"incident {incidents}: {verdict.outcome} {hostlist.brief(verdict.hosts)}".strip()

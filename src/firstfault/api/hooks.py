@@ -8,6 +8,7 @@ the API process after their entry has committed, so recovery never waits for one
 import asyncio
 import os
 import signal
+import tempfile
 import time
 from collections import deque
 from collections.abc import Iterator
@@ -151,15 +152,18 @@ class Hooks:
                 raise _Failed(f"the webhook answered {answer.status_code}")
 
     async def _drain(self, hook: Owed) -> None:
-        process = await asyncio.create_subprocess_exec(
-            *self._table.drain,
-            str(hook.payload["host"]),
-            hook.id,
-            stdin=asyncio.subprocess.PIPE,
-            start_new_session=True,
-        )
+        with tempfile.TemporaryFile() as payload:  # unlike a pipe, the program need not read it
+            payload.write(msgspec.json.encode(hook.payload))
+            payload.seek(0)
+            process = await asyncio.create_subprocess_exec(
+                *self._table.drain,
+                str(hook.payload["host"]),
+                hook.id,
+                stdin=payload,
+                start_new_session=True,
+            )
         try:
-            await process.communicate(msgspec.json.encode(hook.payload))
+            await process.wait()
         finally:
             if process.returncode is None:
                 with suppress(ProcessLookupError):

@@ -16,6 +16,7 @@ from firstfault.evidence.positions import Position
 
 MAX_ASKED_HOSTS = 128  # when more have not reported, their reports are merely late
 MAX_CYCLE_HOSTS = 8  # a larger cycle says nothing about any one host
+MAX_AMBIGUOUS_HOSTS = 16  # nor does a larger operation, and none is set aside for it
 PATIENCE_TIMEOUTS = 3  # how long the job may be stuck before it is given up on without a root
 MAX_WAIT_S = 55.0  # but operators hear of it within a minute
 
@@ -201,15 +202,17 @@ def _stuck(case: Case, sink: Node, hosts: tuple[str, ...]) -> Claim:
         text = f"rank {sink.finished[0]} on {peer} completed it"
         links.append(Link("twin", peer, text, facts.cite(peer), sink.finished[0], sink.op))
     how = "which its peers completed" if sink.finished else "which every member entered"
+    few = len(hosts) <= MAX_AMBIGUOUS_HOSTS
     return Claim(
         rule="stuck_in_operation",
-        outcome="attributed" if len(hosts) == 1 else "ambiguous",
+        trouble="stuck" if few else "stalled",
+        outcome="attributed" if len(hosts) == 1 else "ambiguous" if few else "unattributed",
         summary=f"{name_ranks(ranks)} on {name_hosts(hosts)} never finished "
         f"{name_op(sink.op)}, {how}",
-        hosts=hosts,
-        ranks=tuple(ranks),
+        hosts=hosts if few else (),
+        ranks=tuple(ranks) if few else (),
         links=links,
-        sinks=[sink],
+        sinks=[sink] if few else (),
         may_resume=facts.may_resume(sink.waiters),
         check="" if len(hosts) == 1 else "No port or probe singles one out. Test their GPUs.",
     )

@@ -145,8 +145,9 @@ def _judge_path(
     long_enough = facts.past_limit(probe.for_s) or (steady and _waited_out(case, ends, own))
     heard_of = all(_responds(case, host) for host in ends) or facts.heard <= 2
     if not long_enough or not (cut_off or heard_of):
+        because = "no probe reaches it" if cut_off else f"no probe passes to {ends[1]}"
         known = bool(cut_off or (heard_of and steady))
-        case.leads.append(Lead(tuple(cut_off) or ends, "probes between them fail", known))
+        case.leads.append(Lead(tuple(cut_off) or ends, because, known))
         return
     for host, failed in cut_off.items():
         case.claim(

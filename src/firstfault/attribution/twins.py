@@ -77,9 +77,12 @@ def group_is_alike(case: Case, position: Position, alike: Container[int]) -> boo
     """Whether a whole group that it works in, over several hosts, stopped at the same point.
 
     An unchanged script makes its own groups, which may not be the ones that its layout suggests.
+    In a job of one replica, they are the only controls.
     """
     facts = case.facts
-    names = (each for each in position.done if ">" not in each) if not facts.job.elastic else ()
+    if facts.job.elastic and facts.job.dp > 1:
+        return False
+    names = (each for each in position.done if ">" not in each)
     groups = (channels.members(each) for each in names if channels.is_within(each, facts.job.ranks))
     return any(
         all(rank in alike for rank in group) and len(facts.hosts(group)) > 1 for group in groups

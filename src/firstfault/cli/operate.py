@@ -100,7 +100,9 @@ def _from_checkpoint(found: Status) -> str:
 
 @click.command()
 @click.argument("job_file", type=click.Path(path_type=Path), required=False)
-@click.option("--fresh", is_flag=True, help="Begin at step 0, not at the latest checkpoint.")
+@click.option(
+    "--fresh", is_flag=True, help="Begin at step 0, whatever the checkpoint folder holds."
+)
 @_wait_option
 @_yes_option
 @with_client
@@ -110,7 +112,8 @@ def start(
     """Start the job in JOB_FILE, or the last job again.
 
     The file has [job], [timing] and [policy] tables; a cluster's file will do. The hosts, shape
-    and code may differ from the last job's. Epochs, quarantine and history carry over.
+    and code may differ from the last job's. Epochs, quarantine and history carry over. An
+    elastic job resumes from the latest complete checkpoint in its own folder.
     """
     from firstfault.config.job import load_job
 

@@ -27,6 +27,7 @@ from firstfault.cli.connect import (
 )
 from firstfault.evidence.events import Lane, Role
 from firstfault.job import hostlist
+from firstfault.store.disk import open_private
 
 if TYPE_CHECKING:
     from firstfault.api.archive import Archive
@@ -226,7 +227,8 @@ def export(
             raise Failure(f"{out} holds other files by these names; choose another --out")
         out.mkdir(parents=True, exist_ok=True)
         for name, content in files.items():
-            (out / name).write_bytes(content)
+            with open_private(out / name, "wb") as file:  # it quotes the job's logs
+                file.write(content)
     except OSError as error:
         raise Failure(f"cannot write to {out}: {error.strerror}") from error
     if as_json:

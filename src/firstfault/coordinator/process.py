@@ -31,7 +31,7 @@ from firstfault.coordinator.gateway import Gateway
 from firstfault.coordinator.local import LocalClient
 from firstfault.coordinator.machine import Machine
 from firstfault.coordinator.server import Server
-from firstfault.store.disk import make_folder
+from firstfault.store.disk import make_folder, open_private
 from firstfault.wire.network import Network, bind
 from firstfault.wire.peers import Address, Peer
 
@@ -219,7 +219,7 @@ def _bind(address: Address) -> socket.socket:
 def _lock(data: Path) -> IO[bytes]:
     """The children inherit it, so it is held until the last writer is gone."""
     make_folder(data)
-    file = (data / "lock").open("ab")
+    file = open_private(data / "lock", "ab")
     deadline_s = time.monotonic() + LOCK_WAIT_S
     while time.monotonic() < deadline_s:
         try:
@@ -242,4 +242,4 @@ def _check_gateways(me: CoordinatorTable) -> None:
                 f"configuration lists {len(me.bulk_ports)}. To start the bulk lane afresh, move "
                 f"{found.name} and the bulk-* folders out of it."
             )
-    marker.touch()
+    open_private(marker, "ab").close()

@@ -204,7 +204,7 @@ class Decider:
             step=roster.step,
             waiting_for=self._incidents.waiting_for or self._upkeep.waiting_for,
             suspects=tuple(Suspect(lead.hosts, lead.because) for lead in leads if lead.hosts),
-            stalled=tuple(self._docket.stalled),
+            stalled=tuple(host for host in self._docket.stalled if self._runs_ranks(host)),
             unheard_s=roster.overdue_s(now.mono_s),
             moving=roster.is_moving(now.mono_s),
             quiet_s=roster.motion.quiet_s(roster.timing, now.mono_s),
@@ -215,6 +215,10 @@ class Decider:
             refused=self._docket.refused + roster.refused,
             spent_s=self._stopwatch.spent_s,
         )
+
+    def _runs_ranks(self, host: str) -> bool:
+        state = self.state
+        return state.running and not state.replicas_on([host]) <= set(state.view.parked)
 
     def _runs_this_generation(self, beat: Heartbeat) -> bool:
         return any(d.generation == self.state.view.generation(d.replica) for d in beat.duties)

@@ -181,7 +181,7 @@ class Incidents:
         ):
             return None
         named = [(hosts, why) for hosts, why in leads if state.replicas_on(hosts) & replicas]
-        reason = "; ".join(f"{hosts[0]}: {because}" for hosts, because in named[:3])
+        reason = "; ".join(list(dict.fromkeys(f"{hosts[0]}: {why}" for hosts, why in named))[:3])
         evidence = bundles.encode(replace(case.facts.bundle, pinned=()))
         return records.SitOut(tuple(sorted(replicas)), reason, evidence)
 

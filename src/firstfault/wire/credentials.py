@@ -117,7 +117,7 @@ def _key_bytes(key: _Key) -> bytes:
 
 
 def _write(path: Path, data: bytes, mode: int = 0o600, sync: bool = True) -> None:
-    path.parent.mkdir(parents=True, exist_ok=True)
+    path.parent.mkdir(0o755, parents=True, exist_ok=True)
     draft = path.with_name(path.name + ".new")
     with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
         file.write(data)

@@ -10,6 +10,7 @@ from functools import lru_cache
 
 from firstfault.agent.contract import Progress
 from firstfault.evidence.positions import Op
+from firstfault.job.channels import group_channel
 from firstfault.job.view import Checkpoint
 from firstfault.rank.checkpoints import CheckpointStore, Load, Reply, Request, Save
 from firstfault.sim.rank.device import Device
@@ -26,9 +27,12 @@ _OPERATOR_NAMES = {"all_reduce": "allreduce", "all_gather": "allgather"}
 def watched_progress(process: Process, device: Device) -> Progress:
     view, generation = process.protocol.latest, process.sender.generation
     if process.state == "loading" or not device.enqueued_ever:
-        # Nothing is seen before the first operation, so this is all that an agent can assume.
+        # Before the first operation, only the wait in `init_process_group` is seen.
+        join = Op(group_channel("join", range(process.job.ranks)), 1, "init")
+        pending, joined = (join,) if device.pending() else (), process.protocol.phase == "stepping"
         return Progress(
-            view.number, 0, 0, "loading", (), {}, process.started_at, process.start_allowance_s,
+            view.number, 0, 0, "loading", () if joined else pending,
+            {join.channel: 1} if joined else {}, process.moved_at, process.start_allowance_s,
             epoch=generation,
         )  # fmt: skip
     return Progress(
