@@ -28,6 +28,9 @@ def settle():
     while published().pending:
         time.sleep(0.01)
 
+def done():
+    return published().done[f"pg0@0:{WORLD}:1"]
+
 def capture(body):
     graph = torch.cuda.CUDAGraph()
     with torch.cuda.graph(graph):
@@ -69,7 +72,7 @@ def test_a_capture_survives_operations_that_are_still_being_watched(start):
             settle()
             assert x[0].item() == 2 and published().state == "running"
             graph.reset()
-        assert list(published().done.values()) == [13]
+        assert done() == 13
         dist.destroy_process_group()
         """,
     )
@@ -136,7 +139,7 @@ def test_watching_keeps_no_tensor_alive(start):
             dist.all_reduce(torch.ones(16 << 20, device="cuda"), async_op=True).wait()
         assert torch.cuda.max_memory_allocated() - before <= 64 << 20
         settle()
-        assert list(published().done.values()) == [201]
+        assert done() == 201
         dist.destroy_process_group()
         """,
     )
@@ -164,12 +167,12 @@ def test_an_operation_that_was_cut_short_is_not_complete(start, async_op, end):
                 torch.cuda.synchronize()
                 time.sleep(0.5)
                 at = published()
-                print("saw", at.state, [op.seq for op in at.pending], list(at.done.values()))
+                print("saw", at.state, [op.seq for op in at.pending], done())
             time.sleep(600)
         """,
     )
     until(lambda: "saw" in job.output)
-    assert "saw failed [2] [1]" in job.output
+    assert "saw failed [2] 1" in job.output
 
 
 @pytest.mark.parametrize("blocking_wait", ["0", "1"])

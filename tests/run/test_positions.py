@@ -109,13 +109,14 @@ def test_hints_are_published_before_and_across_operations(passes):
             assert published().state == "loading" and allowed_until() >= began + 5_000_000
             ends = allowed_until()
             dist.init_process_group("gloo")
+            assert (published().state, published().trained) == ("loading", False)
             dist.barrier()
             assert published().state == "running" and abs(allowed_until() - ends) < 1e-3
         assert published().allowed_s == 0
         watch.step(7)
         watch.checkpointed()
         watch.step(8)
-        assert (published().step, published().enqueued, published().checkpoint.step) == (8, 1, 7)
+        assert (published().step, published().enqueued, published().checkpoint.step) == (8, 2, 7)
         dist.destroy_process_group()
         """
     )
@@ -165,7 +166,7 @@ def test_a_compiled_function_compiles_no_more_than_it_does_unwatched(passes):
         traced = [code().co_filename for code in input_codes.seen if code()]
         assert not [name for name in traced if "/firstfault/" in name], traced
         assert len(graphs) == 2
-        assert sum(published().done.values()) == 6
+        assert published().done["pg0@0:1:1"] == 6
         dist.destroy_process_group()
         """
     )

@@ -8,6 +8,7 @@ CUDA graphs.
 
 import inspect
 import os
+import time
 from collections.abc import Callable
 from functools import cache, partial, wraps
 from typing import Any
@@ -22,6 +23,9 @@ from firstfault.torch_watch.cpu import blocked
 from firstfault.torch_watch.observer import Observer
 from firstfault.torch_watch.publisher import publisher
 from firstfault.torch_watch.tracker import Part
+
+# In a rendezvous, a rank's own error, such as a port in use, comes at once. A time-out does not.
+OWN_ERROR_S = 2.0
 
 _Key = torch._C.DispatchKey
 _BACKEND_SELECT, _CUDA, _META = _Key.BackendSelect, _Key.CUDA, _Key.Meta
@@ -64,6 +68,9 @@ def install() -> Any:
     ):
         if hasattr(owner, name):  # several are newer than PyTorch 2.6
             _wrap(owner, name, around)
+    _wrap(dist, "init_process_group", _init)
+    for module in (dist.distributed_c10d, dist.device_mesh):  # each has its own name for it
+        module.init_process_group = dist.init_process_group
     os.register_at_fork(after_in_child=_observer.cache_clear)  # a child has no sweeping thread
     if int(os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")):
         _wrap(torch, "save", overwrite.install(_hide_from_compiler).save)
@@ -120,6 +127,34 @@ def _kernel(operator: Any, name: str, names: list[str]) -> Callable[..., Any]:
 def _wait(plain: Any, work: Any, *arguments: Any, **options: Any) -> Any:
     wait = _observer().works.wait if _has_communicated() else plain
     return wait(work, *arguments, **options)
+
+
+def _init(plain: Any, *arguments: Any, **options: Any) -> Any:
+    """Unless this wait shows, a rank that hangs at the start looks like those that it holds up."""
+    given = inspect.signature(plain).bind(*arguments, **options).arguments
+    rank = publisher()
+    if (
+        _has_communicated()
+        or dist.is_initialized()
+        or given.get("world_size", -1) not in (-1, rank.ranks)
+    ):
+        return plain(*arguments, **options)
+    rank.claim()
+    part = Part(group_channel("join", range(rank.ranks)), "init_process_group")
+    call = rank.tracker.begin((part,), groups.passed_s(given.get("timeout")), state="loading")
+    try:
+        result = plain(*arguments, **options)
+    except BaseException as error:
+        waited = time.monotonic() - call.began_s > OWN_ERROR_S
+        give_up = (
+            rank.tracker.fail
+            if waited and isinstance(error, dist.DistError)
+            else rank.tracker.withdraw
+        )
+        give_up(call)
+        raise
+    rank.tracker.complete(call)
+    return result
 
 
 def _new_group(plain: Any, *arguments: Any, **options: Any) -> Any:

@@ -29,14 +29,14 @@ class Publisher:
             epoch=self._client.seat.generation, regroup=view.regroup,
         )  # fmt: skip
         self.tracker = Tracker(self._publish, time.monotonic, start)
+        self._board = os.open(self._client.seat.path("board"), os.O_RDWR)  # closing it would unlock
         self._writes = os.getsid(0) == os.getpid()  # the agent gives each rank its own session
         os.register_at_fork(after_in_child=self._disown)
 
     def claim(self) -> None:
         """A POSIX lock is not inherited by a child, and ends with its process."""
-        board = os.open(self._client.seat.path("board"), os.O_RDWR)
         try:
-            fcntl.lockf(board, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.lockf(self._board, fcntl.LOCK_EX | fcntl.LOCK_NB)
             self._writes = True
         except (BlockingIOError, PermissionError):  # fcntl(2) allows either for a held lock
             self._writes = False

@@ -74,11 +74,17 @@ class Tracker:
         self._trained = False
         self._checkpoint: Checkpoint | None = None
 
-    def begin(self, parts: Sequence[Part], timeout_s: float = 0.0, lazy: bool = False) -> Call:
+    def begin(
+        self,
+        parts: Sequence[Part],
+        timeout_s: float = 0.0,
+        lazy: bool = False,
+        state: RankState = "running",
+    ) -> Call:
         with self._lock:
             if self._state == "failed":  # the script caught the error, and goes on
                 self._blocking = {call: None for call in self._blocking if not call.failed}
-            self._state, self._allowed_s = "running", 0.0
+            self._state, self._allowed_s = state, 0.0
             ops = []
             for channel, name, length in parts:
                 before = self._counts.get(channel, 0)
@@ -208,12 +214,14 @@ class Tracker:
         self._open.pop(call, None)
         self._blocking.pop(call, None)
         call.poll = None  # it may hold the operation's tensors
+        if self._state == "loading":  # the rendezvous is over, and the rest of start-up follows
+            self._allowed_s = self._start.allowed_s
 
     def _count_done(self, op: Op, seq: int) -> None:
         before = self._done.get(op.channel, 0)
         self._done[op.channel] = max(seq, before)
         self._completed.add((op.channel, op.name))
-        self._trained = True
+        self._trained |= self._state != "loading"
         if not before:
             self._done_bytes += len(op.channel) + DONE_ENTRY_BYTES
             while self._done_bytes > MAX_DONE_BYTES:

@@ -1,0 +1,56 @@
+"""The rendezvous of an unchanged script: who holds it up, and who is merely late."""
+
+import pytest
+
+from tests.run.conftest import needs_torch, script
+
+pytestmark = [pytest.mark.job, needs_torch]
+
+
+@pytest.fixture
+def start(run, tmp_path):
+    def start(before, *flags, arguments=""):
+        text = f"""
+            import datetime, os, socket, time, torch.distributed as dist
+            rank = int(os.environ["RANK"])
+            store = dist.FileStore(__file__ + ".store")  # all have imported torch after this
+            store.set(str(rank), "")
+            store.wait(["0", "1", "2"])
+            {before}
+            dist.init_process_group("gloo", {arguments})
+            dist.barrier()
+            dist.destroy_process_group()
+            """
+        return run("--local-hosts=3", "--collective-timeout=4", *flags, script(tmp_path, text))
+
+    return start
+
+
+def test_a_rank_that_is_late_within_its_allowance_is_waited_for(start):
+    job = start("time.sleep(20 if rank == 1 else 0)")
+
+    assert job.wait() == 0
+    assert not job.told("Verdict")
+
+
+def test_a_rank_that_never_reaches_the_rendezvous_is_named(start):
+    job = start("time.sleep(600 if rank == 1 else 0)", "--startup-timeout=20")
+
+    assert job.wait() == 1
+    assert "Verdict: attributed node1:" in job.told("Verdict")[0]
+
+
+def test_it_is_named_too_when_the_others_give_up_first(start):
+    job = start(
+        "time.sleep(600 if rank == 1 else 0)", arguments="timeout=datetime.timedelta(seconds=6)"
+    )
+
+    assert job.wait() == 1
+    assert "Verdict: attributed node1:" in job.told("Verdict")[0]
+
+
+def test_a_ranks_own_error_in_the_rendezvous_is_its_own(start):
+    job = start("", arguments="init_method='nowhere://' if rank == 1 else None")
+
+    assert job.wait() == 1
+    assert "Verdict: attributed node1:" in job.told("Verdict")[0]
