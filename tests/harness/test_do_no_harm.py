@@ -101,6 +101,7 @@ def test_a_rank_that_its_machine_did_not_run_has_stopped(decide_once):
 
 @pytest.mark.parametrize("plan", [RESTART, ROLL_BACK], ids=["one replica", "the job"])
 def test_restarting_what_had_not_stopped(plan, decide_once):
+    """The dead agent then holds up the restart, which is no excuse for the restart itself."""
     decide_once(records.Replan(plan))
     assert "dropped" in failed(scene(fault("reporter_crash", "h2", for_s=3), job=SMALL))
 

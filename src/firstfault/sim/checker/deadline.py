@@ -10,15 +10,17 @@ from collections.abc import Iterator
 
 from firstfault.sim import faults
 from firstfault.sim.checker.run import Injected, Run
-from firstfault.sim.checker.verdicts import causes, served
+from firstfault.sim.checker.verdicts import BLOCKS, KILLS, causes, longest_pass_s, served
 
 DEADLINE_S = 60.0
+
+_STOPS_A_RANK = KILLS | BLOCKS | faults.CommonCause
 
 
 def late_verdicts(run: Run) -> Iterator[str]:
     for hit in causes(run, math.inf):
         view = next((made.before for made in run.decisions if made.at_s > hit.at_s), run.view)
-        if isinstance(hit.fault, faults.Straggler) or not served(run, view, hit.targets):
+        if not isinstance(hit.fault, _STOPS_A_RANK) or not served(run, view, hit.targets):
             continue
         answers = (
             judged.at_s
@@ -35,9 +37,15 @@ def _answers(named: tuple[str, ...], hit: Injected) -> bool:
 
 
 def _began_s(run: Run, hit: Injected) -> float:
-    """A common cause stops the ranks only once they have finished the step in hand."""
-    if isinstance(hit.fault, faults.CommonCause):
+    """When the fault first stopped a rank, which for some kinds is not at once."""
+    if isinstance(hit.fault, faults.GpuFatal) and hit.fault.report_delay_s:
+        # The rank notices nothing until it has enqueued its next operation.
+        return hit.at_s + min(hit.fault.report_delay_s, longest_pass_s(run.scenario))
+    if isinstance(hit.fault, faults.CommonCause):  # it strikes the next step
         return next((step.at_s for step in run.steps if step.at_s >= hit.at_s), hit.at_s)
+    if isinstance(hit.fault, faults.PathBlackhole):  # it may be idle until the gradient sum
+        last_s = max((step.at_s for step in run.steps if step.at_s <= hit.at_s), default=hit.at_s)
+        return max(hit.at_s, last_s + run.job.timing.step_s)
     return hit.at_s
 
 

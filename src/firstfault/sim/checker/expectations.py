@@ -83,7 +83,7 @@ def _findings_about(run: Run, names: Sequence[str]) -> list[Finding]:
                 if not isinstance(hit.fault, CommonCause)
                 and not set(hit.targets).isdisjoint(finding.hosts)
             ]
-            if not any(hit in real for hit in about):
+            if {hit.fault.id for hit in real}.isdisjoint(hit.fault.id for hit in about):
                 latest = real[-1:] if finding.hosts or not long_pauses(run, judged) else []
                 about += [hit for hit in real if isinstance(hit.fault, CommonCause)] or latest
             if any(hit.fault.id in names for hit in about):

@@ -12,7 +12,14 @@ from dataclasses import dataclass
 from firstfault.recovery import records
 from firstfault.sim import faults
 from firstfault.sim.checker.run import Decision, Injected, Run
-from firstfault.sim.checker.verdicts import BLOCKS, HEALTHY_SLOWDOWN, KILLS, RIDES_OUT, served
+from firstfault.sim.checker.verdicts import (
+    BLOCKS,
+    HEALTHY_SLOWDOWN,
+    KILLS,
+    RIDES_OUT,
+    blocked_starts,
+    served,
+)
 from firstfault.sim.history import Disturbed, Starved
 
 # A replica has shown that a fault is behind it once it has committed this many steps. The first
@@ -74,7 +81,7 @@ def _sound(run: Run, host: str) -> str:
     """Why the host belongs in the pool, or nothing if it may stay aside."""
     hits = [hit for hit in run.faults.values() if host in hit.targets]
     own = [hit for hit in hits if stops_its_hosts(run, hit) and not faults.is_job_wide(hit.fault)]
-    if not own:
+    if not own and not any(host in hit.targets for hit in blocked_starts(run)):
         return "it had no fault of its own"
     if any(isinstance(hit.fault, _HIDES_EVIDENCE) for hit in hits):
         return ""  # unseen, any fault can look like a hang
@@ -119,6 +126,9 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
                 yield _Stop(everyone, hit.at_s, math.inf)
         elif outlasts_the_time_out(hit.at_s, hit.until_s):
             yield _Stop(everyone, hit.at_s, hit.until_s)
+    for hit in blocked_starts(run):
+        if hit.at_s < made.at_s:  # a plan is no excuse for itself
+            yield _Stop(served(run, made.before, hit.targets), hit.at_s, hit.until_s)
     for paused in run.pauses:
         if paused.pause.replica is not None:
             yield _Stop({paused.pause.replica}, paused.at_s, paused.until_s)

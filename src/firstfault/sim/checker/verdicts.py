@@ -5,6 +5,7 @@ The virtual-time oracle goes further, and checks each link against the messages 
 
 import math
 from collections.abc import Iterator
+from dataclasses import replace
 
 from firstfault.attribution.rules import attribute
 from firstfault.attribution.verdict import Finding, to_json
@@ -22,6 +23,7 @@ BLOCKS = faults.GpuHang | faults.HostFreeze | _CUTS
 RIDES_OUT = 0.95
 # In the published traces of healthy hosts, one pass takes up to this many times its twins'.
 HEALTHY_SLOWDOWN = 3.0
+ORDER_S = 1.0  # for a plan to reach an agent, and the agent to start its ranks
 
 
 def longest_pass_s(scenario: Scenario) -> float:
@@ -58,8 +60,29 @@ def stops_the_job(run: Run, hit: Injected) -> bool:
 
 def causes(run: Run, by_s: float) -> list[Injected]:
     """The faults so far that could stop the job, earliest first."""
-    hits = (hit for hit in run.faults.values() if hit.at_s <= by_s and stops_the_job(run, hit))
-    return sorted(hits, key=lambda hit: hit.at_s)
+    hits = [hit for hit in run.faults.values() if stops_the_job(run, hit)]
+    least_s = RIDES_OUT * run.job.timing.stall_limit_s
+    hits += [hit for hit in blocked_starts(run) if hit.until_s - hit.at_s >= least_s]
+    return sorted((hit for hit in hits if hit.at_s <= by_s), key=lambda hit: hit.at_s)
+
+
+def blocked_starts(run: Run) -> Iterator[Injected]:
+    """A host whose agent is dead or cut off trains on, but cannot start the ranks of a plan.
+
+    Each such fault is given as if it had begun with that plan, on only those hosts.
+    """
+    for hit in run.faults.values():
+        if not isinstance(hit.fault, faults.ReporterCrash | faults.MgmtPartition):
+            continue
+        for made, plan in run.plans:
+            if hit.at_s - ORDER_S <= made.at_s < hit.until_s:
+                after, started = (
+                    run.views.get(made.before.number + 1, made.before),
+                    set(plan.replicas),
+                )
+                started -= set(plan.parked)
+                if hosts := tuple(h for h in hit.targets if served(run, after, (h,)) & started):
+                    yield replace(hit, targets=hosts, at_s=max(made.at_s, hit.at_s))
 
 
 def served(run: Run, view: View, hosts: tuple[str, ...]) -> set[int]:
