@@ -24,18 +24,18 @@ class Cluster:
         self.job = Job(
             tp=tp, pp=pp, dp=dp, ranks_per_host=ranks_per_host, hosts=hosts, spares=pool, **job
         )
-        self.state = JobState()
+        self.state, self.wall_ns, self.values = JobState(), 0, []
         self.apply(records.Begin(self.job))
         self.apply(records.Healed(tuple(range(dp))))
 
-    def apply(self, record):
-        entry = records.Entry(record=record, by="c0", wall_ns=0)
-        self.state.apply(records.decode(records.encode(entry)))
+    def apply(self, record, **entry):
+        entry = records.Entry(record=record, by="c0", wall_ns=self.wall_ns, **entry)
+        self.values.append(records.encode(entry))
+        self.state.apply(records.decode(self.values[-1]))
 
     def planner(self, verdicts, **supply):
-        return Planner(
-            self.state, Supply(self.state.pool(), **{"timed_out": set(verdicts)} | supply), verdicts
-        )
+        supply = Supply(self.state.pool(), timed_out=set(verdicts), wall_ns=self.wall_ns, **supply)
+        return Planner(self.state, supply, verdicts)
 
     def fail(self, verdict, **supply):
         plan = self.planner({len(self.state.incidents) + 1: verdict}, **supply).for_failure()

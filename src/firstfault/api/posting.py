@@ -18,6 +18,8 @@ from firstfault.evidence.events import Event, Fault, Lane
 from firstfault.logs import stamps
 from firstfault.logs.classify import classify
 
+_NOT_FATAL = ("port_down", "ecc_contained")
+
 
 def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
     digest = hashlib.sha256(msgspec.msgpack.encode(posted)).digest()
@@ -27,7 +29,8 @@ def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
         reading = classify(line)
         # Only the first fatal record matters. A port's state is for the host's agent to time.
         own = reading.fields.get("host", posted.host) == posted.host
-        fatal = own and reading.role == "hardware" and reading.kind != "port_down"
+        # A contained error harms only the process that it names, and a rank's exit is seen anyway.
+        fatal = own and reading.role == "hardware" and reading.kind not in _NOT_FATAL
         fatal = fatal and not seqs["urgent"] and not _is_old(line, wall_ns)
         lane: Lane = "urgent" if fatal else "bulk"
         seqs[lane] += 1

@@ -88,6 +88,6 @@ def _with_no_progress(facts: Facts, precedent: Precedent, now: Failure, raised: 
         return False
     if then.rank == now.rank and not precedent.trained_since:
         return True
-    if not facts.job.elastic:  # its steps are not known, and each life counts from nothing
-        return (then.step, then.enqueued) == (now.step, now.enqueued)
+    if not facts.job.elastic:  # its steps are not known, and no batch passes to another rank
+        return (then.rank, then.enqueued) == (now.rank, now.enqueued)
     return shard(then.rank) == shard(now.rank) and then.step <= now.step <= then.step + 1

@@ -117,7 +117,7 @@ class Incidents:
             return records.Replan(plan)
         # Ranks that all pause, and that nobody waits for, may be evaluating. They are left to it.
         troubles = {each.trouble for verdict in agenda.due.values() for each in verdict.findings}
-        pause = troubles == {"stalled"} and state.view.under_way and not (case and case.timed_out)
+        pause = troubles == {"stalled"} and state.has_trained and not (case and case.timed_out)
         self.waiting_for, self.blocked = plan.reason, None if pause else plan
         return None
 

@@ -212,7 +212,7 @@ class Planner:
     def _has_progressed(self) -> bool:
         """For a script whose checkpoints are not seen: it ran, and then met some other fault."""
         state = self._state
-        if self._job.elastic or self._supply.checkpoint or not self._view.under_way:
+        if self._job.elastic or self._supply.checkpoint or not state.has_trained:
             return False
         answered = state.plans[-1].incidents if state.plans else ()
         before = {host for each in answered for host in state.incidents[each - 1].verdict.hosts}

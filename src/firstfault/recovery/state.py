@@ -81,6 +81,11 @@ class JobState:
     def strikes(self) -> dict[str, int]:
         return {host: len(strikes) for host, strikes in self.standings.strikes.items()}
 
+    @property
+    def has_trained(self) -> bool:
+        """Since every rank was last started."""
+        return self._trained_lineage == self.view.lineage
+
     def replicas_on(self, hosts: Iterable[str]) -> set[int]:
         places = (self.places[host] for host in hosts if host in self.places)
         return {replica for place in places for replica in self.topology.replicas_at(place)}

@@ -1,0 +1,53 @@
+"""What an agent learns of a rank's usual stillness."""
+
+from firstfault.agent.contract import Progress
+from firstfault.agent.rhythm import Rhythm
+from firstfault.evidence.positions import Op, Pause
+from firstfault.job.spec import Job, Timing
+
+REDUCE = Op("dp@0:4:1", 1, "all_reduce")
+
+
+class Rank:
+    def __init__(self, elastic=True):
+        self.rhythm = Rhythm(Job(hosts=(), elastic=elastic, timing=Timing(10.0, 600.0)), 0.0)
+        self.at, self.elastic = Progress(0, 0, 0, "running", (), {}, 0.0), elastic
+
+    def move(self, after_s, step, pending=()):
+        before, now_s = self.at, self.at.moved_at_s + after_s
+        self.at = Progress(0, step, len(pending), "running", pending, {}, now_s)
+        self.rhythm.moved(before, self.at, after_s)
+
+    def train(self, computes_s, waits_s):
+        self.move(computes_s, self.at.step, (REDUCE,))
+        self.move(waits_s, self.at.step + self.elastic)
+
+    def usual_s(self):
+        waiting = Progress(0, 0, 1, "running", (REDUCE,), {}, 0.0)
+        return self.rhythm.usual_s(self.at), self.rhythm.usual_s(waiting)
+
+
+def test_a_first_step_may_take_as_long_as_the_job_says():
+    assert Rank().usual_s() == (10.0, 10.0)
+
+
+def test_computing_and_waiting_are_learned_apart():
+    rank = Rank()
+    for _ in range(3):
+        rank.train(1.0, 4.0)
+    assert rank.usual_s() == (1.0, 4.0)
+
+
+def test_a_rare_pause_is_remembered_with_its_point_and_does_not_become_usual():
+    rank = Rank()
+    for computes_s in (1.0, 1.0, 1.0, 40.0, 1.0):
+        rank.train(computes_s, 0.1)
+    assert rank.usual_s() == (1.0, 0.1)
+    assert rank.rhythm.pauses(rank.at.moved_at_s)[-1] == Pause(3, 0, 40.0)
+
+
+def test_a_lasting_change_becomes_usual_with_or_without_steps():
+    for rank in (Rank(), Rank(elastic=False)):
+        for computes_s in [12.0] * 7 + [30.0] * 4:
+            rank.train(computes_s, 0.1)
+        assert rank.usual_s()[0] == 30.0

@@ -1,0 +1,119 @@
+"""Each row of the table in `decider.holds`, and how its verdict closes."""
+
+import pytest
+
+from tests.policy.real_timings import play
+from tests.virtual.scenes import fault
+
+
+@pytest.mark.parametrize(
+    ("kind", "standing"), [("gpu_hang", "quarantined"), ("host_crash", "absent")]
+)
+@pytest.mark.parametrize("timing", [{}, {"step_s": 40.0}, {"step_s": 40.0, "pass_s": 40.0}])
+def test_a_stuck_or_silent_host_is_swapped_within_a_minute_if_spares_are_idle(
+    kind, standing, timing
+):
+    job = play(fault(kind, "h5", at_s=121), timing=timing, duration_s=340)
+    assert (job.answers, job.plans) == ([("attributed", "h5")], [("partial", 2)])
+    assert job.outcome.plans[0].at_s == job.outcome.verdicts[0].at_s < 121 + 60
+    assert (job.closings, job.aside, job.state.strikes) == (["replaced"], {"h5": standing}, {})
+    assert job.outcome.final.replicas == 4
+
+
+def test_a_fatal_record_confirms_a_hang_that_was_swapped():
+    job = play(fault("gpu_fatal", "h5", at_s=25, report_delay_s=90.0), duration_s=170)
+    assert (job.answers, job.closings) == ([("attributed", "h5")], ["confirmed"])
+
+
+def test_a_live_root_that_would_cost_a_rollback_gets_its_whole_time_out():
+    job = play(fault("gpu_hang", "h5", at_s=25, for_s=500), job={"elastic": False}, duration_s=600)
+    assert (job.answers, job.closings, job.plans) == ([("attributed", "h5")], ["resumed"], [])
+    assert (job.aside, job.state.strikes) == ({}, {})
+
+
+@pytest.mark.parametrize("spares", [1, 2])
+def test_a_short_outage_of_many_hosts_is_waited_out(spares):
+    ports = fault("nic_down", "h0..h3", at_s=33, for_s=65)
+    job = play(ports, job={"min_replicas": 3, "spares": spares}, duration_s=200)
+    assert (job.answers, job.closings) == ([("attributed", "h0", "h1", "h2", "h3")], ["resumed"])
+    assert (job.plans, job.aside, job.outcome.final.replicas) == ([], {}, 4)
+
+
+def test_a_lasting_outage_is_waited_for_only_as_long_as_the_rollback_costs():
+    job = play(fault("host_crash", "h5", at_s=33), job={"min_replicas": 4}, duration_s=220)
+    waited_s = job.outcome.plans[0].at_s - job.outcome.verdicts[0].at_s
+    assert job.plans == [("full", 0, 1, 2, 3)]
+    assert waited_s == pytest.approx(4 * 10 + 30, abs=2)  # four steps are lost, and the restart
+
+
+def test_the_last_copy_of_the_state_is_not_thrown_away_for_a_short_outage():
+    job = play(
+        fault("rank_crash", "h1", at_s=12),
+        fault("nic_down", "h0", at_s=55, for_s=70),
+        job={"pp": 1, "dp": 2},
+        timing={"resync_s": 120.0},
+        duration_s=320,
+    )
+    assert (job.plans, job.outcome.final.replicas) == ([("partial", 1)], 2)
+
+
+def test_a_hang_that_is_held_stays_one_incident_while_another_replica_flaps():
+    job = play(
+        fault("gpu_hang", "h0", at_s=25),
+        fault("nic_down", "h7", at_s=140, for_s=25),
+        job={"dp": 5, "spares": 0},
+        duration_s=240,
+    )
+    assert (job.answers, job.closings, job.plans) == ([("attributed", "h0")], [None], [])
+    assert job.outcome.final.replicas == 4
+
+
+@pytest.mark.parametrize("kind", ["gpu_hang", "gpu_fatal"])
+@pytest.mark.parametrize("elastic", [True, False])
+def test_a_dead_agent_is_no_alibi(kind, elastic):
+    job = play(
+        fault("reporter_crash", "h4", at_s=6, for_s=9000),
+        fault(kind, "h4", at_s=27),
+        job={"elastic": elastic},
+        duration_s=100,
+    )
+    assert job.answers == [("attributed", "h4")]
+    assert job.outcome.verdicts[0].at_s < 27 + 60
+    assert not elastic or job.plans == [("partial", 2)]
+
+
+def test_a_dead_agent_is_not_blamed_for_a_dead_path_beside_it():
+    job = play(
+        fault("reporter_crash", "h4", at_s=6, for_s=9000),
+        fault("path_blackhole", "h4", "h5", at_s=27),
+        duration_s=100,
+    )
+    assert job.answers == [("ambiguous", "h4", "h5")]
+
+
+def test_a_shared_stall_that_lifts_into_a_hang_names_only_the_hung_host():
+    job = play(
+        fault("common_cause", "all", mode="storage_stall", at_s=41, for_s=20),
+        fault("gpu_hang", "h2", at_s=61.3),
+        duration_s=200,
+    )
+    assert (job.answers, job.plans) == ([("attributed", "h2")], [("partial", 1)])
+
+
+def test_an_unchanged_script_is_restarted_after_each_of_five_separate_faults():
+    crashes = [fault("rank_crash", f"h{n}", id=f"f{n}", at_s=25 + 70 * n) for n in range(5)]
+    job = play(*crashes, job={"elastic": False}, duration_s=400)
+    assert (len(job.plans), job.outcome.final.replicas) == (5, 4)
+
+
+@pytest.mark.parametrize("kind", ["gpu_hang", "nic_down"])
+def test_a_host_that_fails_while_an_unchanged_script_starts_is_named(kind):
+    job = play(
+        fault("gpu_fatal", "h1", at_s=5),
+        fault(kind, "h6", on="plan", of="gpu_fatal"),
+        job={"elastic": False},
+        timing={"collective_timeout_s": 60.0},
+        duration_s=300,
+    )
+    assert job.answers == [("attributed", "h1"), ("attributed", "h6")]
+    assert job.outcome.final.replicas == 4
