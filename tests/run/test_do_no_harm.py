@@ -197,6 +197,15 @@ def test_a_rank_that_exits_early_with_status_0_is_named_and_the_run_fails(start)
     assert job.told("giving up") and "firstfault resume" not in job.output
 
 
+def test_a_rank_that_raises_ends_the_run_though_no_other_rank_notices(start):
+    job = start(
+        "train(5)\nif rank == 0: raise KeyError('labels')\nwait_for('never')", "--local-hosts=2"
+    )
+
+    assert job.wait() == 1
+    assert any("KeyError: 'labels'" in line for line in job.told())
+
+
 def test_an_outage_of_storage_that_stops_every_first_stage_blames_no_host(start):
     job = start(
         """
