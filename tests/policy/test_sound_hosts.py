@@ -61,7 +61,7 @@ def test_the_same_error_on_two_hosts_with_training_between_names_each():
 
 
 def recurring(repeats, followed_rank):
-    failure = Failure("h3", 6, "KeyError", 9, 0, 1, False, repeats, followed_rank)
+    failure = Failure("h3", 6, "KeyError", 9, 0, 1, False, (), repeats, followed_rank)
     plain = verdict(outcome="unattributed", trouble="recurring")
     return replace(plain, findings=(replace(plain.findings[0], failure=failure),))
 

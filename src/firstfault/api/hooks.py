@@ -77,7 +77,8 @@ def _drains(history: History, cap: int, since_ns: int) -> Iterator[Owed]:
             recent.popleft()
         if not (capped := len(recent) >= cap):
             recent.append(entry.wall_ns)
-        if entry.wall_ns >= since_ns and history.state.released.get(entry.host, 0) <= entry.slot:
+        released = history.state.released.get(entry.host, 0) > entry.slot
+        if entry.wall_ns >= since_ns and entry.host in history.state.aside and not released:
             name = f"drain-{entry.host}-{entry.wall_ns:x}"
             about = {"host": entry.host, "reason": entry.aside.reason}
             yield Owed(

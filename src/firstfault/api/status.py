@@ -190,7 +190,7 @@ def _notes(
     state: JobState, live: Live | None, quorum: Quorum | None, stores: Sequence[StoreStatus]
 ) -> list[str]:
     found = []
-    if live and live.waiting_for and not state.paused:
+    if live and live.waiting_for and not state.paused and not live.blocked:
         found.append(f"{live.waiting_for[0].upper()}{live.waiting_for[1:].rstrip('.')}.")
     if state.job.policy.observe_only:
         found.append("Observe-only: plans are shown, and not carried out.")

@@ -55,9 +55,9 @@ class Bundle(Struct, frozen=True, kw_only=True):
     stalled_s: float = 0.0  # how long the coordinator has seen no rank move, with all reports in
     loudest: tuple[str, int] | None = None  # the host with the most error lines, and how many
     ruled: tuple[Ruled, ...] = ()
-    precedents: tuple[Precedent, ...] = ()  # oldest first; only those like a fault in `events`
+    precedents: tuple[Precedent, ...] = ()  # oldest first; only those that could recur in `events`
     # Encoded bundles from when replicas began to sit out. Nobody waits on those any more, so
-    # this is what shows who did. It fills in a chain, and never decides a verdict.
+    # this is what shows who did. It fills in a chain, or shows where a cut-off rank was stuck.
     pinned: tuple[bytes, ...] = ()
     # True for evidence collected after the job died. No more will come and no probe can be
     # sent, so every stall counts as past its limit.

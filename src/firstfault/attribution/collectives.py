@@ -101,7 +101,7 @@ def stuck_in_operation(case: Case) -> None:
         peers_held = all(peer and facts.held(peer) for peer in peers)
         paths_sound = peers_held and all(paths_answer(case, host) for host in stuck)
         if paths_sound and all(map(facts.overdue, sink.waiters)):
-            case.claim(_stuck(case, sink, stuck))
+            case.claim(stuck_claim(case, sink, stuck))
         else:
             alone = paths_sound and len(stuck) == 1
             case.want_ages.update(stuck if alone else ())
@@ -193,7 +193,7 @@ def _gave_up(case: Case, failed: Sequence[Position]) -> None:
     )
 
 
-def _stuck(case: Case, sink: Node, hosts: tuple[str, ...]) -> Claim:
+def stuck_claim(case: Case, sink: Node, hosts: tuple[str, ...]) -> Claim:
     facts = case.facts
     ranks = [waiter.rank for waiter in sink.waiters]
     links = [_entered(case, sink.waiters[0], "never finished")]

@@ -77,6 +77,7 @@ def failed_probes(case: Case) -> None:
         healing = (facts.host(facts.topology.rank(replica, 0)) for replica in facts.view.healing)
         for host in islice(healing, WITNESSES_NEEDED):
             case.want_probe.setdefault(host, set()).update({donor} - {host})
+    _judge_healing_hosts(case)
     settled = case.blamed | {host for lead in case.leads for host in lead.hosts}
     pairs: dict[tuple[str, ...], tuple[str, Probe]] = {}
     settled.update(host for host in facts.silences if _is_mute(case, host))
@@ -150,17 +151,7 @@ def _judge_path(
         case.leads.append(Lead(tuple(cut_off) or ends, because, known))
         return
     for host, failed in cut_off.items():
-        case.claim(
-            Claim(
-                rule="unreachable_host",
-                trouble="absent",
-                summary=f"no host can reach {host} on the training network",
-                hosts=(host,),
-                links=[_probe_link(case, host, failed)],
-                sinks=case.sinks_with([host]),
-                lasted_s=min(each.for_s for each in failed.values()),
-            )
-        )
+        case.claim(_unreachable(case, host, failed))
     if not cut_off:
         text = f"{prober} cannot reach {probe.host}, though other hosts reach both"
         case.claim(
@@ -175,6 +166,30 @@ def _judge_path(
                 check="Neither end reports a fault. Check the cables and switches between them.",
             )
         )
+
+
+def _judge_healing_hosts(case: Case) -> None:
+    """Nobody waits on a host that heals, and it keeps asking for state, so only probes can tell."""
+    facts = case.facts
+    suspected = {host for hosts, _ in case.open_ends() for host in hosts}
+    for host in sorted(facts.probes.keys() - suspected - facts.silences.keys()):
+        if facts.is_healing(host) and (failed := _unreachable_from(case, host)):
+            if any(facts.past_limit(probe.for_s) for probe in failed.values()):
+                case.claim(_unreachable(case, host, failed))
+            else:
+                case.leads.append(Lead((host,), "no probe reaches it", local=True))
+
+
+def _unreachable(case: Case, host: str, failed: dict[str, Probe]) -> Claim:
+    return Claim(
+        rule="unreachable_host",
+        trouble="absent",
+        summary=f"no host can reach {host} on the training network",
+        hosts=(host,),
+        links=[_probe_link(case, host, failed)],
+        sinks=case.sinks_with([host]),
+        lasted_s=min(each.for_s for each in failed.values()),
+    )
 
 
 def _waited_out(case: Case, ends: tuple[str, ...], sinks: list[Node]) -> bool:

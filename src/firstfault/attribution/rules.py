@@ -27,6 +27,7 @@ RULES: tuple[Rule, ...] = (
     network.silent_host,
     stalls.hang,
     unseen.unanswered_check,
+    unseen.stuck_out_of_touch,
     collectives.mismatch,
     network.failed_probes,
     network.recovering_paths,

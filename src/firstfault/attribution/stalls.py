@@ -12,6 +12,7 @@ from firstfault.attribution.case import (
     name_ranks,
 )
 from firstfault.attribution.facts import STOPPED
+from firstfault.attribution.recurrence import unless_recurring
 from firstfault.attribution.twins import (
     compare_with_twins,
     group_is_alike,
@@ -138,7 +139,7 @@ def _judge_idle(case: Case, ranks: list[Position]) -> None:
             case.claim(_hung(case, host, [first], twins.links))
         elif _hung_for_limit(case, first) and (twins.settled or left_behind or not twins.ahead):
             hung = [position for position in idle if position is first or facts.overdue(position)]
-            case.claim(_hung(case, host, hung, twins.links))
+            case.claim(unless_recurring(facts, _hung(case, host, hung, twins.links), first))
         else:
             case.want_ages.add(host)
             because = f"rank {first.rank} waits on nobody"
@@ -211,9 +212,14 @@ def _hung(case: Case, host: str, hung: list[Position], twin_links: list[Link]) -
 
 
 def _may_resume(case: Case, idle: list[Position]) -> bool:
-    """A time-out runs for those who wait on it. With nobody waiting, the job's own is applied."""
+    """A time-out runs for those who wait on it.
+
+    With nobody waiting, an elastic job applies its own. An unchanged script that has begun to
+    train has none, as under torchrun: all its ranks may be evaluating.
+    """
     facts = case.facts
-    if case.graph.blocking_view.isdisjoint(each.rank for each in idle):
+    timed = facts.job.elastic or any(each.state == "loading" for each in idle)
+    if timed and case.graph.blocking_view.isdisjoint(each.rank for each in idle):
         return facts.may_resume(idle)
     return not case.timed_out and all(each.state not in STOPPED for each in idle)
 

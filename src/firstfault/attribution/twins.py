@@ -36,8 +36,9 @@ def compare_with_twins(
     replica = topology.replica(rank)
     twins = _training_twins(case, rank)
     left_behind = position is not None and position.view < facts.view.regroup
-    by_peers = not twins or not (facts.view.trains(replica) or left_behind)
-    if by_peers:  # it has no twin, or none that runs the same code at the moment
+    seen = any(facts.positions[twin] or not _is_out_of_sight(case, twin) for twin in twins)
+    by_peers = not seen or not (facts.view.trains(replica) or left_behind)
+    if by_peers:  # it has no twin in sight, or none that runs the same code at the moment
         twins = [peer for peer in topology.ranks_of(replica) if peer != rank]
     host_here = facts.host(rank)
     others = [twin for twin in twins if twin not in alike]
@@ -138,6 +139,13 @@ def _training_twins(case: Case, rank: int) -> list[int]:
     view, topology = case.facts.view, case.facts.topology
     same_shard = (twin for twin in topology.data_group(rank) if twin != rank)
     return [twin for twin in same_shard if view.trains(topology.replica(twin))]
+
+
+def _is_out_of_sight(case: Case, rank: int) -> bool:
+    """Whether its agent is down, on a host that is up."""
+    host = case.facts.host(rank)
+    refuses = any(probe.result == "refused" for probe in case.facts.probes.get(host, {}).values())
+    return host in case.facts.silences and (refuses or case.facts.silences[host].served)
 
 
 def _has_crashed(case: Case, host: str) -> bool:

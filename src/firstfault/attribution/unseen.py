@@ -3,7 +3,11 @@
 Nobody reports its ranks, so it is named only when the other hosts' facts leave nothing else.
 """
 
-from firstfault.attribution.case import Case, Claim, Lead, name_op
+from dataclasses import replace
+
+from firstfault.attribution import bundle as bundles
+from firstfault.attribution.case import Case, Claim, Lead, name_hosts, name_op
+from firstfault.attribution.collectives import MAX_AMBIGUOUS_HOSTS, stuck_claim
 from firstfault.attribution.graph import Node
 from firstfault.attribution.network import ask_members_to_probe, is_up, paths_answer
 from firstfault.attribution.twins import trained_past
@@ -11,42 +15,50 @@ from firstfault.attribution.verdict import Link
 
 
 def unseen_root(case: Case) -> None:
-    """All waiting ends at the one host that nobody reports, over paths that are sound."""
+    """All waiting ends at hosts that nobody reports, over paths that are sound."""
     facts, graph = case.facts, case.graph
     if not case.unexplained or not facts.silences:
         return
     ends = graph.unknown_ends()
     hosts = facts.hosts(ends)
-    if len(hosts) != 1 or hosts[0] not in facts.silences or not is_up(case, host := hosts[0]):
+    unseen = all(host in facts.silences and is_up(case, host) for host in hosts)
+    if not unseen or not 0 < len(hosts) <= MAX_AMBIGUOUS_HOSTS:
         return
     nearest = [n for n in graph.nodes if n.in_view and n.blockers and ends.issuperset(n.blockers)]
+    if any(waiter.state == "loading" for node in nearest for waiter in node.unordered):
+        return  # an agent that has had no orders has started no ranks, which is not a hang
     for node in nearest:
         ask_members_to_probe(case, node)
     # An operation that some finished, or that all reached, is not held up by this host's absence.
     elsewhere = [node for node in nearest if node.finished] + graph.sinks + graph.cycles()
     waiters = [waiter for node in nearest for waiter in node.waiters]
     askers = facts.hosts(waiter.rank for waiter in waiters)
-    overdue = [waiter for waiter in waiters if facts.overdue(waiter)]
+    overdue = [waiter for waiter in waiters if facts.overdue(waiter) or waiter.state == "failed"]
     sound = all(paths_answer(case, asker) for asker in askers)
     if not overdue or not sound or not all(map(_was_given_up, elsewhere)):
-        case.leads.append(Lead((host,), "all waiting ends there, and its agent is not heard"))
+        case.leads.append(Lead(hosts, "all waiting ends there, and its agent is not heard"))
         return
-    first, silence = overdue[0], facts.silences[host]
-    asker = facts.host(first.rank)
+    first, by = overdue[0], ", ".join(facts.silences[hosts[0]].by)
+    asker, unheard = facts.host(first.rank), name_hosts(hosts)
+    # A lone waiter in an operation that is new to it may be the one that took a wrong turn.
+    if len(askers) == 1 and not any(w.familiar or w.state == "failed" for w in waiters):
+        hosts += askers
     text = f"rank {first.rank} on {asker} has waited {first.still_s:.1f} s in "
-    text += f"{name_op(first.pending[0])}, which every member but {host}'s has reached"
+    text += f"{name_op(first.pending[0])}, which all have reached but ranks on {unheard}"
     case.claim(
         Claim(
             rule="unseen_root",
-            summary=f"all waiting ends at {host}, whose agent is down",
+            outcome="attributed" if len(hosts) == 1 else "ambiguous",
+            summary=f"all waiting ends at {unheard}, where no agent reports",
             hosts=hosts,
             links=[
-                Link("absence", host, f"{', '.join(silence.by)} do not hear {host}'s agent"),
+                Link("absence", hosts[0], f"{by} do not hear {hosts[0]}'s agent"),
                 Link("absence", asker, text, facts.cite(asker), first.rank, first.pending[0]),
             ],
             ends=sorted(ends),
             lasted_s=first.still_s,
             may_resume=not case.timed_out,
+            check="" if len(hosts) == 1 else "Start their agents, and read their logs.",
         )
     )
 
@@ -54,6 +66,27 @@ def unseen_root(case: Case) -> None:
 def _was_given_up(node: Node) -> bool:
     """A crash resets connections, which fails operations far from it."""
     return all(waiter.state == "failed" for waiter in node.unordered)
+
+
+def stuck_out_of_touch(case: Case) -> None:
+    """A rank that sits out, and is cut off from the coordinators, may never hear of the new view.
+
+    So its wait in the old one shows nothing, unless it alone was stuck there when it was dropped.
+    """
+    facts = case.facts
+    relayed = facts.silences.keys() & facts.snapshots.keys()
+    for host in sorted(relayed - case.blamed - facts.faulted.keys()):
+        snapshot = facts.snapshots[host]
+        waiting = [p for p in snapshot.positions if p.pending and facts.overdue(p)]
+        if snapshot.view >= facts.view.regroup or not waiting or not facts.is_healing(host):
+            continue
+        spots = {(each.rank, each.generation, each.pending[0]) for each in waiting}
+        for pinned in facts.bundle.pinned:
+            then = Case(bundles.decode(pinned))
+            for sink in then.graph.sinks:
+                if {(w.rank, w.generation, w.pending[0]) for w in sink.waiters} <= spots:
+                    claim = stuck_claim(then, sink, (host,))
+                    case.claim(replace(claim, sinks=(), may_resume=facts.may_resume(waiting)))
 
 
 def unanswered_check(case: Case) -> None:

@@ -26,7 +26,7 @@ Trouble = Literal[
 
 
 class Failure(Struct, frozen=True):
-    """How and where a process failed, so that the same failure can be known again."""
+    """How and where a process failed or hung, so that the same failure can be known again."""
 
     host: str
     rank: int
@@ -35,6 +35,7 @@ class Failure(Struct, frozen=True):
     enqueued: int
     view: int
     healing: bool  # it had yet to join the others
+    earlier: tuple[int, ...] = ()  # the incidents in which it came before
     repeats: int = 0  # how often in a row it has come back with no progress between
     followed_rank: bool = False  # it came back in the same rank, and not at the same step
 

@@ -77,7 +77,7 @@ class Decider:
         if beat.ledger not in (0, state.ledger):  # its generations and steps are another job's
             beat = replace(beat, duties=(), checkpoint=None)
         previous = self._roster.hear(host, beat, state.view.lineage, now_s)
-        self._roster.motion.hear(beat, state.view, now_s)
+        self._roster.motion.hear(beat, state.job, state.view, now_s)
         if previous is None or beat.reported != previous.reported or beat.reported == 0:
             self._docket.check_watermark(host, now_s)
         if previous is None or (

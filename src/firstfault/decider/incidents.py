@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from firstfault.attribution import bundle as bundles
 from firstfault.attribution.case import Case
+from firstfault.attribution.recurrence import HANG
 from firstfault.attribution.rules import conclude
 from firstfault.attribution.verdict import Verdict
 from firstfault.decider.holds import Holds
@@ -51,12 +52,12 @@ class Incidents:
     def precedents(self, events: list[Event]) -> tuple[bundles.Precedent, ...]:
         """Earlier process failures that were like one of these."""
         state = self._state
-        signatures = {event.fault.signature for event in events if event.fault}
+        signatures = {HANG, *(event.fault.signature for event in events if event.fault)}
         return tuple(
             bundles.Precedent(each.number, failure, each.slot >= state.begun, each.has_recovered)
-            for each in (state.incidents[-MAX_PRECEDENTS:] if signatures else ())
+            for each in state.incidents[-MAX_PRECEDENTS:]
             for failure in each.failures()
-            if failure.signature in signatures and each.status != "held"
+            if failure.signature in signatures and each.closing and each.closing.how != "resumed"
         )
 
     def planner(self, case: Case | None, now: Now) -> Planner:
@@ -115,10 +116,7 @@ class Incidents:
         plan = _PAUSED if state.paused else agenda.plan
         if isinstance(plan, Plan):
             return records.Replan(plan)
-        # Ranks that all pause, and that nobody waits for, may be evaluating. They are left to it.
-        troubles = {each.trouble for verdict in agenda.due.values() for each in verdict.findings}
-        pause = troubles == {"stalled"} and state.has_trained and not (case and case.timed_out)
-        self.waiting_for, self.blocked = plan.reason, None if pause else plan
+        self.waiting_for, self.blocked = plan.reason, plan
         return None
 
     def _agenda(self, new: dict[int, Verdict], case: Case | None, now: Now) -> _Agenda:
@@ -161,7 +159,7 @@ class Incidents:
     def _sit_out(self, case: Case) -> Record | None:
         state, job = self._state, self._state.job
         allowed = job.policy.sit_out and job.elastic and not job.policy.observe_only
-        if not allowed or state.paused:
+        if not allowed or state.paused or self._is_held_for_its_data():
             return None
         # A doubt about a replica that is out of the view holds nobody up.
         in_view = [
@@ -184,6 +182,11 @@ class Incidents:
         reason = "; ".join(list(dict.fromkeys(f"{hosts[0]}: {why}" for hosts, why in named))[:3])
         evidence = bundles.encode(replace(case.facts.bundle, pinned=()))
         return records.SitOut(tuple(sorted(replicas)), reason, evidence)
+
+    def _is_held_for_its_data(self) -> bool:
+        """Each replica that left would hand the same batch to the next."""
+        failures = (each for incident in self._state.held() for each in incident.failures())
+        return any(each.repeats and not each.followed_rank for each in failures)
 
 
 def _stands(verdict: Verdict, case: Case | None) -> bool:

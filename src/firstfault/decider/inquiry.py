@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Sequence
 from functools import cache
+from itertools import islice
 from zlib import crc32
 
 from firstfault.attribution.case import Case
@@ -32,8 +33,9 @@ class Inquiry:
         `returning` hosts were away, and need only answer a probe to be back in the pool.
         """
         relay = self._assign(unseen[:MAX_TARGETS], (), now_s)
-        tested = [*returning[:MAX_TARGETS], *sorted(case.want_witnesses if case else ())]
-        probe = self._assign(tested, set(tested), now_s)
+        tested = [*returning, *self._replacements()][:MAX_TARGETS]
+        tested += sorted(case.want_witnesses.difference(tested)) if case else []
+        probe = self._assign(tested, case.want_witnesses if case else (), now_s)
         refresh: Collection[str] = ()
         report: Collection[str] = ()
         watch: Collection[str] = ()
@@ -65,6 +67,13 @@ class Inquiry:
     def ask_neighbours(self, host: str) -> list[Send]:
         """Asks the rest of a failed host's replica where it is, before any of it has stalled."""
         return [Send(neighbour, Ask(report=True)) for neighbour in self._neighbours(host)]
+
+    def _replacements(self) -> list[str]:
+        """Hosts whose ranks have yet to get their state. A spare's network may be broken."""
+        state = self._state
+        healing = (r for r in state.view.healing if r not in state.sitting and state.running)
+        places = (place for replica in healing for place in state.topology.places_of(replica))
+        return [state.view.holder(state.job, place) for place in islice(places, MAX_TARGETS)]
 
     def _worth_watching(self, case: Case) -> set[str]:
         """A suspect's replica is the first to wait on it."""

@@ -2,12 +2,13 @@
 
 An unchanged script has no steps. A rank also counts as moving while its stillness is usual for it,
 or was declared. Ranks that heal do not count: they move for as long as they ask for state.
+An unchanged script cannot get over the loss of a rank, so after that nothing counts.
 """
 
 from collections import deque
 from math import inf
 
-from firstfault.job.spec import Timing
+from firstfault.job.spec import Job, Timing
 from firstfault.job.view import View
 from firstfault.wire.messages import Heartbeat
 
@@ -18,12 +19,16 @@ class Motion:
     def __init__(self) -> None:
         self.moving_at_s = -inf  # when a rank was last known to be moving
         self.moved_at_s = -inf  # when one last really moved
+        self._is_over = False
         self._steps: deque[tuple[int, float]] = deque(maxlen=STEPS_KEPT)  # each, and when seen
 
-    def hear(self, beat: Heartbeat, view: View, now_s: float) -> None:
+    def hear(self, beat: Heartbeat, job: Job, view: View, now_s: float) -> None:
         for duty in beat.duties:
             if duty.generation != view.generation(duty.replica) or not view.trains(duty.replica):
                 continue
+            self._is_over |= duty.phase == "down" and not job.elastic
+            if self._is_over:
+                return
             if duty.phase == "training" or (duty.phase == "loading" and not view.under_way):
                 if duty.moving:
                     self.moving_at_s = now_s
@@ -34,6 +39,7 @@ class Motion:
 
     def begin_lineage(self) -> None:
         """Its ranks count their steps again from a checkpoint."""
+        self._is_over = False
         self._steps.clear()
 
     def step_s(self, timing: Timing) -> float:

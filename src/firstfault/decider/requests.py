@@ -40,7 +40,8 @@ def resolve(
             _require_job(state, running=False)
             _refuse("the job already has", (h for h in request.hosts if h in state.known))
         case records.Release():
-            marked = state.aside.keys() | state.strikes.keys()
+            named = {host for incident in state.held() for host in incident.verdict.hosts}
+            marked = state.aside.keys() | state.strikes.keys() | named
             _refuse("neither set aside nor struck:", (h for h in request.hosts if h not in marked))
         case records.Stop():
             _require_job(state)

@@ -148,7 +148,7 @@ class Upkeep:
         if vacant := set(view.parked) - state.stopped:
             if plan := Planner(state, supply, {}).for_refill():
                 return records.Replan(plan)
-            self.waiting_for = f"{len(vacant)} replicas are parked until spares arrive"
+            self.waiting_for = f"no spare is ready for replica {min(vacant)}"
         for (replica, _), since_s in self._healing_since_s.items():
             stuck = self._stuck_hosts(replica, now_s - since_s, now_s)
             rules_have_it = any(host in suspected for host in self._phases(replica))

@@ -60,7 +60,12 @@ class Planner:
         self._job, self._view, self._topology = state.job, state.view, state.topology
         self._roots = {host for verdict in verdicts.values() for host in verdict.hosts}
         self._findings = [f for verdict in verdicts.values() for f in verdict.findings]
-        self._spared: set[str] = set()
+        self._spared = {  # an operator has vouched for them since
+            host
+            for number, verdict in verdicts.items()
+            for host in verdict.hosts
+            if state.released.get(host, 0) > self._slot_of(number) + 1
+        }
         closings = self.closings()
         cleared = {number for closing in closings for number in closing.clears}
         self._barred = {host for host, why in state.aside.items() if why.incident not in cleared}
@@ -119,13 +124,16 @@ class Planner:
             moves={place: host for place, host in placement.moves.items() if place in needed},
         )
 
+    def _slot_of(self, number: int) -> int:
+        incidents = self._state.incidents
+        return incidents[number - 1].slot if number <= len(incidents) else self._state.slot
+
     def _futile(self) -> list[Finding]:
         """The findings that another try cannot help, unless an operator has asked for one since."""
-        state = self._state
         return [
             finding
             for number, verdict in self._verdicts.items()
-            if number > len(state.incidents) or state.incidents[number - 1].slot >= state.resumed
+            if self._slot_of(number) >= self._state.resumed
             for finding in verdict.findings
             if self._job.elastic and finding.failure and finding.failure.repeats >= MAX_REPEATS
         ]
@@ -193,7 +201,7 @@ class Planner:
                 "add spares or release hosts",
             )
         self._replace_doubtful(placement, list(placement.holders))
-        self._spared = spared & {placement.holder(place) for place in placement.holders}
+        self._spared |= spared & {placement.holder(place) for place in placement.holders}
         plan = self._plan(placement, replicas, trigger, f"{_WHY[escalation]}: {reason}", escalation)
         return replace(plan, follows_progress=progressed)
 

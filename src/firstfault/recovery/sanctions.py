@@ -15,6 +15,7 @@ drained, and lets those with no fatal record return. It never changes which repl
 
 from collections.abc import Collection
 
+from firstfault.attribution.recurrence import HANG
 from firstfault.attribution.verdict import Failure, Finding, Trouble, Verdict
 from firstfault.recovery.records import Aside, Closing
 from firstfault.recovery.state import JobState
@@ -29,7 +30,7 @@ _AWAY: tuple[Trouble, ...] = ("absent", "cut")
 
 def has_record(finding: Finding) -> bool:
     """Whether a process or a device is known to be gone, so that waiting cannot help."""
-    return finding.trouble in _BY_RECORD
+    return finding.trouble in _BY_RECORD and not finding.may_resume
 
 
 def is_away(finding: Finding) -> bool:
@@ -67,10 +68,11 @@ class Sanctions:
                 stays = not why or why.returns or finding.trouble == "crashed"
                 if confirmed and stays and self._is_news(host, finding.failure):
                     struck[host] = None
+        clears = tuple(n for f in verdict.findings if f.failure for n in f.failure.earlier)
         if not confirmed:
-            return Closing(number, "replaced", "swapping cost less than waiting", aside)
+            return Closing(number, "replaced", "swapping cost less than waiting", aside, (), clears)
         reason = "by its own record" if recorded else "it outlasted the time-out"
-        return Closing(number, "confirmed", reason, aside, tuple(struck), self._cleared(verdict))
+        return Closing(number, "confirmed", reason, aside, tuple(struck), clears)
 
     def strikes(self, host: str) -> int:
         strikes = self._standings.strikes.get(host, ())
@@ -108,22 +110,12 @@ class Sanctions:
         """A rank that fails again in the same way, where it was, says no more against its host."""
         incidents = self._state.incidents
         earlier = (incidents[each.incident - 1] for each in self._standings.strikes.get(host, ()))
-        return failure is None or not any(
-            (each.rank, each.signature) == (failure.rank, failure.signature)
-            for incident in earlier
-            for each in incident.failures()
-        )
-
-    def _cleared(self, verdict: Verdict) -> tuple[int, ...]:
-        """The incidents that named a host for an error which has since followed the job."""
-        recurring = (f.failure for f in verdict.findings if f.trouble == "recurring")
-        signatures = {failure.signature for failure in recurring if failure}
-        return tuple(
-            incident.number
-            for incident in self._state.incidents[(verdict.refines or 1) - 1 :]
-            if signatures
-            and incident.verdict.hosts
-            and all(
-                f.failure and f.failure.signature in signatures for f in incident.verdict.findings
+        return (
+            failure is None
+            or failure.signature == HANG
+            or not any(
+                (each.rank, each.signature) == (failure.rank, failure.signature)
+                for incident in earlier
+                for each in incident.failures()
             )
         )

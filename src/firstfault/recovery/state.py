@@ -205,7 +205,8 @@ class JobState:
             incident.status = "recorded"
         for number in closing.clears:
             cleared = self.incidents[number - 1]
-            cleared.cleared_by = cleared.cleared_by or closing.incident
+            if cleared.verdict.hosts:
+                cleared.cleared_by = cleared.cleared_by or closing.incident
         self.standings.close(closing, wall_ns)
 
     def _carry_out(self, plan: Plan) -> None:
