@@ -36,6 +36,7 @@ class _Stop:
     replicas: set[int]
     at_s: float
     until_s: float
+    needs_restart: bool = False  # the ranks that a rebooted host starts are no agent's
 
 
 def needless_sit_outs(run: Run) -> list[tuple[Decision, int]]:
@@ -103,7 +104,7 @@ def _stopped(run: Run, made: Decision) -> set[int]:
         for stop in _stops(run, made)
         if stop.at_s <= made.at_s
         for replica in stop.replicas
-        if not _recovered(run, replica, stop.until_s, made.at_s)
+        if not _recovered(run, replica, stop, made.at_s)
     }
     return run.topology.closure(stopped)
 
@@ -118,7 +119,8 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
         if not faults.is_job_wide(hit.fault):
             if stops_its_hosts(run, hit):
                 until_s = hit.at_s if isinstance(hit.fault, faults.RankCrash) else hit.until_s
-                yield _Stop(served(run, made.before, hit.targets), hit.at_s, until_s)
+                replicas = served(run, made.before, hit.targets)
+                yield _Stop(replicas, hit.at_s, until_s, isinstance(hit.fault, faults.HostCrash))
         elif isinstance(hit.fault, faults.CommonCause) and hit.fault.mode == "raise":
             # Every rank that reaches its step raises, until the job is restarted in full.
             full_s = (each.at_s for each, plan in run.plans if plan.scope == "full")
@@ -150,9 +152,10 @@ def stops_its_hosts(run: Run, hit: Injected) -> bool:
     return isinstance(hit.fault, KILLS | BLOCKS | faults.CommonCause)
 
 
-def _recovered(run: Run, replica: int, since_s: float, by_s: float) -> bool:
-    """Whether the replica was restarted, or trained again, between these times."""
+def _recovered(run: Run, replica: int, stop: _Stop, by_s: float) -> bool:
+    """Whether the replica has been restarted, or has trained again, since the stop ended."""
+    since_s = stop.until_s
     if any(since_s < made.at_s < by_s and replica in plan.replicas for made, plan in run.plans):
         return True
     trained = sum(since_s < step.at_s < by_s and replica in step.members for step in run.steps)
-    return trained >= STEPS_TO_SHOW_RECOVERY
+    return trained >= STEPS_TO_SHOW_RECOVERY and not stop.needs_restart
