@@ -13,8 +13,8 @@ REGRESSIONS = Path(__file__).parent / "regressions"
 
 
 def violations_of(path):
-    """Judged as a drawn run is: every check, and the job must train again once it has settled."""
-    return score("everything", path.stem, read_toml(path)).violations
+    """Judged as a drawn run is: every check, the deadline, and training once it has settled."""
+    return score("attribution", path.stem, read_toml(path)).violations
 
 
 def test_a_rank_that_hangs_while_a_full_restart_loads_is_named():
