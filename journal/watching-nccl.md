@@ -51,3 +51,10 @@ an identity test tells them apart.
   how far the CPU ran ahead of the device.
 - A step hint does not reset the count of operations, and the rules ignore it. With hints on rank 0
   alone, that rank was always "ahead" of its twins, and its hang was unattributed.
+
+## What has been checked
+
+The figures at the top are the first watcher's. These paths have been checked against PyTorch's
+source and CUDA's header, against stand-ins on the CPU, and for their names in PyTorch 2.11's CUDA
+build. They have not run on a GPU, so their cost there is not known. On Gloo an operation costs what
+it did: 39 to 57 µs against 36 to 66, where it takes 20 unwatched.
