@@ -42,7 +42,8 @@ def silent_host(case: Case) -> None:
         nearly_due |= -2 <= (silence.for_s - timing.stall_limit_s) / timing.heartbeat_s < 5
     if not due:
         return
-    awaited = any(_is_awaited(case, host) for host in due)
+    # Those that wait on it may be out of sight, but then no rank moves either.
+    awaited = facts.bundle.stalled_s > 0 or any(_is_awaited(case, host) for host in due)
     if nearly_due or not (awaited or _none_left(case) or _is_starting(case)):
         case.leads.append(Lead(tuple(due), "it has gone silent"))  # they share one verdict
         return

@@ -162,21 +162,7 @@ def _hung_for_limit(case: Case, idle: Position) -> bool:
     own_s = idle.still_s - idle.allowed_s - max(0.0, beyond_usual_s)
     if own_s < facts.timing.overdue_after_s(idle.usual_s, timeout_s) and not facts.bundle.final:
         return False
-    if facts.snapshots[host].view < facts.view.regroup and not view_has_settled(case, idle.rank):
-        return False
-    # Only ages in one snapshot compare. A neighbour that came to wait more than a step after this
-    # rank stopped was held up too, so its wait is what times this rank's own trouble.
-    waiters = [
-        neighbour
-        for neighbour in facts.positions_on(host)
-        if (node := case.graph.node_of[neighbour.rank]) and idle.rank in node.blockers
-    ]
-    return not waiters or any(
-        idle.still_s - waiter.still_s <= facts.timing.step_s + idle.allowed_s
-        or waiter.state == "failed"
-        or facts.overdue(waiter)
-        for waiter in waiters
-    )
+    return facts.snapshots[host].view >= facts.view.regroup or view_has_settled(case, idle.rank)
 
 
 def _point(position: Position) -> tuple[object, ...]:

@@ -7,6 +7,7 @@ from firstfault.attribution.case import Case
 from firstfault.attribution.verdict import Link
 from firstfault.evidence.positions import Position
 from firstfault.job import channels
+from firstfault.job.spec import STOPPED_FACTOR
 
 TWINS_ASKED = 4  # for fresh positions; one that is ahead is enough
 
@@ -110,7 +111,9 @@ def shared_pause_s(case: Case, position: Position) -> float:
 
 def has_stopped(case: Case, position: Position) -> bool:
     """Whether it has been still for well over what its own history and its twins needed."""
-    needed_s = max(position.usual_s, shared_pause_s(case, position))
+    # A late step of its own shows how uneven its work is. A much longer stillness was a pause.
+    late_s = (p.lasted_s for p in position.pauses if p.lasted_s < STOPPED_FACTOR * position.usual_s)
+    needed_s = max(position.usual_s, shared_pause_s(case, position), *late_s)
     return position.still_s - position.allowed_s >= case.facts.timing.stopped_after_s(needed_s)
 
 
