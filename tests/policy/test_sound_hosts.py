@@ -61,7 +61,7 @@ def test_the_same_error_on_two_hosts_with_training_between_names_each():
 
 
 def recurring(repeats, followed_rank):
-    failure = Failure("h3", 6, "KeyError", 9, 0, 1, False, (), repeats, followed_rank)
+    failure = Failure("h3", 6, "KeyError", 9, 0, 1, False, True, (), repeats, followed_rank)
     plain = verdict(outcome="unattributed", trouble="recurring")
     return replace(plain, findings=(replace(plain.findings[0], failure=failure),))
 
@@ -85,7 +85,7 @@ def test_a_bad_batch_holds_the_job_so_that_it_is_not_handed_to_every_replica():
 
 def test_one_bug_that_fails_again_and_again_in_place_is_one_strike():
     cluster, plain = Cluster(), verdict("h3", sound=True)
-    failure = Failure("h3", 6, "KeyError", 9, 0, 1, False)
+    failure = Failure("h3", 6, "KeyError", 9, 0, 1, False, True)
     bug = replace(plain, findings=(replace(plain.findings[0], failure=failure),))
     for _ in range(5):
         cluster.fail(bug)

@@ -167,6 +167,11 @@ def _job_attention(state: JobState, live: Live | None) -> Iterator[str]:
             f"No host of the job has been heard for {words.seconds(unheard_s)}. "
             "Check its hosts, its agents and the management network."
         )
+    elif live and (unheard := _unheard_replacements(state, live)):
+        yield (
+            f"The agent on {hostlist.brief(unheard)} is not heard, so its replica cannot rejoin. "
+            "Start it, or run `firstfault evict`."
+        )
     if live and live.checkpoint_trouble:
         yield f"Checkpoints are failing: {live.checkpoint_trouble}."
     for incident in state.incidents[-1:] if not held else ():
@@ -184,6 +189,13 @@ def _job_attention(state: JobState, live: Live | None) -> Iterator[str]:
             f"No host is free for {words.replicas(vacant)}. "
             "Run `firstfault spares add`, or `firstfault release` a repaired host."
         )
+
+
+def _unheard_replacements(state: JobState, live: Live) -> list[str]:
+    restarting = set(state.view.healing) - state.sitting.keys()
+    long_s = state.job.timing.stall_limit_s + UNHEARD_ALARM_S  # a dead host has its verdict by then
+    unheard = (host for host, silent_s in live.unheard_s.items() if silent_s >= long_s)
+    return [host for host in unheard if not restarting.isdisjoint(state.replicas_on([host]))]
 
 
 def _notes(

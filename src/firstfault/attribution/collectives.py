@@ -17,6 +17,7 @@ from firstfault.evidence.positions import Position
 MAX_ASKED_HOSTS = 128  # when more have not reported, their reports are merely late
 MAX_CYCLE_HOSTS = 8  # a larger cycle says nothing about any one host
 MAX_AMBIGUOUS_HOSTS = 16  # nor does a larger operation, and none is set aside for it
+LOST = ("crashed", "failed", "terminated")  # an unchanged script cannot go on without such a rank
 PATIENCE_TIMEOUTS = 3  # how long the job may be stuck before it is given up on without a root
 MAX_WAIT_S = 55.0  # but operators hear of it within a minute
 
@@ -157,6 +158,7 @@ def no_root(case: Case) -> None:
     answered = facts.recovering or any(ruled.hosts for ruled in facts.bundle.ruled)
     if stalled_s < (patience_s if answered else min(patience_s, MAX_WAIT_S)):
         return
+    lost_a_rank = not facts.job.elastic and any(p and p.state in LOST for p in facts.unordered)
     open_leads = "; ".join(
         f"{name_hosts(lead.hosts)}: {lead.because}" if lead.hosts else lead.because
         for lead in case.leads[:3]
@@ -167,7 +169,8 @@ def no_root(case: Case) -> None:
             outcome="unattributed",
             summary="the job is stuck, and the evidence points at no host",
             trouble="stalled",
-            may_resume=not case.timed_out and stalled_s < patience_s,
+            links=[Link("record", e.host, e.text, (e.id,)) for e in facts.faults[:1]],
+            may_resume=not (case.timed_out or lost_a_rank) and stalled_s < patience_s,
             check=f"Still open: {open_leads}."
             if open_leads
             else "No rank reports what it waits on.",

@@ -35,6 +35,7 @@ class Failure(Struct, frozen=True):
     enqueued: int
     view: int
     healing: bool  # it had yet to join the others
+    raised: bool  # by an exception, and not by a kill or a hang
     earlier: tuple[int, ...] = ()  # the incidents in which it came before
     repeats: int = 0  # how often in a row it has come back with no progress between
     followed_rank: bool = False  # it came back in the same rank, and not at the same step

@@ -96,9 +96,12 @@ class Holds:
     def _cost_s(self, plan: Plan) -> float:
         """The work that it would lose, and the restart. Infinite where that is not known."""
         roster, timing = self._roster, self._roster.timing
+        view = self._state.view
         if plan.scope == "partial":  # parking a replica that is out already gains nothing
-            useless = plan.parked and not any(map(self._state.view.trains, plan.replicas))
+            useless = plan.parked and not any(map(view.trains, plan.replicas))
             return inf if useless else timing.resync_s
+        if len(plan.parked) > len(view.parked):
+            return inf  # it would roll back, and be short of replicas for who knows how long
         if not self._state.job.elastic and not (plan.restore and roster.step):
             return inf
         steps = max(0, roster.step - (plan.restore.step if plan.restore else 0))

@@ -185,7 +185,8 @@ class Incidents:
 
     def _is_held_for_its_data(self) -> bool:
         """Each replica that left would hand the same batch to the next."""
-        failures = (each for incident in self._state.held() for each in incident.failures())
+        rootless = (incident for incident in self._state.held() if not incident.verdict.hosts)
+        failures = (each for incident in rootless for each in incident.failures())
         return any(each.repeats and not each.followed_rank for each in failures)
 
 

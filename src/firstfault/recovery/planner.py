@@ -84,7 +84,7 @@ class Planner:
         healing = all(finding.trouble == "healing" for finding in self._findings)
         reason = "; ".join(verdict.summary for verdict in self._verdicts.values())
         for finding in self._futile():
-            if not (finding.failure and finding.failure.followed_rank):
+            if not finding.hosts and not (finding.failure and finding.failure.followed_rank):
                 # Without this replica, the next would be given the same batch.
                 return Hold(finding.summary, _AFTER_A_FIX)
         return self._restart("stalled_healing" if healing else "failure", reason)
@@ -164,7 +164,9 @@ class Planner:
             placement.move(own)
         placement.fill(replicas)
         self._replace_doubtful(placement, own)
-        stopped = self._topology.closure(self._replicas_that_failed(self._futile())) & replicas
+        staying = {placement.holder(place) for place in placement.holders}
+        futile = [finding for finding in self._futile() if staying.issuperset(finding.hosts)]
+        stopped = self._topology.closure(self._replicas_that_failed(futile)) & replicas
         placement.parked.update(stopped)
         return replace(self._plan(placement, replicas, trigger, reason), stopped=bool(stopped))
 

@@ -107,15 +107,16 @@ class Sanctions:
         return self._standings.returned_at_ns.get(host, self._oldest_ns - 1) >= self._oldest_ns
 
     def _is_news(self, host: str, failure: Failure | None) -> bool:
-        """A rank that fails again in the same way, where it was, says no more against its host."""
+        """A rank that fails again in the same way, where it was, says no more against its host.
+
+        A host may well kill a rank twice, so for that there must have been no progress between.
+        """
+        if failure is None or failure.signature == HANG or not (failure.raised or failure.repeats):
+            return True
         incidents = self._state.incidents
         earlier = (incidents[each.incident - 1] for each in self._standings.strikes.get(host, ()))
-        return (
-            failure is None
-            or failure.signature == HANG
-            or not any(
-                (each.rank, each.signature) == (failure.rank, failure.signature)
-                for incident in earlier
-                for each in incident.failures()
-            )
+        return not any(
+            (each.rank, each.signature) == (failure.rank, failure.signature)
+            for incident in earlier
+            for each in incident.failures()
         )
