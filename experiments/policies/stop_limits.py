@@ -38,10 +38,10 @@ JOBS = {
 
 def sit_outs_s(variant: str, job: str, seed: int, hang_at_s: float | None) -> list[float]:
     tables = JOBS[job]
-    timing = {"step_s": 10.0, "collective_timeout_s": 600.0, **tables.get("timing", {})}
+    timing = {"step_s": 10.0, "collective_timeout_s": 60.0, **tables.get("timing", {})}
     faults = [{"kind": "gpu_hang", "target": ["h3"], "at_s": hang_at_s}] if hang_at_s else []
     tables = tables | {"seed": seed, "timing": timing, "fault": faults, "job": {"dp": 8}}
-    scenario = validate(tables | {"duration_s": hang_at_s + 70 if hang_at_s else 400}, Scenario)
+    scenario = validate(tables | {"duration_s": hang_at_s + 70 if hang_at_s else 300}, Scenario)
     for patch in VARIANTS[variant]:
         patch.start()
     decisions = Run(scenario, run(scenario)).decisions
@@ -66,4 +66,4 @@ def main(seeds: int) -> None:
 
 
 if __name__ == "__main__":
-    main(int(sys.argv[1]) if len(sys.argv) > 1 else 6)
+    main(int(sys.argv[1]) if len(sys.argv) > 1 else 4)

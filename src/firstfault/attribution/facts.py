@@ -11,7 +11,7 @@ from operator import attrgetter
 from firstfault.attribution.bundle import Bundle
 from firstfault.evidence.events import SYMPTOM_ROLES, Event
 from firstfault.evidence.positions import Position, Probe
-from firstfault.job.spec import Timing
+from firstfault.job.spec import SETTLED_FACTOR, Timing
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 
@@ -179,6 +179,10 @@ class Facts:
 
     def held(self, position: Position) -> bool:
         """Whether the rank has been still for long enough to trust where it is."""
+        # This is asked of every rank, and most are far past both limits.
+        still_s = position.still_s - position.allowed_s
+        if still_s >= self._settle_s and still_s >= SETTLED_FACTOR * position.usual_s:
+            return True
         return self.bundle.final or is_held(position, self.timing, self._settle_share)
 
     def past_limit(self, seconds: float) -> bool:
@@ -193,9 +197,10 @@ class Facts:
 
     def may_resume(self, positions: Iterable[Position]) -> bool:
         """Whether its time-out has yet to pass for every one of these ranks."""
+        timeout_s = self.timing.collective_timeout_s
         return not self.bundle.final and all(
             position.state not in STOPPED
-            and position.still_s - position.allowed_s < self.timeout_s(position)
+            and position.still_s - position.allowed_s < (position.timeout_s or timeout_s)
             for position in positions
         )
 

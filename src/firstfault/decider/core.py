@@ -77,7 +77,9 @@ class Decider:
         if beat.ledger not in (0, state.ledger):  # its generations and steps are another job's
             beat = replace(beat, duties=(), checkpoint=None)
         previous = self._roster.hear(host, beat, state.view.lineage, now_s)
-        self._roster.motion.hear(beat, state.job, state.view, now_s)
+        # Heartbeats that queued while this coordinator was paused tell of moves long past.
+        if now_s - self._roster.listening_since_s >= self._roster.fresh_s / 2:
+            self._roster.motion.hear(beat, state.job, state.view, now_s)
         if previous is None or beat.reported != previous.reported or beat.reported == 0:
             self._docket.check_watermark(host, now_s)
         if previous is None or (
