@@ -4,6 +4,8 @@ import subprocess
 
 import pytest
 
+from tests.site.cluster import HANG
+
 pytestmark = pytest.mark.job
 
 BUG = "raise ValueError('token 50257 is out of range')"
@@ -32,6 +34,25 @@ def test_a_rank_that_raises_wherever_it_runs_stops_its_replica_until_resume(star
     site.command("resume")
     site.is_well()
     assert not site.status()["attention"] and site.restarted() == [1]
+
+
+@pytest.mark.parametrize("failure", [HANG, "os.kill(os.getpid(), 9)"], ids=["hang", "killed"])
+def test_other_failures_that_follow_a_rank_set_no_host_aside(start, failure):
+    site = start(pp=1, spares=4)
+    site.request("rank-1", failure)
+    site.until("the replica is stopped", lambda: site.status()["parked"])
+    site.trains([0, 2])
+    assert (site.aside(), site.strikes()) == ({}, {})
+    assert "resume" in " ".join(site.status()["attention"])
+
+
+def test_an_error_that_has_no_other_host_to_try_is_not_restarted_for_ever(start):
+    site = start(pp=1, spares=0)
+    site.request("rank-1", BUG)
+    site.until("the replica is stopped", lambda: site.status()["parked"])
+    site.trains([0, 2])
+    assert (site.aside(), site.drained()) == ({}, [])
+    assert "resume" in " ".join(site.status()["attention"])
 
 
 def test_a_batch_that_raises_in_any_replica_blames_no_host(start):

@@ -4,6 +4,8 @@ import time
 
 import pytest
 
+from tests.site.cluster import XID_79
+
 pytestmark = pytest.mark.job
 
 # Under the time-out of 10 s. TCP doubles its wait from 0.2 s, so its next try is 12.6 s in.
@@ -62,6 +64,23 @@ def test_a_host_that_loses_the_training_network_before_its_first_step_is_named(b
     assert site.until("a verdict", site.named, within_s=60) == [["h3"]]
     site.is_well()
     assert (site.named(), list(site.aside())) == ([["h3"]], ["h3"])
+
+
+def test_an_unchanged_script_that_cannot_meet_has_its_cut_host_named(build):
+    site = build(cuts=True, elastic=False, dp=2)
+    site.network.cut("train", "h3")
+    site.start()
+    assert site.until("a verdict", site.named) == [["h3"]]
+    site.is_well()
+
+
+def test_a_spare_with_no_training_network_is_passed_over(start):
+    site = start(cuts=True, pp=1)
+    site.network.cut("train", "s0")
+    site.log_kernel("h1", XID_79)
+    site.until("rank 1 trains on s1", lambda: site.holder(1) == "s1")
+    site.is_well()
+    assert site.named() in ([["h1"]], [["h1"], ["s0"]]) and site.restarted() == [1]
 
 
 def test_a_job_that_rode_out_a_cut_can_be_stopped(start):

@@ -19,6 +19,17 @@ def test_four_separate_faults_get_four_restarts(start):
     site.is_well()
 
 
+def test_a_job_with_no_spare_is_held_until_its_host_is_released(start):
+    site = start(elastic=False, dp=2, pp=1, spares=0)
+    site.log_kernel("h1", XID_79)
+    site.until("the job is held", lambda: site.status()["condition"] == "held")
+    assert "release" in site.command("status", statuses=(4,))
+
+    site.command("release", "h1")
+    site.until("the job restarts", lambda: site.restarted() == [0, 1])
+    site.is_well()
+
+
 def test_a_slow_save_closes_as_resumed_and_is_not_held_against_its_host(start):
     site = start(elastic=False, dp=2, timing={"collective_timeout_s": 80})
     site.request("h0", "time.sleep(60)")
