@@ -27,7 +27,8 @@ def late_verdicts(run: Run) -> Iterator[str]:
             for judged in run.judgements
             if judged.at_s >= hit.at_s and _answers(judged.verdict.hosts, hit)
         )
-        began_s, until_s = _began_s(run, hit), min(next(answers, run.end_s), hit.until_s)
+        until_s = min(next(answers, run.end_s), hit.until_s)
+        began_s = _began_s(run, hit, until_s)
         if (took_s := until_s - began_s - _blind_s(run, began_s, until_s)) > DEADLINE_S:
             yield f"fault {hit.fault.id!r} went for {took_s:.1f} s without its verdict"
 
@@ -36,7 +37,7 @@ def _answers(named: tuple[str, ...], hit: Injected) -> bool:
     return isinstance(hit.fault, faults.CommonCause) or not set(named).isdisjoint(hit.targets)
 
 
-def _began_s(run: Run, hit: Injected) -> float:
+def _began_s(run: Run, hit: Injected, by_s: float) -> float:
     """When the fault first stopped a rank, which for some kinds is not at once."""
     if isinstance(hit.fault, faults.GpuFatal) and hit.fault.report_delay_s:
         # The rank notices nothing until it has enqueued its next operation.
@@ -44,7 +45,8 @@ def _began_s(run: Run, hit: Injected) -> float:
     if isinstance(hit.fault, faults.CommonCause):  # it strikes the next step
         return next((step.at_s for step in run.steps if step.at_s >= hit.at_s), hit.at_s)
     if isinstance(hit.fault, faults.PathBlackhole):  # it may be idle until the gradient sum
-        last_s = max((step.at_s for step in run.steps if step.at_s <= hit.at_s), default=hit.at_s)
+        whole = (s for s in run.steps if s.at_s <= by_s and len(s.members) == run.job.dp)
+        last_s = max((step.at_s for step in whole), default=hit.at_s)
         return max(hit.at_s, last_s + run.job.timing.step_s)
     return hit.at_s
 

@@ -10,7 +10,7 @@ from firstfault.sim.checker import violations
 from firstfault.sim.checker.deadline import late_verdicts
 from firstfault.sim.checker.expectations import expectations_hold
 from firstfault.sim.checker.run import Run
-from firstfault.sim.checker.verdicts import causes
+from firstfault.sim.checker.verdicts import BLOCKS, KILLS, causes
 from firstfault.sim.fuzz import baselines, modes
 from firstfault.sim.fuzz.harm import harm_done
 from firstfault.sim.fuzz.pace import Tables
@@ -62,7 +62,8 @@ def score(mode: str, label: str, tables: Tables) -> Result:
     late = list(late_verdicts(run))
     if mode in TIMED:
         found += [f"deadline: {text}" for text in late]
-    faulty = {host for hit in real if hit.fault.kind != "common_cause" for host in hit.targets}
+    drawn = (hit for hit in real if isinstance(hit.fault, KILLS | BLOCKS))
+    faulty = {host for hit in drawn for host in hit.targets}
     guesses: tuple[str, ...] = ()
     if faulty and scenario.expect.incidents:
         end_s = math.inf if verdict_s is None else run.zero_s + verdict_s + HINDSIGHT_S
