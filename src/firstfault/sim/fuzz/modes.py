@@ -194,7 +194,8 @@ def _harmless(rng: random.Random, seed: int) -> tuple[str, Draft]:
         else:
             draft.add(kinds.decoy(draft, draft.host()), {"at_s": at_s})
     draft.tables["expect"] = {"plans": [0, 0], "final_replicas": dp}
-    draft.tables["duration_s"] = HARMLESS_S
+    # A replica that is admitted just before a pause trains again only after it.
+    draft.tables["duration_s"] = HARMLESS_S + 2 * draft.pauses_s
     return "harmless", draft
 
 
