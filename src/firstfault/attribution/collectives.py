@@ -78,6 +78,7 @@ def missing_reports(case: Case) -> None:
         awaiting = [node for node in case.graph.nodes if not ranks.isdisjoint(node.blockers)]
         if all(facts.overdue(waiter) for node in awaiting for waiter in node.waiters):
             case.want_report.update(hosts)
+            case.want_ages.update(hosts if case.timed_out else ())
     suspected = {host for lead in case.leads for host in lead.hosts}
     if unheard := [host for host in hosts if host in facts.silences and host not in suspected]:
         case.leads.append(Lead((), f"no agent reports the ranks on {name_hosts(unheard)}"))

@@ -8,6 +8,8 @@ from collections.abc import Iterable
 from itertools import groupby
 from operator import attrgetter
 
+from msgspec.structs import replace
+
 from firstfault.attribution.bundle import Bundle
 from firstfault.evidence.events import SYMPTOM_ROLES, Event
 from firstfault.evidence.positions import Position, Probe
@@ -110,6 +112,8 @@ class Facts:
         # No verdict may depend on that order.
         self.unordered: list[Position | None] = []
         self._read_positions()
+        if not self.job.elastic:
+            self._end_allowances()
 
     def _read_positions(self) -> None:
         positions, generations = self.positions, self._generations()
@@ -132,6 +136,14 @@ class Facts:
                 if current and position.view >= oldest_view:
                     positions[rank] = position
             self.unordered += positions[first:end]
+
+    def _end_allowances(self) -> None:
+        """No start-up or declared section excuses a rank once a peer's time-out has run out."""
+        reported = [position for position in self.unordered if position]
+        if any(p.state == "failed" and p.still_s >= self.timeout_s(p) for p in reported):
+            self.unordered = [replace(position, allowed_s=0.0) for position in reported]
+            for position in filter(None, self.unordered):
+                self.positions[position.rank] = position
 
     def _generations(self) -> list[int]:
         """By rank."""
