@@ -57,7 +57,9 @@ def test_an_error_that_has_no_other_host_to_try_is_not_restarted_for_ever(start)
 
 def test_a_batch_that_raises_in_any_replica_blames_no_host(start):
     site = start()
-    site.request(f"batch-{3 * site.begun()[-1].step + 30}", BUG)
+    # Both stages read it. Which is first differs from one replica to the next.
+    late = "time.sleep(0.6 if os.environ['RANK'] in ('0', '3', '5') else 0)"
+    site.request(f"batch-{3 * site.begun()[-1].step + 30}", f"{late}; {BUG}")
     site.until("the job is held", lambda: site.status()["condition"] == "held")
     attention = site.status()["attention"]
 
