@@ -9,8 +9,9 @@ REDUCE = Op("dp@0:4:1", 1, "all_reduce")
 
 
 class Rank:
-    def __init__(self, elastic=True):
-        self.rhythm = Rhythm(Job(hosts=(), elastic=elastic, timing=Timing(10.0, 600.0)), 0.0)
+    def __init__(self, elastic=True, first_seen="loading"):
+        job = Job(hosts=(), elastic=elastic, timing=Timing(10.0, 600.0))
+        self.rhythm = Rhythm(job, Progress(0, 0, 0, first_seen, (), {}, 0.0), 0.0)
         self.at, self.elastic = Progress(0, 0, 0, "running", (), {}, 0.0), elastic
 
     def move(self, after_s, step, pending=()):
@@ -51,3 +52,11 @@ def test_a_lasting_change_becomes_usual_with_or_without_steps():
         for computes_s in [12.0] * 7 + [30.0] * 4:
             rank.train(computes_s, 0.1)
         assert rank.usual_s()[0] == 30.0
+
+
+def test_the_end_of_a_step_that_an_agent_took_over_teaches_nothing():
+    rank = Rank(first_seen="running")
+    rank.train(0.1, 0.1)
+    assert rank.usual_s() == (10.0, 10.0)
+    rank.train(3.0, 0.5)
+    assert rank.usual_s() == (3.0, 0.5)

@@ -117,3 +117,17 @@ def test_a_host_that_fails_while_an_unchanged_script_starts_is_named(kind):
     )
     assert job.answers == [("attributed", "h1"), ("attributed", "h6")]
     assert job.outcome.final.replicas == 4
+
+
+@pytest.mark.parametrize("elastic", [True, False])
+def test_a_host_that_is_slow_to_start_is_named_in_a_minute_and_given_its_time(elastic):
+    job = play(
+        fault("common_cause", "all", id="all", mode="raise", at_s=5),
+        fault("gpu_hang", "h6", on="plan", of="all", for_s=220),
+        job={"elastic": elastic},
+        timing={"resync_s": 120.0},
+        duration_s=420,
+    )
+    assert job.answers == [("unattributed",), ("attributed", "h6")]
+    assert job.outcome.verdicts[1].at_s < job.outcome.plans[0].at_s + 120 + 60
+    assert (len(job.plans), job.closings[1], job.outcome.final.replicas) == (1, "resumed", 4)

@@ -25,11 +25,12 @@ PAUSE_KEPT_S = 120.0  # by then, a twin that is still there has had its verdict
 
 
 class Rhythm:
-    def __init__(self, job: Job, now_s: float) -> None:
+    def __init__(self, job: Job, at: Progress, now_s: float) -> None:
         self._timing, self._has_steps = job.timing, job.elastic
         self._rounds: deque[dict[str, float]] = deque(maxlen=ROUNDS)
         self._longest_s: dict[str, float] = {}  # in the round that is open
         self._round_began_s = now_s
+        self._saw_its_start = at.state != "running"  # an agent may take a rank over in mid-step
         self._usual_s: dict[str, float] = {}
         self._pauses: deque[tuple[float, Pause]] = deque(maxlen=MAX_PAUSES)  # with their ends
 
@@ -55,11 +56,15 @@ class Rhythm:
             # Anything shorter is within what any rank is allowed, or has been learned already.
             if still_s > max(usual_s, self._timing.settle_s / STOPPED_FACTOR) * NOTABLE_FACTOR:
                 self._pauses.append(
-                    (after.moved_at_s, Pause(self.step(before), before.enqueued, still_s))
+                    (
+                        after.moved_at_s,
+                        Pause(self.step(before), before.enqueued, still_s, bool(kind)),
+                    )
                 )
         if self._longest_s and self._ends_round(before, after):
-            self._rounds.append(self._longest_s)
-            self._longest_s, self._round_began_s = {}, after.moved_at_s
+            if self._saw_its_start:
+                self._rounds.append(self._longest_s)
+            self._longest_s, self._round_began_s, self._saw_its_start = {}, after.moved_at_s, True
             self._usual_s = {
                 kind: median_low([each.get(kind, 0.0) for each in self._rounds])
                 for kind in set[str]().union(*self._rounds)

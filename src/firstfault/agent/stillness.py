@@ -127,7 +127,7 @@ class Stillness:
         if key not in self._rhythms:
             live = self._crew.processes
             self._rhythms = {each: known for each, known in self._rhythms.items() if each in live}
-            self._rhythms[key] = Rhythm(self.job, now_s)
+            self._rhythms[key] = Rhythm(self.job, process.progress, now_s)
         return self._rhythms[key]
 
     def _limits_s(self, usual_s: float, timeout_s: float) -> tuple[float, float, float]:

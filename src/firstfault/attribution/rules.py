@@ -32,6 +32,7 @@ RULES: tuple[Rule, ...] = (
     network.failed_probes,
     network.recovering_paths,
     unseen.unseen_root,
+    stalls.slow_start,
     collectives.missing_reports,
     collectives.stuck_in_operation,
     stalls.stuck_loading,

@@ -1,5 +1,7 @@
 """Rules for waiting that ends at one host: it hangs, is cut off, or was."""
 
+import dataclasses
+
 from msgspec.structs import replace
 
 from firstfault.attribution.case import (
@@ -22,6 +24,7 @@ from firstfault.attribution.twins import (
 )
 from firstfault.attribution.verdict import Link
 from firstfault.evidence.positions import Position
+from firstfault.job.spec import MAX_STALL_LIMIT_S
 
 MIN_CROWD_HOSTS = 4  # and over a quarter of the job: so many never hang alike by chance
 _OUTAGE = {"paused": "was paused", "port_down": "had a port down", "hang": "had a rank hang"}
@@ -97,6 +100,26 @@ def stuck_loading(case: Case) -> None:
     loading = [position for position in case.graph.idle if _loads(case, position)]
     if loading and case.unexplained:
         _judge_idle(case, loading)
+
+
+def slow_start(case: Case) -> None:
+    """A rank may take minutes to load. It is named, with no plan, once most wait for it."""
+    facts, graph = case.facts, case.graph
+    if facts.view.under_way or not case.unexplained:
+        return
+    waiters = (w for node in graph.nodes if node.in_view for w in node.waiters[:1])
+    control = next((waiter for waiter in waiters if waiter.state == "loading"), None)
+    hosts = facts.hosts(graph.unknown_ends()) if control else ()
+    if not control or not 0 < len(hosts) <= min(MIN_CROWD_HOSTS, len(facts.places) / 2):
+        return
+    case.want_ages.update((*hosts, facts.host(control.rank)))
+    text = f"rank {control.rank} finished loading {control.still_s:.1f} s ago"
+    links = [Link("twin", facts.host(control.rank), text, facts.cite(facts.host(control.rank)))]
+    for host in hosts if control.still_s >= MAX_STALL_LIMIT_S else ():
+        loading = (p for p in facts.positions_on(host) if _loads(case, p) and not p.pending)
+        if late := [position for position in loading if position.still_s >= MAX_STALL_LIMIT_S]:
+            claim = _hung(case, host, late, links)
+            case.claim(dataclasses.replace(claim, trouble="starting", may_resume=True))
 
 
 def _loads(case: Case, position: Position) -> bool:

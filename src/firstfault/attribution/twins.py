@@ -93,7 +93,7 @@ def group_is_alike(case: Case, position: Position, alike: Container[int]) -> boo
 
 def shared_pause_s(case: Case, position: Position) -> float:
     """The longest that any twin is known to have paused at the point where this rank is."""
-    facts, point = case.facts, (position.step, position.enqueued)
+    facts, point = case.facts, (position.step, position.enqueued, bool(position.pending))
     topology = facts.topology
     twins = topology.data_group(position.rank)
     controls = twins if len(twins) > 1 else topology.ranks_of(topology.replica(position.rank))
@@ -103,7 +103,7 @@ def shared_pause_s(case: Case, position: Position) -> float:
             for rank in controls
             if rank != position.rank and (theirs := facts.positions[rank])
             for pause in theirs.pauses
-            if (pause.step, pause.enqueued) == point
+            if (pause.step, pause.enqueued, pause.waiting) == point
         ),
         default=0.0,
     )

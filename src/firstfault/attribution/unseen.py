@@ -12,6 +12,7 @@ from firstfault.attribution.graph import Node
 from firstfault.attribution.network import ask_members_to_probe, is_up, paths_answer
 from firstfault.attribution.twins import trained_past
 from firstfault.attribution.verdict import Link
+from firstfault.evidence.positions import Position
 
 
 def unseen_root(case: Case) -> None:
@@ -40,8 +41,7 @@ def unseen_root(case: Case) -> None:
         return
     first, by = overdue[0], ", ".join(facts.silences[hosts[0]].by)
     asker, unheard = facts.host(first.rank), name_hosts(hosts)
-    # A lone waiter in an operation that is new to it may be the one that took a wrong turn.
-    if len(askers) == 1 and not any(w.familiar or w.state == "failed" for w in waiters):
+    if len(askers) == 1 and any(map(_may_be_astray, waiters)):
         hosts += askers
     text = f"rank {first.rank} on {asker} has waited {first.still_s:.1f} s in "
     text += f"{name_op(first.pending[0])}, which all have reached but ranks on {unheard}"
@@ -61,6 +61,12 @@ def unseen_root(case: Case) -> None:
             check="" if len(hosts) == 1 else "Start their agents, and read their logs.",
         )
     )
+
+
+def _may_be_astray(waiter: Position) -> bool:
+    """Whether its operation is not what it has done there before, or nothing has been done yet."""
+    has_a_past = waiter.pending[0].channel in waiter.done or not (waiter.step or waiter.done)
+    return has_a_past and not waiter.familiar and waiter.state != "failed"
 
 
 def _was_given_up(node: Node) -> bool:

@@ -17,6 +17,7 @@ Trouble = Literal[
     "absent",  # a host is silent or unplugged, and may come back
     "cut",  # so may the path between two hosts
     "stuck",  # a live rank does not move
+    "starting",  # a host is slow to start, but still inside its allowance for that
     "stalled",  # the job does not move, and no host stands out
     "raised",  # an error that may be the job's own
     "recurring",  # an error that has followed the job from one host to another

@@ -79,6 +79,8 @@ class Holds:
     ) -> str:
         """For a verdict that has not timed out: why its plan should wait, or "" if it need not."""
         away = all(map(is_away, verdict.findings))
+        if any(finding.trouble == "starting" for finding in verdict.findings):
+            return "it may yet finish loading, within the time that it is allowed for that"
         if isinstance(plan, Plan):
             drains_pool = (
                 away and len(verdict.hosts) > 1 and {*supply.spares} <= {*plan.moves.values()}

@@ -57,6 +57,6 @@ class Motion:
         """Whether the job has since done work that needed every rank of the view."""
         if has_steps:  # one step may have been all but decided then
             return len(self._steps) > 2 and self._steps[-2][1] > at_s + timing.settle_s
-        return (
-            self.moved_at_s > at_s + max(timing.step_s, timing.stall_limit_s / 2) + timing.settle_s
-        )
+        # Ranks can run on for a step and a pause, but this must be known before a verdict is due.
+        ran_on_s = max(timing.step_s + timing.settle_s, timing.stall_limit_s - 2 * timing.settle_s)
+        return self.moved_at_s > at_s + ran_on_s

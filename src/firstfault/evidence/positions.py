@@ -27,6 +27,7 @@ class Pause(Struct, frozen=True, array_like=True, gc=False):
     step: int
     enqueued: int
     lasted_s: float
+    waiting: bool = False  # in an operation, and not idle
 
 
 class Position(Struct, frozen=True, array_like=True, gc=False):

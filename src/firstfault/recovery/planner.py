@@ -230,7 +230,7 @@ class Planner:
 
     def _worth_another_try(self) -> set[str]:
         """Hosts that only hung, or are back. If the job needs them, a strike is enough."""
-        mild = ("stuck", "lost", "absent", "cut")
+        mild = ("stuck", "starting", "lost", "absent", "cut")
         named = {host for f in self._findings if f.trouble in mild for host in f.hosts}
         worse = {host for f in self._findings if f.trouble not in mild for host in f.hosts}
         worse.update(self._supply.unreachable, self._supply.away, self._state.aside)

@@ -133,15 +133,6 @@ def outage(draft: Draft) -> Lasting:
     return drawn._replace(fault=fault)
 
 
-def recurs(draft: Draft, fault: Tables) -> bool:
-    """Whether it repeats a process error. That points at the job, and is held for an operator."""
-    error = fault.get("cause") or fault.get("mode") == "raise"
-    same = ("kind", "cause", "mode")
-    return bool(error) and any(
-        all(other.get(key) == fault.get(key) for key in same) for other in draft.tables["fault"]
-    )
-
-
 def decoy(draft: Draft, host: str) -> Tables:
     """Alarms, or hides evidence, but never holds the job up."""
     rng, for_s = draft.rng, draft.seconds(0.1, 3 * draft.limit_s)

@@ -111,8 +111,6 @@ def _everything(rng: random.Random, seed: int) -> tuple[str, Draft]:
     lost = first.costs
     for _ in range(rng.randint(1, 5)):
         fault, hosts = _any_fault(draft, first)
-        if kinds.recurs(draft, fault):
-            continue
         when = _any_moment(draft, fault, rng.choice(names))
         if fault["kind"] == "stale_rejoin":
             when = {"on": rng.choice(("resync", "recovered")), "of": names[0]}
