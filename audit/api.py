@@ -83,8 +83,15 @@ class Api:
     def read_status(self, node: str) -> None:
         sent_s = time.time()
         if response := self.get(node, "/v1/status"):
-            slots, stale = response.json()["slot"], STALE in response.headers
-            self._history.note("status", node=node, sent_s=sent_s, slots=slots, stale=stale)
+            status = response.json()
+            self._history.note(
+                "status",
+                node=node,
+                sent_s=sent_s,
+                slots=status["slot"],
+                stale=STALE in response.headers,
+                condition=status["condition"],
+            )
 
     def read_ledger(self, node: str, since: int, final: bool = False) -> int | None:
         """Returns the slot after the last one read. Each distinct value is noted once."""

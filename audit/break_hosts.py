@@ -25,6 +25,8 @@ def episode(world: World, rng: random.Random) -> None:
     endings = []
     if not world.short and rng.random() < 0.15:
         _operator_restart(world, rng)
+    elif not world.short and rng.random() < 0.12:
+        _kill_twice(world, rng, hit)
     else:
         endings.append(_strike(world, rng, hit))
     if not world.short and rng.random() < 0.5:
@@ -32,7 +34,10 @@ def episode(world: World, rng: random.Random) -> None:
         endings.append(_strike(world, rng, hit))
     for ending in endings:
         ending()
-    world.wait(f"the job to be whole after faults on {hit}", lambda: _release_all(world))
+    world.wait(
+        f"the job to be whole, with no host aside, after faults on {hit}",
+        lambda: _release(world) and world.job_is_whole(),
+    )
     world.history.note("whole")
 
 
@@ -61,6 +66,27 @@ def _operator_restart(world: World, rng: random.Random) -> None:
         world.api.act("evict", hosts=[rng.choice(world.ranks.live()).host], reason="audit")
 
 
+def _kill_twice(world: World, rng: random.Random, hit: list[str]) -> None:
+    """Kills a rank, and then its successor as it starts, as an error that follows the job would."""
+    first = rng.choice(world.ranks.live())
+
+    def successors() -> list[Rank]:
+        _release(world)  # The kill may have been its host's last strike, with no spare left.
+        live = world.ranks.live()
+        return [r for r in live if r.rank == first.rank and r.generation > first.generation]
+
+    world.burst.set()
+    world.fault("rank killed", first)
+    first.send(signal.SIGKILL)
+    _await_plan(world, first)
+    world.wait(f"a successor of rank {first.rank}", successors)
+    for second in successors()[:1]:
+        world.fault("rank killed", second)
+        second.send(signal.SIGKILL)
+        _await_plan(world, second)
+        hit += [first.host, second.host]
+
+
 def _strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], None]:
     """Injects a fault, and returns what waits for its plan and then mends the host."""
     if not (candidates := [r for r in world.ranks.live() if r.host not in hit]):
@@ -71,7 +97,7 @@ def _strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], No
     world.burst.set()
     if how.startswith("host"):
         return _freeze(world, rank, how)
-    world.failure(how, rank.host, blameworthy=True)
+    world.fault(how, rank)
     if how == "gpu fatal":
         world.cluster.log(rank.host, [FATAL])
     if how != "fatal record from a monitor":
@@ -89,7 +115,7 @@ def _strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], No
 def _freeze(world: World, rank: Rank, how: str) -> Callable[[], None]:
     cluster, host = world.cluster, rank.host
     world.agent_locks[host].acquire()
-    world.failure(how, host, blameworthy=True)
+    world.fault(how, rank)
     cluster.send(host, signal.SIGSTOP)
     frozen = world.ranks.live(host)
     for each in frozen:
@@ -121,9 +147,13 @@ def _await_plan(world: World, rank: Rank) -> None:
     )
 
 
-def _release_all(world: World) -> bool:
-    """Returns repaired hosts to the pool, and says whether the job is whole."""
-    if (status := world.api.current("/v1/status")) and status["aside"]:
-        world.api.act("release", hosts=[row["host"] for row in status["aside"]])
+def _release(world: World) -> bool:
+    """Returns repaired hosts to the pool, and says whether none is aside.
+
+    An absent host must come back by itself, so it is left alone.
+    """
+    if not (status := world.api.current("/v1/status")):
         return False
-    return bool(status) and world.job_is_whole()
+    if hosts := [row["host"] for row in status["aside"] if row["standing"] != "absent"]:
+        world.api.act("release", hosts=hosts)
+    return not status["aside"]

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-FORMAT = 1
+FORMAT = 2
 Note = dict[str, Any]
 
 

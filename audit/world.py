@@ -8,7 +8,7 @@ from pathlib import Path
 from audit.api import Api
 from audit.cluster import Cluster
 from audit.history import History
-from audit.ranks import Ranks
+from audit.ranks import Rank, Ranks
 from audit.shapes import Shape
 
 PATIENCE_S = 180
@@ -37,10 +37,20 @@ class World:
     def enough(self) -> bool:
         return len(self._failures) >= self._goal or self.stuck.is_set()
 
-    def failure(self, what: str, target: str, blameworthy: bool = False) -> None:
+    def failure(
+        self,
+        what: str,
+        target: str,
+    ) -> None:
         """Call it before the injection, so that no effect is earlier than its note."""
         self._failures.append(what)
-        self.history.note("failure", what=what, target=target, blameworthy=blameworthy)
+        self.history.note("failure", what=what, target=target, blameworthy=False)
+
+    def fault(self, what: str, rank: Rank) -> None:
+        """The same for a failure that stops a rank, and so makes its host blameworthy."""
+        self._failures.append(what)
+        who = {"target": rank.host, "rank": rank.rank, "generation": rank.generation}
+        self.history.note("failure", what=what, blameworthy=True, **who)
 
     def wait(self, what: str, done: Callable[[], object]) -> None:
         deadline_s = time.time() + PATIENCE_S

@@ -3,7 +3,7 @@
 import collections
 from collections.abc import Callable, Iterator
 
-from audit.checks import blame, evidence, fencing, ledger, plans, progress
+from audit.checks import blame, evidence, fencing, harm, ledger, plans, progress, timing
 from audit.checks.record import Record
 from audit.history import Note
 
@@ -12,6 +12,7 @@ CHECKS: tuple[Callable[[Record], Iterator[str]], ...] = (
     evidence.delivery,
     blame.innocence,
     blame.once,
+    blame.recurrence,
     blame.replay,
     ledger.agreement,
     ledger.freshness,
@@ -25,6 +26,14 @@ CHECKS: tuple[Callable[[Record], Iterator[str]], ...] = (
     fencing.starts,
     fencing.fencing,
     fencing.state,
+    timing.deadline,
+    timing.patience,
+    timing.promptness,
+    harm.closings,
+    harm.aside,
+    harm.breaker,
+    harm.sit_outs,
+    progress.status,
     progress.completion,
     progress.traffic,
 )
@@ -44,6 +53,13 @@ def counts(notes: list[Note]) -> collections.Counter[str]:
     total.update(f"failures: {note['what']}" for note in record.of("failure"))
     total.update(f"plans: {e.plan['scope']}, {e.plan['trigger']}" for e in record.planned)
     total.update(f"verdicts: {entry.record['verdict']['outcome']}" for entry in record.rulings)
+    closings = [closing for entry in record.entries for closing in entry.closings]
+    total.update(f"closings: {closing['how']}" for closing in closings)
+    total.update(f"set aside: {a['standing']}" for c in closings for a in c["aside"].values())
+    total["incidents cleared"] = sum(len(closing["clears"]) for closing in closings)
+    total["hosts that returned"] = sum(len(e.record["hosts"]) for e in record.typed("Return"))
+    total["sit-outs"] = len(record.typed("SitOut"))
+    total.update(f"status: {note['condition']}" for note in record.of("status"))
     total["majority outages"] = len(record.of("outage"))
     total["zombie ranks"] = len(record.of("zombie"))
     return total

@@ -2,24 +2,18 @@
 
 import collections
 import json
-import math
 from collections.abc import Iterator
 
-from audit.checks.record import Record
-from audit.history import Note
+from audit.checks.record import Record, recurring_ranks
 
-
-def _open_faults(record: Record, at_s: float) -> list[Note]:
-    """The blameworthy faults injected before `at_s`, and since the job was last whole."""
-    whole_s = max((n["at_s"] for n in record.of("whole") if n["at_s"] < at_s), default=-math.inf)
-    return [n for n in record.of("failure") if n["blameworthy"] and whole_s < n["at_s"] < at_s]
+KILLED = "rank killed"
 
 
 def innocence(record: Record) -> Iterator[str]:
     """Victims, loud hosts, and hosts whose fault came only later are all innocent."""
     for number, entry in record.incidents.items():
         verdict = entry.record["verdict"]
-        broken = {fault["target"] for fault in _open_faults(record, entry.at_s)}
+        broken = {fault["target"] for fault in record.open_faults(entry.at_s)}
         if innocent := sorted(set(verdict["hosts"]) - broken):
             yield f"incident {number} names {innocent}, which had no fault: {verdict['summary']}"
         elif not broken:
@@ -33,12 +27,32 @@ def once(record: Record) -> Iterator[str]:
     answers = collections.defaultdict(set)
     for entry in record.planned:
         for ruling in filter(None, map(record.incidents.get, entry.plan["incidents"])):
-            for fault in _open_faults(record, ruling.at_s):
-                if fault["target"] in ruling.record["verdict"]["hosts"]:
-                    answers[fault["what"], fault["target"], fault["at_s"]].add(entry.plan["epoch"])
+            for fault in record.named_faults(ruling):
+                answers[fault["what"], fault["target"], fault["at_s"]].add(entry.plan["epoch"])
     for (what, host, _), epochs in answers.items():
         if len(epochs) > 1:
             yield f"one fault on {host} ({what}) caused the plans of epochs {sorted(epochs)}"
+
+
+def recurrence(record: Record) -> Iterator[str]:
+    """A rank that is killed again on another host, before it trains, blames and strikes neither."""
+    stepped = {(note["host"], note["generation"]) for note in record.of("step")}
+    cleared = {n for entry in record.entries for each in entry.closings for n in each["clears"]}
+    for number, ruling in record.incidents.items():
+        faults = record.open_faults(ruling.at_s)
+        for rank in recurring_ranks(ruling.record["verdict"]):
+            if len({fault["target"] for fault in faults if fault["rank"] == rank}) < 2:
+                yield f"incident {number} says that a failure followed rank {rank}, but none did"
+            for earlier, other in record.incidents.items():
+                named = record.named_faults(other) if earlier < number else []
+                if earlier not in cleared and any(f in faults and f["rank"] == rank for f in named):
+                    yield f"incident {earlier} was not cleared, though its error followed the job"
+        for fault in record.named_faults(ruling):
+            before = [f for f in faults if f["rank"] == fault["rank"] and f["at_s"] < fault["at_s"]]
+            moved = any(f["what"] == KILLED and f["target"] != fault["target"] for f in before)
+            trained = (fault["target"], fault["generation"]) in stepped
+            if fault["what"] == KILLED and moved and not trained:
+                yield f"incident {number} blames {fault['target']} for an error that came back"
 
 
 def replay(record: Record) -> Iterator[str]:

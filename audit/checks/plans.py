@@ -3,8 +3,8 @@
 import collections
 from collections.abc import Iterator
 
-from audit.checks.record import Entry, Record
-from audit.layout import replicas_at
+from audit.checks.record import Entry, Record, recurring_ranks
+from audit.layout import replica_of, replicas_at
 
 
 def _verdicts(record: Record, entry: Entry) -> list[dict]:
@@ -13,11 +13,16 @@ def _verdicts(record: Record, entry: Entry) -> list[dict]:
 
 
 def _dependents(record: Record, entry: Entry) -> set[int]:
-    """The replicas with a rank on a host that the plan's verdicts, or its eviction, name."""
+    """The replicas with a rank on a host that the plan's verdicts, or its eviction, name.
+
+    An error that follows the job has ranks for its roots. `recurrence` checks that it did follow.
+    """
     roots = {host for verdict in _verdicts(record, entry) for host in verdict["hosts"]}
     roots.update(entry.record.get("hosts", ()))
     held = [place for place, host in enumerate(entry.before) if host in roots]
-    return {replica for place in held for replica in replicas_at(record.job, place)}
+    ranks = [rank for verdict in _verdicts(record, entry) for rank in recurring_ranks(verdict)]
+    followed = {replica_of(record.job, rank) for rank in ranks}
+    return followed.union(*(replicas_at(record.job, place) for place in held))
 
 
 def _walk(record: Record) -> Iterator[tuple[Entry, set[int], set[int]]]:
@@ -73,7 +78,10 @@ def escalation(record: Record) -> Iterator[str]:
             "closure_is_whole_job": not others,
             "no_live_holder": not others - parked - healing,
             "below_min_replicas": len(others - parked - healing) < record.job["min_replicas"],
-            "no_root": any(v["outcome"] == "unattributed" for v in _verdicts(record, entry)),
+            "no_root": any(
+                verdict["outcome"] == "unattributed" and not recurring_ranks(verdict)
+                for verdict in _verdicts(record, entry)
+            ),
         }
         if not plan["reason"] or not true.get(plan["escalation"]):
             yield f"epoch {plan['epoch']} restarts everything without cause: {plan['escalation']}"

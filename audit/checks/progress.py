@@ -1,8 +1,15 @@
 """Everything completes once faults stop, and a run that did too little proves nothing."""
 
+import bisect
 from collections.abc import Iterator
 
 from audit.checks.record import Record
+
+# A rank is reported once it has been still for at most 2 s, and a heartbeat takes 0.5 s more.
+# This is twice their sum, which is over twenty of this job's steps.
+NOTICED_S = 5.0
+# The ranks' logs are read every 0.3 s or so, and a step is dated by that reading.
+READING_S = 1.0
 
 LEAST_FOR_EACH_FAILURE = {
     "failures": 1,
@@ -32,6 +39,19 @@ def volumes(record: Record) -> dict[str, int]:
         "verdicts replayed": len(record.of("replay")),
         "rank processes": len(record.of("rank_start")),
     }
+
+
+def status(record: Record) -> Iterator[str]:
+    """No coordinator says that the job trains while nothing steps, even in a stale answer."""
+    steps_s = sorted(note["at_s"] for note in record.of("step"))
+    for read in record.of("status"):
+        seen = bisect.bisect(steps_s, read["at_s"] + READING_S)
+        last_s = steps_s[seen - 1] if seen else 0.0
+        if read["condition"] in ("training", "degraded") and read["sent_s"] - last_s > NOTICED_S:
+            yield (
+                f"{read['node']} said {read['condition']} over {NOTICED_S:.0f} s "
+                f"after the last step, which was at {last_s:.3f}"
+            )
 
 
 def completion(record: Record) -> Iterator[str]:

@@ -1,6 +1,7 @@
 """A history, and the ledger that its reads add up to, with the job's state at each slot."""
 
 import itertools
+import math
 from dataclasses import dataclass
 from typing import Any
 
@@ -22,6 +23,20 @@ class Entry:
     def plan(self) -> dict[str, Any]:
         return self.record.get("plan") or {}
 
+    @property
+    def closings(self) -> list[dict[str, Any]]:
+        """`Dismiss` is the short way to close incidents as resumed."""
+        if self.record["type"] == "Dismiss":
+            blank = {"how": "resumed", "aside": {}, "struck": [], "clears": []}
+            return [{"incident": number, **blank} for number in self.record["incidents"]]
+        return [*self.record.get("closings", ()), *self.plan.get("closings", ())]
+
+
+def recurring_ranks(verdict: dict[str, Any]) -> list[int]:
+    """The ranks of an error that has followed the job. Its verdict names no host."""
+    findings = [each for each in verdict["findings"] if each["rule"] == "recurring_error"]
+    return [rank for finding in findings for rank in finding["ranks"]]
+
 
 class Record:
     def __init__(self, notes: list[Note]) -> None:
@@ -34,7 +49,7 @@ class Record:
         self.job: dict[str, Any] = {}
         self.entries = self._fold()
         self.planned = [entry for entry in self.entries if entry.plan]
-        self.rulings = [entry for entry in self.entries if entry.record["type"] == "Ruling"]
+        self.rulings = self.typed("Ruling")
         self.incidents = dict(enumerate(self.rulings, 1))
 
     def of(self, *kinds: str) -> list[Note]:
@@ -42,6 +57,19 @@ class Record:
 
     def succeeded(self, *kinds: str) -> list[Note]:
         return [note for note in self.of(*kinds) if note["status"] == 200]
+
+    def typed(self, name: str) -> list[Entry]:
+        return [entry for entry in self.entries if entry.record["type"] == name]
+
+    def open_faults(self, at_s: float) -> list[Note]:
+        """The blameworthy faults injected before `at_s`, and since the job was last whole."""
+        whole_s = max((n["at_s"] for n in self.of("whole") if n["at_s"] < at_s), default=-math.inf)
+        return [n for n in self.of("failure") if n["blameworthy"] and whole_s < n["at_s"] < at_s]
+
+    def named_faults(self, ruling: Entry) -> list[Note]:
+        """The latest open fault of each host that a verdict names."""
+        latest = {fault["target"]: fault for fault in self.open_faults(ruling.at_s)}
+        return [latest[host] for host in ruling.record["verdict"]["hosts"] if host in latest]
 
     def _fold(self) -> list[Entry]:
         entries, holders = [], []

@@ -1,0 +1,63 @@
+"""A verdict comes within a minute but never before the stall limit, and its plan when it is due."""
+
+from collections.abc import Iterator
+
+from audit.checks.record import Record
+from audit.history import Note
+from audit.layout import replica_of
+
+DEADLINE_S = 60.0
+MAX_STALL_LIMIT_S = 50.0
+# A host that is cut off and then paused within three heartbeats is timed from the cut.
+CUT_S = 1.5
+STALLS = ("rank hung", "host frozen, then a zombie", "host dead")
+
+
+def _answered_s(record: Record, fault: Note) -> float | None:
+    """When a verdict named the fault's host, or else a plan replaced the rank."""
+    replica = replica_of(record.job, fault["rank"])
+    for entry in record.entries:
+        named = fault["target"] in entry.record.get("verdict", {}).get("hosts", ())
+        replaced = entry.plan and entry.plan["epoch"] > fault["generation"]
+        if (named and entry.at_s > fault["at_s"]) or (
+            replaced and replica in entry.plan["replicas"] + entry.plan["parked"]
+        ):
+            return entry.at_s
+    return None
+
+
+def deadline(record: Record) -> Iterator[str]:
+    """The clock stops only while the audit itself keeps a majority of coordinators away."""
+    for fault in (note for note in record.of("failure") if note["blameworthy"]):
+        what, from_s = f"a fault on {fault['target']} ({fault['what']})", fault["at_s"]
+        if (to_s := _answered_s(record, fault)) is None:
+            yield f"{what} at {from_s:.3f} was never answered"
+            continue
+        spans = (min(n["at_s"], to_s) - max(n["from_s"], from_s) for n in record.of("outage"))
+        if (took_s := to_s - from_s - sum(span for span in spans if span > 0)) > DEADLINE_S:
+            yield f"{what} at {from_s:.3f} was answered only after {took_s:.1f} s"
+
+
+def patience(record: Record) -> Iterator[str]:
+    """Nobody is blamed for a stall under the limit, which runs from the last move.
+
+    After an earlier fault the last move may be old, so only an episode's first fault is timed.
+    """
+    for number, ruling in record.incidents.items():
+        timing, first = record.job["timing"], record.open_faults(ruling.at_s)[:1]
+        limit_s = min(timing["collective_timeout_s"], MAX_STALL_LIMIT_S)
+        for fault in (f for f in record.named_faults(ruling) if f in first and f["what"] in STALLS):
+            if (took_s := ruling.at_s - fault["at_s"]) < limit_s - timing["step_s"] - CUT_S:
+                yield f"incident {number} blames {fault['target']} for a stall of {took_s:.1f} s"
+
+
+def promptness(record: Record) -> Iterator[str]:
+    """A dead process or a fatal record gets its plan with its verdict, unless plans are paused."""
+    paused = False
+    for entry in record.entries:
+        paused = {"Pause": True, "Resume": False}.get(entry.record["type"], paused)
+        for finding in entry.record.get("verdict", {}).get("findings", ()):
+            holds_a_place = not set(finding["hosts"]).isdisjoint(entry.before)
+            due = finding["rule"] == "fatal_record" and holds_a_place and not paused
+            if due and not entry.plan and not entry.record["held"]:
+                yield f"slot {entry.slot} convicts {finding['hosts']}, with no plan and no reason"
