@@ -6,6 +6,8 @@ Two replicas of one rank. h0's GPU dies and spare0 takes its place; later an ope
 import json
 
 JOB = {"tp": 1, "pp": 1, "dp": 2, "layout": "replica_major", "ranks_per_host": 1}
+JOB |= {"timing": {"step_s": 1, "collective_timeout_s": 10}}
+JOB |= {"policy": {"sit_out": True, "max_strikes": 3}}
 FINDING = {"rule": "fatal_record", "hosts": ["h0"], "sound_hardware": False}
 
 
@@ -14,14 +16,21 @@ def _plan(epoch, scope, trigger, replicas, **rest):
     return blank | {"epoch": epoch, "scope": scope, "trigger": trigger, "replicas": replicas} | rest
 
 
+def closing(how="confirmed", standing="quarantined", **rest):
+    aside = {"h0": {"standing": standing}}
+    return {"incident": 1, "how": how, "aside": aside, "struck": [], "clears": []} | rest
+
+
 def _ledger():
     verdict = {"outcome": "attributed", "hosts": ["h0"], "summary": "h0", "findings": [FINDING]}
     partial = _plan(1, "partial", "failure", [0], moves={"0": "spare0"}, incidents=[1])
+    partial["closings"] = [closing()]
+    ruling = {"verdict": verdict, "bundle": "b", "plan": partial, "held": ""}
     full = _plan(2, "full", "operator", [0, 1], escalation="operator")
     return [
         (0, "", {"type": "Begin", "job": JOB | {"hosts": ["h0", "h1"], "min_replicas": 1}}),
         (1, "", {"type": "Healed", "replicas": [0, 1]}),
-        (11, "", {"type": "Ruling", "verdict": verdict, "bundle": "b", "plan": partial}),
+        (11, "", {"type": "Ruling", **ruling}),
         (12, "", {"type": "Healed", "replicas": [0]}),
         (30, "restart/r", {"type": "Replan", "plan": full}),
     ]
@@ -34,7 +43,7 @@ def history():
         notes.append({"kind": kind, "at_s": at_s, **fields})
 
     note("goal", 0, failures=1)
-    note("failure", 10, what="gpu fatal", target="h0", blameworthy=True)
+    note("failure", 10, what="gpu fatal", target="h0", rank=0, generation=0, blameworthy=True)
     note("whole", 13)
     note("outage", 25, from_s=20)
     note("storm", 10, host="h1", first=0, count=100)
@@ -55,7 +64,7 @@ def history():
     verdict = json.dumps(ruling["verdict"])
     note("replay", 50, number=1, output=verdict)
     for node in ("c0", "c1"):
-        note("status", 41, sent_s=40, node=node, slots=5, stale=False)
+        note("status", 41, sent_s=40, node=node, slots=5, stale=False, condition="training")
         note("ledger", 50, node=node, since=0, shas=[f"s{n}" for n in range(5)], final=True)
         note("incident", 50, node=node, number=1, verdict=verdict, bundle="b", plan=ruling["plan"])
         note("stored", 50, node=node, events=events, storm_missing=[])
@@ -70,7 +79,7 @@ def history():
         who = {"host": host, "rank": rank, "generation": generation}
         note("rank_start", 0, **who)
         for step, epoch in steps.items():
-            note("step", 0, step=step, epoch=epoch, batches=2 * step, **who)
+            note("step", 39, step=step, epoch=epoch, batches=2 * step, **who)
     for rank in (0, 1):
         note("digest", 45, rank=rank, stage=0, state=["1", "abc"])
     note("finished", 46)

@@ -28,7 +28,30 @@ class Doctor:
     def plan(self, slot, **fields):
         self.entry(slot)["record"]["plan"].update(fields)
 
+    def closes(self, *closings):
+        self.plan(2, closings=list(closings))
 
+    def finding(self, **fields):
+        self.entry(2)["record"]["verdict"]["findings"][0].update(fields)
+
+    def sit_out(self, replica):
+        """In the place of the first `Healed`, just after h0's fault."""
+        record = {"type": "SitOut", "replicas": [replica], "reason": "why"}
+        self.entry(1).update(record=record, wall_ns=10.5e9)
+
+    def kill_twice(self, finding, clears):
+        """Rank 0 is killed on h0 and then, as it starts, on spare0. The second gets `finding`."""
+        self.change("failure", what="rank killed")
+        self.add("failure", at_s=11.5, target="spare0", generation=1)
+        self.notes = [n for n in self.notes if n["kind"] != "step" or n["host"] != "spare0"]
+        verdict = {"outcome": "", "summary": "", "hosts": finding["hosts"], "findings": [finding]}
+        closings = [sound.closing(incident=2, aside={}, clears=clears)]
+        ruling = {"type": "Ruling", "verdict": verdict, "held": "why", "closings": closings}
+        self.entry(3).update(record=ruling)
+
+
+FOLLOWED = {"rule": "recurring_error", "hosts": [], "ranks": [0]}
+SPARE_BLAMED = sound.FINDING | {"hosts": ["spare0"]}
 OLD_RANK = {"host": "h0", "rank": 0, "generation": 0}
 SECOND_ANSWER = {"scope": "partial", "trigger": "failure", "incidents": [1]}
 LIES = {
@@ -45,6 +68,9 @@ LIES = {
         hosts=[]
     ),
     "once: epochs [1, 2]": lambda d: d.plan(4, **SECOND_ANSWER),
+    "recurrence: but none did": lambda d: d.finding(**FOLLOWED),
+    "recurrence: 1 was not cleared": lambda d: d.kill_twice(FOLLOWED, clears=[]),
+    "recurrence: blames spare0": lambda d: d.kill_twice(SPARE_BLAMED, clears=[]),
     "replay: other bytes": lambda d: d.change("replay", output=d.last("replay")["output"] + " "),
     "replay: not the ledger's": lambda d: d.change("incident", bundle="other"),
     "replay: could not be replayed": lambda d: d.drop("replay"),
@@ -76,6 +102,27 @@ LIES = {
     "fencing: step 4 in epoch 0": lambda d: d.add("step", step=4, batches=8, epoch=0, **OLD_RANK),
     "state: forked": lambda d: d.change("step", batches=1),
     "state: twins": lambda d: d.change("digest", state=["1", "other"]),
+    "deadline: only after 61.0 s": lambda d: d.change("failure", at_s=-50),
+    "deadline: never answered": lambda d: d.add("failure", at_s=40, target="h1", generation=2),
+    "patience: stall of 1.0 s": lambda d: d.change("failure", what="rank hung"),
+    "promptness: no plan": lambda d: d.entry(2)["record"].update(plan=None),
+    "closings: never closed": lambda d: d.closes(),
+    "closings: closed as ['confirmed', 'confirmed']": lambda d: d.closes(*[sound.closing()] * 2),
+    "closings: has a fatal record": lambda d: d.closes(sound.closing("replaced")),
+    "closings: without being": lambda d: d.closes(sound.closing("replaced", struck=["h0"])),
+    "closings: never moved": lambda d: (d.finding(rule="hang"), d.closes(sound.closing("resumed"))),
+    "aside: sound hosts": lambda d: d.closes(sound.closing(struck=["h1"])),
+    "aside: never returned": lambda d: d.closes(sound.closing(standing="absent")),
+    "aside: first silence": lambda d: d.finding(rule="silent_host"),
+    "aside: only 0 earlier strikes": lambda d: d.change("failure", what="rank killed"),
+    "breaker: held after only 0": lambda d: d.closes(sound.closing(standing="held")),
+    "breaker: quarantined after 4": lambda d: d.closes(*[sound.closing()] * 5),
+    "sit_outs: sits out [1]": lambda d: d.sit_out(1),
+    "sit_outs: turned off": lambda d: (
+        d.sit_out(0),
+        d.entry(0)["record"]["job"]["policy"].update(sit_out=False),
+    ),
+    "status: said training": lambda d: d.change("status", sent_s=45, at_s=45.1),
     "completion: waited": lambda d: d.notes.append({"kind": "stuck", "text": "waited"}),
     "completion: did not become whole": lambda d: d.drop("finished"),
     "completion: answered 500": lambda d: d.change("post", status=500),
@@ -96,6 +143,18 @@ def test_a_lie_is_caught_by_its_check(lie):
     check, words = lie.split(": ")
     found = checks.violations(doctor.notes)
     assert any(text.startswith(f"{check}: ") and words in text for text in found), found
+
+
+def test_a_replica_may_sit_out_once_its_host_is_broken():
+    doctor = Doctor()
+    doctor.sit_out(0)
+    assert not [text for text in checks.violations(doctor.notes) if text.startswith("sit_outs")]
+
+
+def test_an_error_that_follows_the_job_and_clears_the_first_host_is_sound():
+    doctor = Doctor()
+    doctor.kill_twice(FOLLOWED, clears=[1])
+    assert not [text for text in checks.violations(doctor.notes) if text.startswith("recurrence")]
 
 
 def test_every_check_has_a_lie():
