@@ -26,7 +26,7 @@ def episode(world: World, rng: random.Random) -> None:
     if not world.short and rng.random() < 0.15:
         _operator_restart(world, rng)
     elif not world.short and rng.random() < 0.12:
-        _kill_twice(world, rng, hit)
+        _kill_wherever_it_runs(world, rng, hit)
     else:
         endings.append(_strike(world, rng, hit))
     if not world.short and rng.random() < 0.5:
@@ -66,25 +66,29 @@ def _operator_restart(world: World, rng: random.Random) -> None:
         world.api.act("evict", hosts=[rng.choice(world.ranks.live()).host], reason="audit")
 
 
-def _kill_twice(world: World, rng: random.Random, hit: list[str]) -> None:
-    """Kills a rank, and then its successor as it starts, as an error that follows the job would."""
-    first = rng.choice(world.ranks.live())
+def _kill_wherever_it_runs(world: World, rng: random.Random, hit: list[str]) -> None:
+    """Kills a rank, and then two successors as they start, as an error of the job's would."""
+    rank = rng.choice(world.ranks.live())
+    world.burst.set()
+    for turn in range(3):
+        rank = _await_successor(world, rank) if turn else rank
+        hit.append(rank.host)
+        world.fault("rank killed", rank)
+        rank.send(signal.SIGKILL)
+        _await_plan(world, rank)
 
-    def successors() -> list[Rank]:
+
+def _await_successor(world: World, old: Rank) -> Rank:
+    found: list[Rank] = []
+
+    def look() -> list[Rank]:
         _release(world)  # The kill may have been its host's last strike, with no spare left.
         live = world.ranks.live()
-        return [r for r in live if r.rank == first.rank and r.generation > first.generation]
+        found.extend(r for r in live if r.rank == old.rank and r.generation > old.generation)
+        return found
 
-    world.burst.set()
-    world.fault("rank killed", first)
-    first.send(signal.SIGKILL)
-    _await_plan(world, first)
-    world.wait(f"a successor of rank {first.rank}", successors)
-    for second in successors()[:1]:
-        world.fault("rank killed", second)
-        second.send(signal.SIGKILL)
-        _await_plan(world, second)
-        hit += [first.host, second.host]
+    world.wait(f"a successor of rank {old.rank}", look)
+    return found[-1]
 
 
 def _strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], None]:

@@ -35,23 +35,23 @@ def once(record: Record) -> Iterator[str]:
 
 
 def recurrence(record: Record) -> Iterator[str]:
-    """A rank that is killed again on another host, before it trains, blames and strikes neither."""
+    """A rank that is killed as it starts, on one host and then another, is held against neither."""
     stepped = {(note["host"], note["generation"]) for note in record.of("step")}
     cleared = {n for entry in record.entries for each in entry.closings for n in each["clears"]}
     for number, ruling in record.incidents.items():
         faults = record.open_faults(ruling.at_s)
+        kills = [f for f in faults if f["what"] == KILLED]
+        early = [f for f in kills if (f["target"], f["generation"]) not in stepped]
         for rank in recurring_ranks(ruling.record["verdict"]):
             if len({fault["target"] for fault in faults if fault["rank"] == rank}) < 2:
                 yield f"incident {number} says that a failure followed rank {rank}, but none did"
-            for earlier, other in record.incidents.items():
-                named = record.named_faults(other) if earlier < number else []
-                if earlier not in cleared and any(f in faults and f["rank"] == rank for f in named):
+            for earlier in set(range(1, number)) - cleared:
+                named = record.named_faults(record.incidents[earlier])
+                if any(fault in early and fault["rank"] == rank for fault in named):
                     yield f"incident {earlier} was not cleared, though its error followed the job"
-        for fault in record.named_faults(ruling):
-            before = [f for f in faults if f["rank"] == fault["rank"] and f["at_s"] < fault["at_s"]]
-            moved = any(f["what"] == KILLED and f["target"] != fault["target"] for f in before)
-            trained = (fault["target"], fault["generation"]) in stepped
-            if fault["what"] == KILLED and moved and not trained:
+        for fault in (f for f in record.named_faults(ruling) if f in early):
+            before = early[: early.index(fault)]
+            if any(f["rank"] == fault["rank"] and f["target"] != fault["target"] for f in before):
                 yield f"incident {number} blames {fault['target']} for an error that came back"
 
 

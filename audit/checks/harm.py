@@ -61,12 +61,14 @@ def aside(record: Record) -> Iterator[str]:
 
 def breaker(record: Record) -> Iterator[str]:
     """A host is quarantined only while the breaker is closed, and held only once it has tripped."""
-    taken_s: list[float] = []
+    taken_s: dict[str, float] = {}
     for entry in record.entries:
+        for host in entry.record["hosts"] if entry.record["type"] == "Release" else ():
+            taken_s.pop(host, None)
         for host, why in (item for closing in entry.closings for item in closing["aside"].items()):
-            recent = sum(entry.at_s - at_s < BREAKER_S for at_s in taken_s)
+            recent = sum(entry.at_s - at_s < BREAKER_S for h, at_s in taken_s.items() if h != host)
             if why["standing"] in ("quarantined", "suspect"):
-                taken_s.append(entry.at_s)
+                taken_s[host] = entry.at_s
                 if recent >= BREAKER_HOSTS:
                     yield f"{host} is {why['standing']} after {recent} others within the hour"
             elif why["standing"] == "held" and recent < BREAKER_HOSTS:

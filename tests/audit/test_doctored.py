@@ -40,10 +40,10 @@ class Doctor:
         self.entry(1).update(record=record, wall_ns=10.5e9)
 
     def kill_twice(self, finding, clears):
-        """Rank 0 is killed on h0 and then, as it starts, on spare0. The second gets `finding`."""
+        """Rank 0 is killed as it starts, on h0 and then on spare0. The second gets `finding`."""
         self.change("failure", what="rank killed")
         self.add("failure", at_s=11.5, target="spare0", generation=1)
-        self.notes = [n for n in self.notes if n["kind"] != "step" or n["host"] != "spare0"]
+        self.notes = [n for n in self.notes if n["kind"] != "step" or n["rank"] != 0]
         verdict = {"outcome": "", "summary": "", "hosts": finding["hosts"], "findings": [finding]}
         closings = [sound.closing(incident=2, aside={}, clears=clears)]
         ruling = {"type": "Ruling", "verdict": verdict, "held": "why", "closings": closings}
@@ -52,6 +52,7 @@ class Doctor:
 
 FOLLOWED = {"rule": "recurring_error", "hosts": [], "ranks": [0]}
 SPARE_BLAMED = sound.FINDING | {"hosts": ["spare0"]}
+FIVE_ASIDE = {f"h{n}": {"standing": "quarantined"} for n in range(5)}
 OLD_RANK = {"host": "h0", "rank": 0, "generation": 0}
 SECOND_ANSWER = {"scope": "partial", "trigger": "failure", "incidents": [1]}
 LIES = {
@@ -116,7 +117,7 @@ LIES = {
     "aside: first silence": lambda d: d.finding(rule="silent_host"),
     "aside: only 0 earlier strikes": lambda d: d.change("failure", what="rank killed"),
     "breaker: held after only 0": lambda d: d.closes(sound.closing(standing="held")),
-    "breaker: quarantined after 4": lambda d: d.closes(*[sound.closing()] * 5),
+    "breaker: quarantined after 4": lambda d: d.closes(sound.closing(aside=FIVE_ASIDE)),
     "sit_outs: sits out [1]": lambda d: d.sit_out(1),
     "sit_outs: turned off": lambda d: (
         d.sit_out(0),
