@@ -10,6 +10,7 @@ from audit.checks.record import Record
 NOTICED_S = 5.0
 # The ranks' logs are read every 0.3 s or so, and a step is dated by that reading.
 READING_S = 1.0
+NEW_VIEWS = ("SitOut", "Admit", "Regroup")
 
 LEAST_FOR_EACH_FAILURE = {
     "failures": 1,
@@ -42,15 +43,21 @@ def volumes(record: Record) -> dict[str, int]:
 
 
 def status(record: Record) -> Iterator[str]:
-    """No coordinator says that the job trains while nothing steps, even in a stale answer."""
+    """No coordinator says that the job trains while nothing steps, even in a stale answer.
+
+    `degraded` promises only that ranks move, which they also do when they enter a new view.
+    """
     steps_s = sorted(note["at_s"] for note in record.of("step"))
-    for read in record.of("status"):
-        seen = bisect.bisect(steps_s, read["at_s"] + READING_S)
-        last_s = steps_s[seen - 1] if seen else 0.0
-        if read["condition"] in ("training", "degraded") and read["sent_s"] - last_s > NOTICED_S:
+    views_s = [e.at_s for e in record.entries if e.plan or e.record["type"] in NEW_VIEWS]
+    moves_s = {"training": steps_s, "degraded": sorted(steps_s + views_s)}
+    for read in (note for note in record.of("status") if note["condition"] in moves_s):
+        times_s = moves_s[read["condition"]]
+        seen = bisect.bisect(times_s, read["at_s"] + READING_S)
+        last_s = times_s[seen - 1] if seen else 0.0
+        if read["sent_s"] - last_s > NOTICED_S:
             yield (
                 f"{read['node']} said {read['condition']} over {NOTICED_S:.0f} s "
-                f"after the last step, which was at {last_s:.3f}"
+                f"after the last move, which was at {last_s:.3f}"
             )
 
 

@@ -124,6 +124,7 @@ LIES = {
         d.entry(0)["record"]["job"]["policy"].update(sit_out=False),
     ),
     "status: said training": lambda d: d.change("status", sent_s=45, at_s=45.1),
+    "status: said degraded": lambda d: d.change("status", sent_s=18, at_s=19, condition="degraded"),
     "completion: waited": lambda d: d.notes.append({"kind": "stuck", "text": "waited"}),
     "completion: did not become whole": lambda d: d.drop("finished"),
     "completion: answered 500": lambda d: d.change("post", status=500),
