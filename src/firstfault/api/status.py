@@ -69,7 +69,8 @@ def _condition(state: JobState, live: Live | None) -> Condition:
         return "ended" if state.begun else "waiting"
     if live and _unheard_s(state, live):
         return "unheard"
-    if live and live.blocked and not state.paused and not (live.moving and state.job.elastic):
+    blocked = live and live.blocked and state.held() and not state.paused
+    if live and blocked and not (live.moving and state.job.elastic):
         return "held"
     if state.view.stopping:
         return "stopping"

@@ -147,9 +147,13 @@ def _judge_path(
     long_enough = facts.past_limit(probe.for_s) or (steady and _waited_out(case, ends, own))
     heard_of = all(_responds(case, host) for host in ends) or facts.heard <= 2
     if not long_enough or not (cut_off or heard_of):
-        because = "no probe reaches it" if cut_off else f"no probe passes to {ends[1]}"
+        because = (
+            "no probe reaches it" if cut_off else f"no probe passes between {name_hosts(ends)}"
+        )
         known = bool(cut_off or (heard_of and steady))
-        case.leads.append(Lead(tuple(cut_off) or ends, because, known))
+        # A path that only a healing host needs holds up nobody at its other end.
+        held_up = ends if sinks else tuple(filter(facts.is_healing, ends))
+        case.leads.append(Lead(tuple(cut_off) or held_up, because, known))
         return
     for host, failed in cut_off.items():
         case.claim(_unreachable(case, host, failed))

@@ -38,7 +38,8 @@ def compare_with_twins(
     twins = _training_twins(case, rank)
     left_behind = position is not None and position.view < facts.view.regroup
     seen = any(facts.positions[twin] or not _is_out_of_sight(case, twin) for twin in twins)
-    by_peers = not seen or not (facts.view.trains(replica) or left_behind)
+    by_peers = not twins or (not seen and topology.shards > 1)
+    by_peers |= not (facts.view.trains(replica) or left_behind)
     if by_peers:  # it has no twin in sight, or none that runs the same code at the moment
         twins = [peer for peer in topology.ranks_of(replica) if peer != rank]
     host_here = facts.host(rank)

@@ -10,7 +10,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from firstfault.attribution.bundle import Bundle, Silence
+from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import examine
 from firstfault.decider import returns
@@ -21,6 +21,7 @@ from firstfault.decider.live import Live, Suspect
 from firstfault.decider.orders import Dispatcher
 from firstfault.decider.requests import Refused, resolve
 from firstfault.decider.roster import Roster
+from firstfault.decider.service import Service
 from firstfault.decider.stall_clock import StallClock
 from firstfault.decider.stopwatch import Stopwatch
 from firstfault.decider.upkeep import Upkeep
@@ -68,6 +69,7 @@ class Decider:
         self._think_at_s = now.mono_s
         self._rested_at_s = self._least_rest_s = self._gathered_at_s = now.mono_s
         self._stall = StallClock()
+        self._service = Service(self.state, self._roster)
         self._told_peers_at_s = -inf
         self._requests: dict[str, tuple[Request, str]] = {}
         self._refusals: dict[str, Refused] = {}
@@ -76,6 +78,7 @@ class Decider:
         state, now_s = self.state, now.mono_s
         if beat.ledger not in (0, state.ledger):  # its generations and steps are another job's
             beat = replace(beat, duties=(), checkpoint=None)
+        self._service.forget(host)
         previous = self._roster.hear(host, beat, state.view.lineage, now_s)
         # Heartbeats that queued while this coordinator was paused tell of moves long past.
         if now_s - self._roster.listening_since_s >= self._roster.fresh_s / 2:
@@ -210,7 +213,7 @@ class Decider:
             unheard_s=roster.overdue_s(now.mono_s),
             moving=roster.is_moving(now.mono_s),
             quiet_s=roster.motion.quiet_s(roster.timing, now.mono_s),
-            blocked=self._incidents.blocked if self.state.running else None,
+            blocked=self._incidents.blocked if self.state.held() else None,
             checkpoint_trouble=next((troubles[h] for h in troubles if h in self.state.places), ""),
             ready_spares=tuple(roster.supply(self.state, now).spares),
             phases=dict(roster.phases),
@@ -304,7 +307,7 @@ class Decider:
             job=state.job,
             views=tuple(state.views),
             events=tuple(events),
-            silences=tuple(self._with_service(s, now_s) for s in roster.silences(unheard_s, now_s)),
+            silences=self._service.mark(roster.silences(unheard_s, now_s), now_s),
             stalled_s=min(stalled_s, now_s - roster.listening_since_s),
             loudest=(loudest, errors) if errors else None,
             pinned=tuple(dict.fromkeys(state.sitting.values())),
@@ -313,13 +316,6 @@ class Decider:
             refines=next((a.incident for a in suspects if a and a.standing == "suspect"), None),
         )
         return examine(bundle)
-
-    def _with_service(self, silence: Silence, now_s: float) -> Silence:
-        state, job = self.state, self.state.job
-        replicas = state.replicas_on([silence.host])
-        needed = any(state.view.trains(r) and r not in state.unproven for r in replicas)
-        went_on = self._roster.motion.went_on_after(now_s - silence.for_s, job.timing, job.elastic)
-        return replace(silence, served=needed and went_on)
 
     def _next_entry(self, case: Case | None, now: Now) -> Entry | None:
         now_s = now.mono_s
