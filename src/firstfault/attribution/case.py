@@ -86,10 +86,8 @@ class Case:
     def _out_of_sight(self) -> list[Node]:
         """Operations that all may have reached, as the rest are on a host whose agent is down."""
         facts = self.facts
-        refusing = (
-            h for h, by in facts.probes.items() if any(p.result == "refused" for p in by.values())
-        )
-        unseen = {r for host in refusing for r in facts.ranks_on(host) if not facts.positions[r]}
+        down = filter(facts.agent_is_down, facts.silences)
+        unseen = {rank for host in down for rank in facts.ranks_on(host)}
         nodes = self.graph.nodes if unseen else []
         return [n for n in nodes if n.in_view and n.blockers and unseen.issuperset(n.blockers)]
 

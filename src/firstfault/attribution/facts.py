@@ -123,9 +123,11 @@ class Facts:
             if snapshot is None or place is None:
                 continue
             reported: Iterable[Position] = snapshot.positions
-            if snapshot.view < regroup:
-                # A host that is cut off hears of a view only from its ranks, so not if they hang.
-                reported = filter(self._is_idle, reported if host in self.silences else ())
+            if host in self.silences:
+                # Its ranks hear of a view only from their peers, so not if they were dropped.
+                reported = (p for p in reported if p.view >= regroup or self._is_idle(p))
+            elif snapshot.view < regroup:
+                reported = ()
             # A rank gets a moment to follow a new view before it counts as left behind.
             oldest_view = regroup if snapshot.view_age_s < self._settle_s / 2 else 0
             first = place * per_host
@@ -184,6 +186,13 @@ class Facts:
         """Whether any of its ranks is. It may also serve a replica that trains."""
         place = self.places.get(host)
         return place is not None and not self.replicas_at(place).isdisjoint(self.view.healing)
+
+    def agent_is_down(self, host: str) -> bool:
+        """Whether it is dead or stalled, on a host that is up. A cut-off one still answers."""
+        results = {probe.result for probe in self.probes.get(host, {}).values()}
+        if host not in self.silences or "answered" in results:
+            return False
+        return "refused" in results or self.silences[host].served
 
     def is_running(self, host: str) -> bool:
         place = self.places.get(host)

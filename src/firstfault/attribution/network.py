@@ -23,7 +23,7 @@ def silent_host(case: Case) -> None:
     due: dict[str, dict[str, Probe]] = {}
     nearly_due = False
     for host, silence in facts.silences.items():
-        if host in case.blamed or not facts.is_running(host) or is_up(case, host):
+        if host in case.blamed or not facts.is_running(host) or _is_up(case, host):
             continue
         failed = _failed_probes(case, host)
         # Two of three clocks must agree. Probes start late, and can miss a short return. A
@@ -108,7 +108,7 @@ def recovering_paths(case: Case) -> None:
         case.leads.append(Lead((), f"the path to {hosts} is back, and traffic has yet to resume"))
 
 
-def is_up(case: Case, host: str) -> bool:
+def _is_up(case: Case, host: str) -> bool:
     """Whether a host that the coordinators do not hear is known to run all the same."""
     return _responds(case, host) or case.facts.silences[host].served
 

@@ -37,7 +37,7 @@ def compare_with_twins(
     replica = topology.replica(rank)
     twins = _training_twins(case, rank)
     left_behind = position is not None and position.view < facts.view.regroup
-    seen = any(facts.positions[twin] or not _is_out_of_sight(case, twin) for twin in twins)
+    seen = any(facts.positions[twin] or not facts.agent_is_down(facts.host(twin)) for twin in twins)
     by_peers = not twins or (not seen and topology.shards > 1)
     by_peers |= not (facts.view.trains(replica) or left_behind)
     if by_peers:  # it has no twin in sight, or none that runs the same code at the moment
@@ -112,6 +112,10 @@ def shared_pause_s(case: Case, position: Position) -> float:
 
 def has_stopped(case: Case, position: Position) -> bool:
     """Whether it has been still for well over what its own history and its twins needed."""
+    twins = _training_twins(case, position.rank)
+    if twins and not any(case.facts.positions[twin] for twin in twins):
+        _ask(case, twins)
+        return False  # nothing shows that they did not need as long
     # A late step of its own shows how uneven its work is. A much longer stillness was a pause.
     late_s = (p.lasted_s for p in position.pauses if p.lasted_s < STOPPED_FACTOR * position.usual_s)
     needed_s = max(position.usual_s, shared_pause_s(case, position), *late_s)
@@ -143,13 +147,6 @@ def _training_twins(case: Case, rank: int) -> list[int]:
     view, topology = case.facts.view, case.facts.topology
     same_shard = (twin for twin in topology.data_group(rank) if twin != rank)
     return [twin for twin in same_shard if view.trains(topology.replica(twin))]
-
-
-def _is_out_of_sight(case: Case, rank: int) -> bool:
-    """Whether its agent is down, on a host that is up."""
-    host = case.facts.host(rank)
-    refuses = any(probe.result == "refused" for probe in case.facts.probes.get(host, {}).values())
-    return host in case.facts.silences and (refuses or case.facts.silences[host].served)
 
 
 def _has_crashed(case: Case, host: str) -> bool:

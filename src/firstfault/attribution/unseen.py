@@ -9,7 +9,7 @@ from firstfault.attribution import bundle as bundles
 from firstfault.attribution.case import Case, Claim, Lead, name_hosts, name_op
 from firstfault.attribution.collectives import MAX_AMBIGUOUS_HOSTS, stuck_claim
 from firstfault.attribution.graph import Node
-from firstfault.attribution.network import ask_members_to_probe, is_up, paths_answer
+from firstfault.attribution.network import ask_members_to_probe, paths_answer
 from firstfault.attribution.twins import trained_past
 from firstfault.attribution.verdict import Link
 from firstfault.evidence.positions import Position
@@ -22,8 +22,7 @@ def unseen_root(case: Case) -> None:
         return
     ends = graph.unknown_ends()
     hosts = facts.hosts(ends)
-    unseen = all(host in facts.silences and is_up(case, host) for host in hosts)
-    if not unseen or not 0 < len(hosts) <= MAX_AMBIGUOUS_HOSTS:
+    if not 0 < len(hosts) <= MAX_AMBIGUOUS_HOSTS or not all(map(facts.agent_is_down, hosts)):
         return
     nearest = [n for n in graph.nodes if n.in_view and n.blockers and ends.issuperset(n.blockers)]
     if any(waiter.state == "loading" for node in nearest for waiter in node.unordered):
@@ -34,7 +33,8 @@ def unseen_root(case: Case) -> None:
     elsewhere = [node for node in nearest if node.finished] + graph.sinks + graph.cycles()
     waiters = [waiter for node in nearest for waiter in node.waiters]
     askers = facts.hosts(waiter.rank for waiter in waiters)
-    overdue = [waiter for waiter in waiters if facts.overdue(waiter) or waiter.state == "failed"]
+    # A lost connection needs no more waiting, unless that may yet tell several hosts apart.
+    overdue = [w for w in waiters if facts.overdue(w) or (w.state == "failed" and len(hosts) == 1)]
     sound = all(paths_answer(case, asker) for asker in askers)
     if not overdue or not sound or not all(map(_was_given_up, elsewhere)):
         case.leads.append(Lead(hosts, "all waiting ends there, and its agent is not heard"))
