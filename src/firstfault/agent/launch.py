@@ -70,7 +70,9 @@ class Subprocesses:
         self._watch(seat, spawn(seat, self._command, environment), on_exit)
 
     def adopt(self, seat: Seat, on_exit: OnExit) -> bool:
-        if spawned := find(seat):
+        # An agent that died as it started the rank had yet to write the process down.
+        if spawned := find(seat) or search(seat):
+            write_down(seat, spawned)
             self._watch(seat, spawned, on_exit)
         return spawned is not None
 

@@ -153,12 +153,11 @@ def _attention(
 
 def _job_attention(state: JobState, live: Live | None) -> Iterator[str]:
     held = state.held()
-    if live is None:
-        stuck = [each for each in held if any(map(has_record, each.verdict.findings))]
-        yield from (f"Incident {each.number} has no plan: {each.held}." for each in stuck)
-    elif live.blocked and held:
+    if live and live.blocked and held:
         yield f"Incident {held[-1].number} has no plan: {live.blocked}."
-    elif not live.moving and any(not each.verdict.hosts for each in held):
+    elif stuck := [each for each in held if any(map(has_record, each.verdict.findings))]:
+        yield from (f"Incident {each.number} has no plan: {each.held}." for each in stuck)
+    elif live and not live.moving and any(not each.verdict.hosts for each in held):
         yield (
             "No rank moves, and no host stands out. Unless the job is saving or evaluating, "
             "check what its hosts share, such as storage."

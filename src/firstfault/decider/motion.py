@@ -7,6 +7,7 @@ An unchanged script cannot get over the loss of a rank, so after that nothing co
 
 from collections import deque
 from math import inf
+from statistics import median_low
 
 from firstfault.job.spec import Job, Timing
 from firstfault.job.view import View
@@ -29,12 +30,15 @@ class Motion:
             self._is_over |= duty.phase == "down" and not job.elastic
             if self._is_over:
                 return
+            stepped = not self._steps or duty.step > self._steps[-1][0]
+            if duty.view > view.number and not stepped:
+                continue  # it may only have entered a view that this coordinator has yet to learn
             if duty.phase == "training" or (duty.phase == "loading" and not view.under_way):
                 if duty.moving:
                     self.moving_at_s = now_s
                 if now_s - duty.least_still_s > self.moved_at_s:
                     self.moved_at_s = now_s - duty.least_still_s
-                if not self._steps or duty.step > self._steps[-1][0]:
+                if stepped:
                     self._steps.append((duty.step, now_s))
 
     def begin_lineage(self) -> None:
@@ -45,8 +49,8 @@ class Motion:
     def step_s(self, timing: Timing) -> float:
         """How long a step has lately taken. The configured figure is only a guess."""
         pairs = zip(self._steps, list(self._steps)[1:], strict=False)
-        times_s = sorted((end_s - at_s) / (last - step) for (step, at_s), (last, end_s) in pairs)
-        return times_s[len(times_s) // 2] if times_s else timing.step_s
+        times_s = [(end_s - at_s) / (last - step) for (step, at_s), (last, end_s) in pairs]
+        return median_low(times_s) if times_s else timing.step_s
 
     def quiet_s(self, timing: Timing, now_s: float) -> float:
         """Since any rank really moved, once that is well over a step; otherwise 0."""
