@@ -150,6 +150,27 @@ def test_ranks_get_each_view_and_are_replaced_by_their_next_generation(tmp_path)
     uvloop.run(scenario())
 
 
+def test_a_successor_finds_a_rank_that_its_predecessor_had_yet_to_write_down(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            agent, pids = await cluster.train()
+            agent.close()
+            written = list(agent._paths.run.glob("*.pid"))
+            assert len(written) == 2
+            for path in written:
+                path.unlink()
+
+            await cluster.start("h0")
+            cluster.tell("h0", orders(2, View(number=1)))
+            await until(lambda: len(cluster.found("has view 1")) == 2)
+            assert cluster.faults() == []
+            os.kill(pids[1], signal.SIGKILL)
+            await until(cluster.faults)
+            assert [event.fault.ranks for event in cluster.faults()] == [(1,)]
+
+    uvloop.run(scenario())
+
+
 def test_a_successor_adopts_the_ranks_and_misses_nothing(tmp_path):
     async def scenario():
         async with cluster_in(tmp_path) as cluster:
