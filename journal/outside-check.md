@@ -74,3 +74,49 @@ In the other four, the host of the last replicas with state failed while the res
 
 The start-up case was then tried once on its own, with the same real processes: a host frozen as its rank
 appeared was named in 11.4 s at a 10 s time-out, and the job was whole at 14.0 s.
+
+## Checking that it does no harm
+
+The manuals gained promises about closings, absent hosts, the breaker, sitting out and `status`, and
+the audit gained nine checks. It also stopped releasing absent hosts, so that it sees them return, and
+it now kills one rank three times running, so that an error follows the job. The first run below used
+the old checks, and found nothing. Every run is listed. Those marked *all* had sitting out on in
+every cluster, and those marked *two* ran two of the three clusters on six cores.
+
+| Commit | Seed | Failures | Found |
+|---|---|---|---|
+| `c5c7dcf` | 7441 | 121 | Nothing |
+| `c5c7dcf` | 7442, all | 333 | The lone waiter. Two gaps in the manuals |
+| `22996df` | 7443 | 507 | The donor. `degraded` with no step |
+| `f552490` | 7444, all | 506 | The lost rank |
+| `a6611f8` | 7445 | 508 | `training` from a coordinator that was behind |
+| `aadebc0` | 7446, all | 501 | Nothing |
+| `aadebc0` | 7447, all, two | 342 | `training` from late heartbeats |
+| `aadebc0` | 7448, two | 344 | The stopped healer, named after 123 s |
+| `ea07333` | 1266025978 | 506 | The stopped healer, unnamed after 180 s. `training` from late heartbeats, and after an admission |
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| The lone waiter: a sound host was set aside with a frozen one, and the whole job restarted | A lone waiter is suspected if its operation is new to it, and every operation is new to a rank that has just been admitted | Fixed in `aadebc0` |
+| The donor: a replica that was stepping sat out for 0.1 s | A probe failed between it and a frozen healer, and both ends of that path were dropped | Fixed in `aadebc0` |
+| The lost rank: a sound host was struck, and a live rank was never ended | Its agent was killed after it spawned the rank and before it wrote the process down | Fixed in `ea07333` |
+| `training` from a coordinator that was behind | Ranks entered a view that it had not learned, and that counted as a move | Fixed in `ea07333` |
+| The stopped healer | A rank that has published nothing is not checked for being stopped, and each agent that adopts it renews its 60 s to load | Open |
+| `training` from late heartbeats | A host's cut healed, and its queued heartbeats told of old moves | Open |
+| `training` after an admission | Entering the view counted as a move, though a hung rank kept it from stepping | Open |
+
+Most of these came once in several runs, so one clean run of 500 failures does not show that none is left.
+No violation came from a starved machine: each was traced to a cause in the product.
+
+Three of the new checks were changed after they first fired.
+
+- `recurrence` expected the second kill of a rank to clear both hosts. The product wants both kills to come
+  while training, or both while healing. That is sensible, so the manual now says it, and the audit kills a
+  third time.
+- `breaker` counted released hosts. The product does not, and the manual now says so.
+- `status` wanted a step for `degraded`. The manual promises only a move, and entering a view is one, so a job
+  that did not step for 22 s could say `degraded` for 2 s of it. That now passes. `training` still needs a step.
+
+Three old checks changed with the manuals. `scope` and `escalation` take the ranks of a `recurring_error`
+as its roots, and it does not excuse a `no_root` restart. `once` pairs a verdict with its host's latest fault,
+since one host can now be hit twice in an episode.
