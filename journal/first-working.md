@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `efce510`, tagged `first-working`, is the first on which the full-size job ran end to end.
+Commit `efce510` is the first on which the full-size job ran end to end.
 (The tree that ran also had six uncommitted files, in the agent, virtual time and the docs.)
 
 `firstfault sim run scenarios/tessellate.toml`, one run: 24,576 ranks packed into 24 processes and

@@ -252,3 +252,12 @@ def test_a_last_ping_also_goes_just_before_a_wait_reaches_the_limit():
     driver.effects.clear()
     driver.wait(0.05)
     assert driver.of(Datagram) == [Datagram("h1", Ping(relay=False))]
+
+
+def test_a_successor_does_not_renew_the_allowance_of_a_rank_that_has_published_nothing():
+    first = Driver()
+    first.do("on_message", "c0", orders())
+    second = Driver(at_s=first.now_s + 30, memory=first.memory, alive={(0, 0), (1, 0)})
+    second.do("on_message", "c0", orders())
+    second.wait(1.0)
+    assert [position.still_s for position in second.snapshots()[0].positions] == [30.0, 30.0]

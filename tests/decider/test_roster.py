@@ -41,3 +41,10 @@ def test_a_host_that_was_only_cut_off_is_timed_from_its_last_answer():
     assert silences(roster, 10.0) == {"h1": 0.0}
     roster.hear_of(Probe("h1", "silent", 1.0), 10.0)
     assert silences(roster, 10.0) == {"h1": 1.0}
+
+
+def test_the_first_heartbeats_after_a_cut_may_be_old():
+    roster = roster_that_lost_h1()
+    roster.hear("h1", BEAT, 0, 10.0)
+    assert (roster.may_be_backlog("h1", 10.1), roster.may_be_backlog("h0", 10.1)) == (True, False)
+    assert not roster.may_be_backlog("h1", 11.0)

@@ -86,6 +86,7 @@ class Started(Struct, frozen=True, array_like=True):
     generation: int
     ended: RankState | None = None  # how, once its exit has been judged
     stopping: bool = False
+    moved_at_s: float | None = None  # by then, so that a successor does not time it afresh
 
 
 class Memory(Struct, frozen=True, kw_only=True):

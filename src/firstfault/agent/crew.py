@@ -47,7 +47,8 @@ class Crew:
         if memory.job is None:
             return []
         for started in memory.started:
-            process = self._add(started.rank, started.generation, memory.job, memory.view, now_s)
+            at_s = now_s if started.moved_at_s is None else min(started.moved_at_s, now_s)
+            process = self._add(started.rank, started.generation, memory.job, memory.view, at_s)
             process.progress = self.peek(process)
             process.ended, process.stopping = started.ended, started.stopping
             if not started.ended and (started.rank, started.generation) not in alive:
@@ -101,7 +102,9 @@ class Crew:
 
     def started(self) -> tuple[Started, ...]:
         held = self.processes.values()
-        return tuple(Started(p.rank, p.generation, p.ended, p.stopping) for p in held)
+        return tuple(
+            Started(p.rank, p.generation, p.ended, p.stopping, p.progress.moved_at_s) for p in held
+        )
 
     def duties(self, now_s: float) -> tuple[Duty, ...]:
         parts: dict[tuple[int, int], list[Process]] = {}

@@ -58,7 +58,7 @@ def _gauges(reports: Reports) -> Iterator[Metric]:
         yield GaugeMetricFamily(f"firstfault_{name}", about, float(value))
     replicas = {
         "training": status.training,
-        "healing": len(status.healing),
+        "healing": status.replicas - status.training - len(status.parked) if state.running else 0,
         "parked": len(status.parked),
     }
     yield _family("replicas", "Replicas, by state.", "state", replicas, replicas)

@@ -23,7 +23,7 @@ def status(
     state = history.state
     job, view = state.job, state.view
     condition = _condition(state, live)
-    training = len(view.members(job)) if state.running else 0
+    training = len(state.holders_of_state()) if state.running else 0
     return Status(
         coordinator=quorum.name if quorum else "",
         job=job.name if state.begun else "",
@@ -81,7 +81,12 @@ def _condition(state: JobState, live: Live | None) -> Condition:
         return "starting"
     if live and live.quiet_s:
         return "quiet"
-    return "degraded" if state.view.healing or state.view.parked else "training"
+    return "degraded" if state.view.healing or state.view.parked or _joining(state) else "training"
+
+
+def _joining(state: JobState) -> list[int]:
+    """Replicas that were admitted, and have yet to take a step with the others."""
+    return sorted(set(state.view.members(state.job)) - state.holders_of_state())
 
 
 def _unheard_s(state: JobState, live: Live) -> float:
@@ -122,6 +127,7 @@ def _headline(state: JobState, live: Live | None, condition: Condition, training
             absent = {
                 "sitting out": [r for r in view.healing if r in state.sitting],
                 "healing": [r for r in view.healing if r not in state.sitting],
+                "joining": _joining(state),
                 "parked": [r for r in view.parked if r not in state.stopped],
                 "stopped": sorted(state.stopped),
             }

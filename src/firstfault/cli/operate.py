@@ -89,7 +89,8 @@ def _follow(client: Client, done: Done, wait_s: float, finished: Callable[[Statu
 
 
 def _trains(found: Status) -> bool:
-    return found.condition in ("training", "degraded") and not found.healing
+    whole = found.training + len(found.parked) == found.replicas
+    return found.condition in ("training", "degraded") and whole
 
 
 def _from_checkpoint(found: Status) -> str:

@@ -80,8 +80,7 @@ class Decider:
             beat = replace(beat, duties=(), checkpoint=None)
         self._service.forget(host)
         previous = self._roster.hear(host, beat, state.view.lineage, now_s)
-        # Heartbeats that queued while this coordinator was paused tell of moves long past.
-        if now_s - self._roster.listening_since_s >= self._roster.fresh_s / 2:
+        if not self._roster.may_be_backlog(host, now_s):
             self._roster.motion.hear(beat, state.job, state.view, now_s)
         if previous is None or beat.reported != previous.reported or beat.reported == 0:
             self._docket.check_watermark(host, now_s)

@@ -37,6 +37,7 @@ class Roster:
         self._name, self._majority = name, coordinators // 2 + 1
         self._heard_at_s: dict[str, float] = {}  # longest silent first
         self._heard_any_at_s = now_s
+        self._back_at_s: dict[str, float] = {}  # when each host's latest silence ended
         self._alive_until_s: dict[str, float] = {}  # by probes, since its last heartbeat
         self._peers: dict[str, tuple[float, dict[str, float]]] = {}
 
@@ -59,7 +60,8 @@ class Roster:
             for other in heard_at_s:
                 heard_at_s[other] = min(now_s, heard_at_s[other] + deaf_s)
         self._heard_any_at_s = now_s
-        heard_at_s.pop(host, None)
+        if now_s - heard_at_s.pop(host, now_s) > self.patience_s:
+            self._back_at_s[host] = now_s
         heard_at_s[host] = now_s
         self._alive_until_s.pop(host, None)
         if (
@@ -109,6 +111,11 @@ class Roster:
                 self._alive_until_s[probe.host] = inf
         elif self._alive_until_s.get(probe.host) == inf:
             self._alive_until_s[probe.host] = now_s - probe.for_s
+
+    def may_be_backlog(self, host: str, now_s: float) -> bool:
+        """Whether a heartbeat may have been queued, in a cut or while this process was paused."""
+        back_at_s = max(self.listening_since_s, self._back_at_s.get(host, -inf))
+        return now_s - back_at_s < self.fresh_s / 2
 
     def answers(self, host: str, now_s: float) -> bool:
         """Whether it has just been reached on the training network."""
