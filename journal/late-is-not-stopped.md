@@ -56,6 +56,9 @@ the constant, one job of the third column never took a first step: each drop mad
 - **We kept the old guess at shared stalls**, which timed a hang by its neighbour's wait. Once a new
   view restarted that wait, a verdict took 72 s. Pauses made the guess needless, and no old regression
   missed it.
+- **Pauses were forgotten after two minutes.** A replica that rejoined during a shared 200 s loader
+  pause began its own pause later, when its twins had forgotten theirs, and two sound spares were
+  swapped as hung. A pause is now kept for as long as its step lasts.
 - **The rules became twice as slow**: 35 to 75 ms at 24,576 ranks, from working out three limits for
   every rank. Most ranks are far past all of them, so one comparison first brought it back to 39 ms.
 

@@ -44,7 +44,7 @@ def test_a_rare_pause_is_remembered_with_its_point_and_does_not_become_usual():
     for computes_s in (1.0, 1.0, 1.0, 40.0, 1.0):
         rank.train(computes_s, 0.1)
     assert rank.usual_s() == (1.0, 0.1)
-    assert rank.rhythm.pauses(rank.at.moved_at_s)[-1] == Pause(3, 0, 40.0)
+    assert rank.rhythm.pauses(rank.at, rank.at.moved_at_s)[-1] == Pause(3, 0, 40.0)
 
 
 def test_a_lasting_change_becomes_usual_with_or_without_steps():
@@ -60,3 +60,11 @@ def test_the_end_of_a_step_that_an_agent_took_over_teaches_nothing():
     assert rank.usual_s() == (10.0, 10.0)
     rank.train(3.0, 0.5)
     assert rank.usual_s() == (3.0, 0.5)
+
+
+def test_a_pause_is_kept_for_as_long_as_its_step_lasts():
+    rank = Rank()
+    rank.move(200.0, 0, (REDUCE,))
+    assert rank.rhythm.pauses(rank.at, 900.0) == (Pause(0, 0, 200.0),)
+    rank.move(700.0, 1)
+    assert Pause(0, 0, 200.0) not in rank.rhythm.pauses(rank.at, 900.0)

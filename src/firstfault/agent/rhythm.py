@@ -44,8 +44,14 @@ class Rhythm:
         """For comparing with twins. An unchanged script may hint its steps on some ranks only."""
         return at.step if self._has_steps else 0
 
-    def pauses(self, now_s: float) -> tuple[Pause, ...]:
-        return tuple(pause for end_s, pause in self._pauses if now_s - end_s < PAUSE_KEPT_S)
+    def pauses(self, at: Progress, now_s: float) -> tuple[Pause, ...]:
+        """A twin that joins late comes to this step's pauses however long after they ended."""
+        step = at.step if self._has_steps else None
+        return tuple(
+            pause
+            for end_s, pause in self._pauses
+            if now_s - end_s < PAUSE_KEPT_S or pause.step == step
+        )
 
     def moved(self, before: Progress, after: Progress, still_s: float) -> None:
         """The rank was seen at `before`, and `still_s` after that move it had got to `after`."""

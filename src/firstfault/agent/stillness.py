@@ -158,7 +158,7 @@ class Stillness:
             process.rank, process.generation, at.view, rhythm.step(at), at.enqueued, process.state,
             at.pending, at.done, still_s, self._allowed_s(process),
             at.noticed or process.ended == "failed", at.awaits, at.familiar, at.timeout_s,
-            0.0 if process.ended else rhythm.usual_s(at), rhythm.pauses(now_s),
+            0.0 if process.ended else rhythm.usual_s(at), rhythm.pauses(at, now_s),
         )  # fmt: skip
 
 
