@@ -138,3 +138,4 @@ def test_a_healthy_trace_trains_undisturbed_at_the_real_jobs_pace(name):
     assert set(outcome.step_members) == {scenario.job.dp}
     # `step_s` is the real job's median, which also had communication and an optimizer in it.
     assert 0.9 < median(steps_s(outcome)) / scenario.timing.step_s < 1.0
+    assert outcome.cost.lost_s == pytest.approx(0.0, abs=0.1)

@@ -85,7 +85,12 @@ def undisturbed_twin(scenario: Scenario) -> Scenario:
     hands_off = {"sit_out": False, "observe_only": True}
     tables = {"seed": scenario.seed, "job": shape, "policy": hands_off}
     shared = [pause for pause in scenario.pauses if pause.replica is None]
-    same = {"timing": scenario.timing, "network": scenario.network, "pauses": shared}
+    same: dict[str, object] = {
+        "timing": scenario.timing,
+        "network": scenario.network,
+        "pauses": shared,
+    }
+    same["recording"] = scenario.recording  # or the copy would keep its cached lack of a trace
     return validate(tables, Scenario).model_copy(update=same)
 
 
