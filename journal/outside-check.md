@@ -94,6 +94,8 @@ every cluster, and those marked *two* ran two of the three clusters on six cores
 | `aadebc0` | 7447, all, two | 342 | `training` from late heartbeats |
 | `aadebc0` | 7448, two | 344 | The stopped healer, named after 123 s |
 | `ea07333` | 1266025978 | 506 | The stopped healer, unnamed after 180 s. `training` from late heartbeats, and after an admission |
+| `ad73270` | 2123987325 | 502 | Nothing |
+| `3ef793d` | 2144373475 | 504 | Nothing |
 
 | Finding | Cause | Outcome |
 |---|---|---|
@@ -101,9 +103,9 @@ every cluster, and those marked *two* ran two of the three clusters on six cores
 | The donor: a replica that was stepping sat out for 0.1 s | A probe failed between it and a frozen healer, and both ends of that path were dropped | Fixed in `aadebc0` |
 | The lost rank: a sound host was struck, and a live rank was never ended | Its agent was killed after it spawned the rank and before it wrote the process down | Fixed in `ea07333` |
 | `training` from a coordinator that was behind | Ranks entered a view that it had not learned, and that counted as a move | Fixed in `ea07333` |
-| The stopped healer | A rank that has published nothing is not checked for being stopped, and each agent that adopts it renews its 60 s to load | Open |
-| `training` from late heartbeats | A host's cut healed, and its queued heartbeats told of old moves | Open |
-| `training` after an admission | Entering the view counted as a move, though a hung rank kept it from stepping | Open |
+| The stopped healer | A rank that has published nothing is not checked for being stopped, and each agent that adopts it renews its 60 s to load | Half fixed in `ad73270`: the time is not renewed, but the verdict still waits for it. Neither later run had this fault |
+| `training` from late heartbeats | A host's cut healed, and its queued heartbeats told of old moves | Fixed in `ad73270` |
+| `training` after an admission | Entering the view counted as a move, though a hung rank kept it from stepping | Fixed in `ad73270`: that is now `degraded` |
 
 Most of these came once in several runs, so one clean run of 500 failures does not show that none is left.
 No violation came from a starved machine: each was traced to a cause in the product.
