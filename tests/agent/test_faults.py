@@ -13,25 +13,32 @@ UNSAVED = "firstfault.torch.RefusalError: no last checkpoint: Socket Timeout"
 RESTARTED = View(number=1, epoch=1, regroup=1, healing=(0,), generations={0: 1})
 
 
+EXITS = [
+    ([], [], -15, "terminated", None),
+    ([], [], 143, "terminated", None),
+    ([], [], -9, "crashed", "killed"),
+    ([OOM], [], None, "crashed", "killed"),
+    ([], [PEER_CLOSED], -9, "crashed", "killed"),
+    ([], [], 3, "crashed", "exception"),
+    ([], [OWN_ERROR], 1, "crashed", "exception"),
+    ([], [OWN_ERROR], None, "crashed", "exception"),
+    ([], [PEER_CLOSED], 1, "failed", None),
+    ([], [PEER_CLOSED], -6, "failed", None),
+]
+
+
 @pytest.mark.parametrize(
-    ("kernel", "printed", "code", "state", "cause"),
+    ("elastic", "kernel", "printed", "code", "state", "cause"),
     [
-        ([], [], 0, "finished", None),
-        ([], [], -15, "terminated", None),
-        ([], [], 143, "terminated", None),
-        ([], [], -9, "crashed", "killed"),
-        ([OOM], [], None, "crashed", "killed"),
-        ([], [PEER_CLOSED], -9, "crashed", "killed"),
-        ([], [], 3, "crashed", "exception"),
-        ([], [OWN_ERROR], 1, "crashed", "exception"),
-        ([], [OWN_ERROR], None, "crashed", "exception"),
-        ([], [PEER_CLOSED], 1, "failed", None),
-        ([], [PEER_CLOSED], -6, "failed", None),
-        ([], [PEER_CLOSED, OWN_ERROR], 1, "failed", None),
+        (False, [], [], 0, "finished", None),
+        (False, [], [PEER_CLOSED, OWN_ERROR], 1, "failed", None),
+        # An elastic rank outlives a peer's failure, so a later error is its own.
+        (True, [], [PEER_CLOSED, OWN_ERROR], 1, "crashed", "exception"),
+        *((elastic, *row) for elastic in (False, True) for row in EXITS),
     ],
 )
-def test_whose_fault_an_exit_is(kernel, printed, code, state, cause):
-    driver = Driver.training(replace(JOB, elastic=False))
+def test_whose_fault_an_exit_is(elastic, kernel, printed, code, state, cause):
+    driver = Driver.training(replace(JOB, elastic=elastic))
     driver.do("on_lines", kernel)
     driver.do("on_lines", printed, source=(0, 0))
     driver.do("on_exit", 0, 0, code)
