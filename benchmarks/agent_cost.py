@@ -19,7 +19,7 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from firstfault.agent.setup import Paths
+from firstfault.agent.shell.setup import Paths
 from firstfault.config.cluster import load_config
 from firstfault.config.writing import dump_toml
 from firstfault.evidence.batch import Batch
@@ -42,9 +42,10 @@ SYMPTOM = (
 )
 RANK = """
 import itertools, time
-from firstfault.agent.client import RankClient
-from firstfault.agent.contract import METRIC_PREFIX, Progress
-from firstfault.agent.seat import Seat
+from firstfault.rank.client import RankClient
+from firstfault.agent.core.contract import METRIC_PREFIX
+from firstfault.rank.progress import Progress
+from firstfault.rank.seat import Seat
 client = RankClient(Seat.from_environment())
 for tick in itertools.count():
     client.publish(Progress(0, tick // 20, tick, "running", (), {"tp@0:8:1": tick},

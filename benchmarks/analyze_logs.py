@@ -12,7 +12,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from firstfault.logs.classify import classify
+from firstfault.evidence.logs.classify import classify
 from tests.analyze.incidents import Incident
 from tests.analyze.traces import Shape
 

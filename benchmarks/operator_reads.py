@@ -25,10 +25,10 @@ from statistics import median
 
 import httpx
 
-from firstfault.api.errors import Unreachable
-from firstfault.api.tokens import strongest_token
 from firstfault.cli.connect import EXIT_ATTENTION, connect
 from firstfault.config.cluster import load_config
+from firstfault.coordinator.api.errors import Unreachable
+from firstfault.coordinator.api.tokens import strongest_token
 
 ROUTES = (
     "/", "/v1/status", "/v1/grid", "/v1/layout", "/v1/incidents", "/v1/incidents/1",

@@ -19,7 +19,8 @@ from typing import NamedTuple
 import psutil
 
 from firstfault.config.loading import validate
-from firstfault.sim import benchmark, outcome
+from firstfault.sim import outcome
+from firstfault.sim.bench import job as benchmark
 from firstfault.sim.history import Fired, Observation
 from firstfault.sim.processes import layout, run
 from firstfault.sim.scenario import Scenario

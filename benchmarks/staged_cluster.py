@@ -16,15 +16,15 @@ from msgspec.structs import replace
 
 from firstfault.attribution import bundle
 from firstfault.attribution.rules import attribute
-from firstfault.bench import rules
 from firstfault.evidence.batch import Batch, seal
 from firstfault.evidence.events import Event
+from firstfault.evidence.logs.classify import classify
 from firstfault.job.spec import Job, Timing
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
-from firstfault.logs.classify import classify
 from firstfault.recovery import records
 from firstfault.sim import lines
+from firstfault.sim.bench import rules
 from firstfault.store.segments import BULK_SEGMENT_BYTES, Segments, bulk_folder
 from tests.operator.staged import Ledger, serving
 

@@ -27,7 +27,7 @@ from typing import NamedTuple
 
 import psutil
 
-from firstfault.run.local import free_ports
+from firstfault.cli.run.local import free_ports
 
 WORKER = Path(__file__).with_name("worker.py")
 REPLICAS, VICTIM = 4, 3

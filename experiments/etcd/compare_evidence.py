@@ -28,16 +28,16 @@ import uvloop
 
 from experiments.etcd.clusters import Etcd, TunedEtcd, etcd_is_missing
 from experiments.etcd.ledgers import etcd_client, plainly
-from firstfault.agent.contract import Acknowledged, Effect
-from firstfault.agent.outbox import MAX_BACKOFF, MAX_IN_FLIGHT, Outbox
-from firstfault.agent.recorder import BULK_RESEND_S
-from firstfault.bench.cluster import LocalCluster
-from firstfault.bench.traffic import Traffic
+from firstfault.agent.core.contract import Acknowledged, Effect
+from firstfault.agent.core.outbox import MAX_BACKOFF, MAX_IN_FLIGHT, Outbox
+from firstfault.agent.core.recorder import BULK_RESEND_S
 from firstfault.config.cluster import load_config
 from firstfault.coordinator.process import allow_many_files
 from firstfault.effects import Broadcast
 from firstfault.evidence.batch import Batch, seal
 from firstfault.evidence.events import Event
+from firstfault.sim.bench.cluster import LocalCluster
+from firstfault.sim.bench.traffic import Traffic
 from firstfault.sim.sample import storm_lines
 from firstfault.wire.frames import frame
 from firstfault.wire.messages import Ack

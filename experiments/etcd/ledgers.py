@@ -6,7 +6,7 @@ from itertools import count, cycle
 from typing import Protocol
 
 from experiments.etcd.member import Call, Reply
-from firstfault.decider.core import TURN_S
+from firstfault.coordinator.decider.core import TURN_S
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import COORDINATOR_LIMITS
 from firstfault.wire.network import Network

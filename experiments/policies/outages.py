@@ -10,7 +10,7 @@ from math import inf
 from unittest import mock
 
 from firstfault.config.loading import validate
-from firstfault.decider.holds import Holds
+from firstfault.recovery.holds import Holds
 from firstfault.sim.checker.run import Run
 from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.run import run

@@ -10,7 +10,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from unittest import mock
 
-from firstfault.agent.rhythm import Rhythm
+from firstfault.agent.core.rhythm import Rhythm
 from firstfault.config.loading import validate
 from firstfault.job import spec
 from firstfault.recovery import records

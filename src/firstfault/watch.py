@@ -16,11 +16,11 @@ from functools import cache
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from firstfault.torch_watch.publisher import Publisher
+    from firstfault.rank.watch.publisher import Publisher
 
 __all__ = ["checkpointed", "long_section", "step"]
 
-_SEAT_VARIABLE = "FIRSTFAULT_SEAT"  # as in firstfault.agent.seat, which is slower to import
+_SEAT_VARIABLE = "FIRSTFAULT_SEAT"  # as in firstfault.rank.seat, which is slower to import
 _MAX_STEP = 2**63 - 1
 
 _Section = Callable[[float], AbstractContextManager[None]]
@@ -61,7 +61,7 @@ def send_sections_to(section: _Section) -> None:
 def _publisher() -> "Publisher | None":
     if not _is_watched():
         return None
-    from firstfault.torch_watch.publisher import publisher
+    from firstfault.rank.watch.publisher import publisher
 
     return publisher()
 
@@ -72,6 +72,6 @@ def _is_watched() -> bool:
         return False
     from pathlib import Path
 
-    from firstfault.agent.seat import Seat, read_job
+    from firstfault.rank.seat import Seat, read_job
 
     return not read_job(Path(Seat.from_environment().run_dir)).elastic

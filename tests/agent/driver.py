@@ -2,13 +2,14 @@
 
 from msgspec.structs import replace
 
-from firstfault.agent.contract import Progress, Remember, Settings, Spool
-from firstfault.agent.core import Agent
+from firstfault.agent.core.agent import Agent
+from firstfault.agent.core.contract import Remember, Settings, Spool
 from firstfault.effects import Broadcast, Now
 from firstfault.evidence.batch import unseal
 from firstfault.evidence.positions import Op
 from firstfault.job.spec import Job, Timing
 from firstfault.job.view import View
+from firstfault.rank.progress import Progress
 from firstfault.wire.messages import Ack, Heartbeat, Orders, PackedJob
 
 COORDINATORS = ("c0", "c1", "c2")

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from firstfault.agent.contract import Announce, Remember, StartRank, StopRank
+from firstfault.agent.core.contract import Announce, Remember, StartRank, StopRank
 from firstfault.job.spec import Policy
 from firstfault.job.view import View
 from tests.agent.driver import JOB, OOM, PEER_CLOSED, XID_79, Driver, orders

@@ -10,19 +10,19 @@ import sys
 import pytest
 import uvloop
 
-from firstfault.agent import spool as spool_module
-from firstfault.agent.board import BoardFile
-from firstfault.agent.contract import Memory
-from firstfault.agent.follow import CHUNK_BYTES, START, FileFollower, KernelFollower
-from firstfault.agent.inotify import Notifier
-from firstfault.agent.spool import Spool, StateError
+from firstfault.agent.core.contract import Memory
+from firstfault.agent.shell import spool as spool_module
+from firstfault.agent.shell.follow import CHUNK_BYTES, START, FileFollower, KernelFollower
+from firstfault.agent.shell.inotify import Notifier
+from firstfault.agent.shell.spool import Spool, StateError
 from firstfault.evidence.batch import Batch
+from firstfault.rank.board import BoardFile
 from tests.wire.waiting import until
 
 WRITER = """
 import itertools, pathlib, sys
-from firstfault.agent.board import BoardFile
-from firstfault.agent.contract import Progress
+from firstfault.rank.board import BoardFile
+from firstfault.rank.progress import Progress
 board = BoardFile(pathlib.Path(sys.argv[1]))
 for n in itertools.count(1):
     board.write(Progress(0, n, n, "running", (), {f"c{i}": n for i in range(n % 40)}, 0.0))

@@ -11,9 +11,9 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from firstfault.agent.host import HostAgent
-from firstfault.agent.launch import Subprocesses
-from firstfault.agent.setup import Paths, Seams
+from firstfault.agent.shell.host import HostAgent
+from firstfault.agent.shell.launch import Subprocesses
+from firstfault.agent.shell.setup import Paths, Seams
 from firstfault.config.cluster import Config
 from firstfault.config.loading import validate
 from firstfault.evidence.batch import Batch, unseal
@@ -30,9 +30,9 @@ from tests.wire.waiting import until
 # It waits in an operation for ever, and prints each view that it is given.
 RANK = """
 import os, select, time
-from firstfault.agent.client import RankClient
-from firstfault.agent.contract import Progress
-from firstfault.agent.seat import Seat
+from firstfault.rank.client import RankClient
+from firstfault.rank.progress import Progress
+from firstfault.rank.seat import Seat
 from firstfault.evidence.positions import Op
 client = RankClient(Seat.from_environment())
 pending = (Op("dp@0:4:2", 1, "all_reduce"),)

@@ -8,7 +8,7 @@ from contextlib import ExitStack
 import psutil
 import pytest
 
-from firstfault.agent.inventory import HostInventory
+from firstfault.agent.shell.inventory import HostInventory
 
 HOLDER = "import sys; held = [open(p) for p in sys.argv[1:]]; print(flush=True); sys.stdin.read()"
 GPUS = {"0000:17:00.0": 2, "0000:3b:00.0": 0, "0000:9d:00.0": 1}

@@ -1,9 +1,9 @@
 """Lanes, batches, acknowledgement and the spool's bound."""
 
-from firstfault.agent.contract import METRIC_PREFIX, Acknowledged, Spool
-from firstfault.agent.outbox import MAX_IN_FLIGHT
-from firstfault.agent.recorder import MAX_HELD_AGE_S
-from firstfault.agent.triage import MAX_URGENT_LINES_PER_S
+from firstfault.agent.core.contract import METRIC_PREFIX, Acknowledged, Spool
+from firstfault.agent.core.outbox import MAX_IN_FLIGHT
+from firstfault.agent.core.recorder import MAX_HELD_AGE_S
+from firstfault.agent.core.triage import MAX_URGENT_LINES_PER_S
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch, unseal
 from firstfault.job.view import View

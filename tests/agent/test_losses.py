@@ -10,9 +10,9 @@ import psutil
 import pytest
 import uvloop
 
-from firstfault.agent import follow as follow_module
-from firstfault.agent import host as host_module
-from firstfault.agent.follow import KernelFollower
+from firstfault.agent.shell import follow as follow_module
+from firstfault.agent.shell import host as host_module
+from firstfault.agent.shell.follow import KernelFollower
 from firstfault.job.view import View
 from tests.agent.driver import XID_79, orders
 from tests.agent.test_host import cluster_in

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from firstfault.agent.contract import Spool
-from firstfault.decider.core import Decider
+from firstfault.agent.core.contract import Spool
+from firstfault.coordinator.decider.core import Decider
 from firstfault.effects import Now
 from firstfault.recovery import records
 from firstfault.wire.messages import Duty, Heartbeat

@@ -2,7 +2,7 @@
 
 import pytest
 
-from firstfault.agent.contract import Datagram, Ping, Pong, Spool
+from firstfault.agent.core.contract import Datagram, Ping, Pong, Spool
 from firstfault.job.view import View
 from firstfault.wire.messages import Ask
 from tests.agent.driver import ALL_REDUCE, PORT_DOWN, PORT_UP, XID_79, Driver, orders

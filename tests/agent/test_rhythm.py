@@ -1,9 +1,9 @@
 """What an agent learns of a rank's usual stillness."""
 
-from firstfault.agent.contract import Progress
-from firstfault.agent.rhythm import Rhythm
+from firstfault.agent.core.rhythm import Rhythm
 from firstfault.evidence.positions import Op, Pause
 from firstfault.job.spec import Job, Timing
+from firstfault.rank.progress import Progress
 
 REDUCE = Op("dp@0:4:1", 1, "all_reduce")
 

@@ -3,7 +3,7 @@ import sys
 
 import pytest
 
-from firstfault.bench.traffic import BURST_S, STORM_S, Traffic
+from firstfault.sim.bench.traffic import BURST_S, STORM_S, Traffic
 
 
 def test_a_storm_is_as_large_and_as_uneven_as_stated():

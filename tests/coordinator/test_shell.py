@@ -15,7 +15,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from firstfault.bench.cluster import LocalCluster
+from firstfault.sim.bench.cluster import LocalCluster
 from firstfault.store.reader import EvidenceReader
 from firstfault.wire.frames import frame
 from firstfault.wire.messages import Ack, Ask, Heartbeat, Orders

@@ -2,8 +2,8 @@
 
 import pytest
 
-from firstfault.decider.roster import Roster
 from firstfault.evidence.positions import Probe
+from firstfault.recovery.roster import Roster
 from firstfault.wire.messages import Heartbeat
 
 BEAT = Heartbeat(1, 1, 1, 0, (), True)

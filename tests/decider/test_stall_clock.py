@@ -1,4 +1,4 @@
-from firstfault.decider.stall_clock import GRACE_S, StallClock
+from firstfault.attribution.stall_clock import GRACE_S, StallClock
 
 
 def test_hosts_that_keep_dropping_out_cannot_put_off_giving_up_for_ever():

@@ -11,15 +11,15 @@ import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
-from firstfault.agent.spool import Spool
-from firstfault.api.archive import Archive
+from firstfault.agent.shell.spool import Spool
 from firstfault.attribution import bundle as bundles
-from firstfault.bench.cluster import LocalCluster
 from firstfault.cli.main import main
+from firstfault.coordinator.api.archive import Archive
 from firstfault.coordinator.core import CoordinatorCore
 from firstfault.coordinator.machine import Machine
 from firstfault.coordinator.server import LEDGER_FILE, LEDGER_KIND
 from firstfault.evidence.batch import unseal
+from firstfault.sim.bench.cluster import LocalCluster
 from firstfault.store.logfile import LogFile, scan
 from firstfault.store.segments import KIND, URGENT_FOLDER, Segments, bulk_folder
 

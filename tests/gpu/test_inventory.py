@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from firstfault.agent.inventory import HostInventory
+from firstfault.agent.shell.inventory import HostInventory
 
 torch = pytest.importorskip("torch")
 LISTED = sorted(path.name for path in Path("/proc/driver/nvidia/gpus").glob("*"))

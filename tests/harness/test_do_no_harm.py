@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from firstfault.decider.core import Decider
+from firstfault.coordinator.decider.core import Decider
 from firstfault.recovery import records
 from firstfault.recovery.state import Aside, JobState
 from firstfault.sim import history as seen

@@ -6,7 +6,8 @@ from click.testing import CliRunner
 from firstfault.cli.main import main
 from firstfault.config.loading import validate
 from firstfault.job.topology import Topology
-from firstfault.sim import benchmark, outcome
+from firstfault.sim import outcome
+from firstfault.sim.bench import job as benchmark
 from firstfault.sim.processes.layout import Layout, packs_needed
 from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.run import run

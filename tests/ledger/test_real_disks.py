@@ -8,11 +8,11 @@ from pathlib import Path
 import pytest
 from click.testing import CliRunner
 
-from firstfault.api.client import Client
-from firstfault.api.errors import Rejected, Unreachable
-from firstfault.bench.cluster import LocalCluster
 from firstfault.cli.main import main
+from firstfault.coordinator.api.client import Client
+from firstfault.coordinator.api.errors import Rejected, Unreachable
 from firstfault.recovery import records
+from firstfault.sim.bench.cluster import LocalCluster
 
 pytestmark = pytest.mark.processes
 

@@ -11,8 +11,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from firstfault.cli.main import main
-from firstfault.logs import patterns
-from firstfault.logs.classify import MAX_LINE_CHARS, Classifier, classify, signature
+from firstfault.evidence.logs import patterns
+from firstfault.evidence.logs.classify import MAX_LINE_CHARS, Classifier, classify, signature
 
 FIELD = Path(__file__).parents[3] / "shared" / "field" / "lines.jsonl"
 OURS = [

@@ -1,6 +1,6 @@
 import pytest
 
-from firstfault.logs.stamps import wall
+from firstfault.evidence.logs.stamps import wall
 
 
 @pytest.mark.parametrize(

@@ -8,8 +8,8 @@ import httpx
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from firstfault.api.models import STALE_HEADER
-from firstfault.api.tokens import read_tokens
+from firstfault.coordinator.api.models import STALE_HEADER
+from firstfault.coordinator.api.tokens import read_tokens
 from firstfault.coordinator.calls import StoreStatus
 from firstfault.evidence.batch import unseal
 from firstfault.job.spec import CAUTIOUS_TIMING

@@ -7,9 +7,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 from msgspec.structs import replace
 
-from firstfault.api.history import History
-from firstfault.api.hooks import owed
 from firstfault.config.hooks import HooksTable
+from firstfault.coordinator.api.history import History
+from firstfault.coordinator.api.hooks import owed
 from firstfault.recovery import records
 from tests.operator.staged import HOSTILE, serving, until
 

@@ -3,8 +3,8 @@ import time
 
 import pytest
 
-from firstfault.api import indexing
-from firstfault.api.indexing import Indexer
+from firstfault.coordinator.api import indexing
+from firstfault.coordinator.api.indexing import Indexer
 
 
 class Reader:

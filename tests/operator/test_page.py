@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect, sync_playwright
 
-from firstfault.api.tokens import read_tokens
-from firstfault.decider.live import Suspect
+from firstfault.coordinator.api.tokens import read_tokens
+from firstfault.coordinator.decider.live import Suspect
 from firstfault.job.spec import Job
 from firstfault.recovery import records
 from tests.operator.staged import PATIENCE_S, Ledger, serving

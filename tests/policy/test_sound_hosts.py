@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from firstfault.api.history import History
-from firstfault.api.status import status
 from firstfault.attribution.verdict import Failure
+from firstfault.coordinator.api.history import History
+from firstfault.coordinator.api.status import status
 from firstfault.recovery import records
 from firstfault.recovery.planner import Hold
 from firstfault.recovery.sanctions import BREAKER_WINDOW_NS

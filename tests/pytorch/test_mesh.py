@@ -6,12 +6,12 @@ import pytest
 
 pytest.importorskip("torch")
 
+from firstfault.cli.run.local import free_ports
 from firstfault.config.cluster import Config
 from firstfault.config.loading import validate
 from firstfault.job.view import View
 from firstfault.rank.fence import Sender
 from firstfault.rank.messages import News
-from firstfault.run.local import free_ports
 from firstfault.torch.mesh import Mesh
 from firstfault.wire.credentials import write_credentials
 

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 
+from firstfault.cli.run import local
 from firstfault.config.writing import dump_toml
-from firstfault.run import local
 from tests.run.conftest import until
 
 pytestmark = [

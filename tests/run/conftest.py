@@ -13,9 +13,9 @@ from pathlib import Path
 import psutil
 import pytest
 
-from firstfault.agent.seat import VARIABLE
-from firstfault.api.errors import Unreachable
 from firstfault.cli.connect import connect
+from firstfault.coordinator.api.errors import Unreachable
+from firstfault.rank.seat import VARIABLE
 from firstfault.recovery import records
 
 PATIENCE_S = 120
@@ -28,8 +28,8 @@ import os, time, weakref
 from datetime import timedelta
 import torch, torch.distributed as dist
 import firstfault.watch as watch
-from firstfault.agent.board import BoardFile
-from firstfault.agent.seat import Seat
+from firstfault.rank.board import BoardFile
+from firstfault.rank.seat import Seat
 
 published = BoardFile(Seat.from_environment().path("board")).read
 RANK = int(os.environ["RANK"])

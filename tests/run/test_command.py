@@ -11,8 +11,8 @@ import pytest
 from click.testing import CliRunner
 
 from firstfault.cli.main import main
+from firstfault.cli.run.local import free_ports
 from firstfault.config.cluster import load_config
-from firstfault.run.local import free_ports
 from tests.run.conftest import script, until
 
 

@@ -165,10 +165,10 @@ def test_a_rank_that_hangs_between_batches_of_sends_and_receives_is_named(start,
     """Gloo does not coalesce, so the script publishes each batch as NCCL's would be."""
     job = start(
         f"""
-        from firstfault.torch_watch.batch import Batch
-        from firstfault.torch_watch.cpu import blocked, plain_wait
-        from firstfault.torch_watch.publisher import publisher
-        from firstfault.torch_watch.tracker import Part
+        from firstfault.rank.watch.batch import Batch
+        from firstfault.rank.watch.cpu import blocked, plain_wait
+        from firstfault.rank.watch.publisher import publisher
+        from firstfault.rank.watch.tracker import Part
 
         (targets, sources), tracker, batch = ({peers}), publisher().tracker, Batch("batch")
         for peer in targets:

@@ -7,9 +7,9 @@ import sys
 import pytest
 
 from firstfault import watch
-from firstfault.agent import seat
 from firstfault.job.spec import Job
 from firstfault.job.view import View
+from firstfault.rank import seat
 
 HINTS = """
 import sys, firstfault.watch as watch

@@ -6,8 +6,8 @@ import sys
 import psutil
 import pytest
 
+from firstfault.cli.run import local
 from firstfault.config.writing import dump_toml
-from firstfault.run import local
 from tests.run.conftest import until
 
 SCRIPT = """

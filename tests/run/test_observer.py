@@ -5,12 +5,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from firstfault.agent.contract import Progress
-from firstfault.torch_watch.tracker import Tracker
+from firstfault.rank.progress import Progress
+from firstfault.rank.watch.tracker import Tracker
 
 torch = pytest.importorskip("torch")
 
-from firstfault.torch_watch import cuda, groups, observer  # noqa: E402
+from firstfault.rank.watch import cuda, groups, observer  # noqa: E402
 
 TIMEOUT, COMM_ERROR = 1, 2  # c10d::WorkResult
 

@@ -21,7 +21,7 @@ def saved(path, step, age_s):
 
 def restarted_life(folder, text):
     """An audit hook cannot be removed, so it gets a process of its own."""
-    start = "import os, pickle\nfrom firstfault.torch_watch import overwrite\noverwrite.install()\n"
+    start = "import os, pickle\nfrom firstfault.rank.watch import overwrite\noverwrite.install()\n"
     start += "save = lambda name, step: pickle.dump(step, open(name, 'wb'))\n"
     start += "load = lambda name: pickle.load(open(name, 'rb'))\n"
     return subprocess.run(

@@ -40,7 +40,7 @@ def test_a_coordinator_that_dies_is_started_again_and_the_job_finishes(run, tmp_
 
 def test_an_agent_that_fails_once_is_started_again_and_the_job_finishes(run, tmp_path):
     bug = f"""
-from firstfault.agent.host import HostAgent
+from firstfault.agent.shell.host import HostAgent
 plain = HostAgent.apply
 def apply(agent, step):
     if os.path.exists("{tmp_path}/fail"):
@@ -63,7 +63,7 @@ HostAgent.apply = apply
 
 def test_an_agent_that_can_never_follow_a_rank_ends_the_run_and_leaves_none(run, tmp_path):
     bug = """
-from firstfault.agent.spawn import Pid
+from firstfault.agent.shell.spawn import Pid
 def fail(_):
     raise NotImplementedError("no way to wait")
 Pid.open = fail

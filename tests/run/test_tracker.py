@@ -2,10 +2,10 @@ from itertools import count
 
 import pytest
 
-from firstfault.agent.board import BoardFile
-from firstfault.agent.contract import Progress
-from firstfault.torch_watch.batch import Batch
-from firstfault.torch_watch.tracker import Part, Tracker
+from firstfault.rank.board import BoardFile
+from firstfault.rank.progress import Progress
+from firstfault.rank.watch.batch import Batch
+from firstfault.rank.watch.tracker import Part, Tracker
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from firstfault.run.local import free_ports
+from firstfault.cli.run.local import free_ports
 from tests.run.conftest import until
 
 pytestmark = [

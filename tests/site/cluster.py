@@ -22,7 +22,7 @@ from typing import NamedTuple
 import httpx
 import psutil
 
-from firstfault.agent.setup import Paths
+from firstfault.agent.shell.setup import Paths
 from firstfault.config.cluster import load_config
 from firstfault.config.writing import dump_toml
 from tests.site.networks import Loopback, TwoNetworks

@@ -1,5 +1,5 @@
 from firstfault.attribution.verdict import Verdict
-from firstfault.logs.classify import classify
+from firstfault.evidence.logs.classify import classify
 from firstfault.recovery.records import Plan
 from firstfault.sim import lines
 from firstfault.sim.physical import storm

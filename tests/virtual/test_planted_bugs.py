@@ -7,12 +7,11 @@ from msgspec.structs import replace
 
 from firstfault.attribution.rules import conclude
 from firstfault.coordinator.core import CoordinatorCore
-from firstfault.decider import incidents
-from firstfault.decider.core import Decider
+from firstfault.coordinator.decider.core import Decider
 from firstfault.effects import Send
 from firstfault.rank.agreement import Ballot
 from firstfault.rank.fence import Fence
-from firstfault.recovery import records
+from firstfault.recovery import incidents, records
 from firstfault.sim.oracle.trace import Trace
 from firstfault.sim.rank.device import Device
 from firstfault.sim.virtual.world import Cores

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from firstfault.agent.core import Agent
+from firstfault.agent.core.agent import Agent
 from firstfault.sim.virtual.run import digest, run
 from firstfault.sim.virtual.world import Cores
 from tests.virtual.scenes import fault, outcome_of, scene

@@ -26,7 +26,7 @@ from msgspec import Struct
 from firstfault.analyze import dumps, logfile
 from firstfault.analyze.dumps import Dump
 from firstfault.analyze.logfile import Log
-from firstfault.logs.classify import Classifier
+from firstfault.evidence.logs.classify import Classifier
 
 JOB_FILE = "job.json"
 MAX_WORKERS = 8

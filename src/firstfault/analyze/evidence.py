@@ -14,10 +14,10 @@ from firstfault.analyze.records import Record
 from firstfault.analyze.stories import BLOCKED, Line, Stories
 from firstfault.attribution.bundle import Bundle, Silence
 from firstfault.evidence.events import Cause, Event, Fault
+from firstfault.evidence.logs import stamps
+from firstfault.evidence.logs.classify import signature
 from firstfault.evidence.positions import Position, Snapshot
 from firstfault.job.view import View
-from firstfault.logs import stamps
-from firstfault.logs.classify import signature
 
 _UNDATED_NS = 2 * stamps.YEAR_S * 10**9  # later than any stamp, so never the earliest
 

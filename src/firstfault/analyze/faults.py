@@ -13,9 +13,9 @@ from firstfault.analyze import records
 from firstfault.analyze.records import Grade, Record
 from firstfault.analyze.stories import TIMED_OUT, Line, Stories, Story
 from firstfault.attribution.network import WITNESSES_NEEDED
+from firstfault.evidence.logs import stamps
+from firstfault.evidence.logs.classify import signature
 from firstfault.evidence.positions import Position
-from firstfault.logs import stamps
-from firstfault.logs.classify import signature
 
 LATE_LINK_ERROR_S = 60.0  # after the first error, so it is about a peer that had died of that
 

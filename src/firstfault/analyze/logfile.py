@@ -7,10 +7,10 @@ from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
 
-from firstfault.logs import stamps
-from firstfault.logs.classify import Classifier, Reading
-from firstfault.logs.prefixes import strip_colour
-from firstfault.logs.stamps import Stamp
+from firstfault.evidence.logs import stamps
+from firstfault.evidence.logs.classify import Classifier, Reading
+from firstfault.evidence.logs.prefixes import strip_colour
+from firstfault.evidence.logs.stamps import Stamp
 
 MAX_NOTES = 1 << 20
 MAX_TEXT_CHARS = 600

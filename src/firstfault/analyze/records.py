@@ -17,8 +17,8 @@ from typing import Literal
 
 from firstfault.analyze.logfile import RIDDEN_OUT_STEPS
 from firstfault.analyze.stories import TIMED_OUT, Line, Stories
-from firstfault.logs import stamps
-from firstfault.logs.stamps import CLOCK_SLACK_S, Stamp
+from firstfault.evidence.logs import stamps
+from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 
 AFTERMATH_S = 600.0  # schedulers and drivers report some faults minutes late
 IN_FLIGHT_S = 5.0  # a step logged this soon after a fault may have been done before it

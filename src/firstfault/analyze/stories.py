@@ -19,10 +19,10 @@ from firstfault.analyze.logfile import (
     number_in,
     text_in,
 )
+from firstfault.evidence.logs import stamps
+from firstfault.evidence.logs.classify import KILLS
+from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 from firstfault.job import hostlist
-from firstfault.logs import stamps
-from firstfault.logs.classify import KILLS
-from firstfault.logs.stamps import CLOCK_SLACK_S, Stamp
 
 TIMED_OUT = frozenset(("collective_timeout", "barrier_timeout"))
 BLOCKED = TIMED_OUT | {"pg_status", "remote_closed", "remote_error"}

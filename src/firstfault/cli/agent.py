@@ -19,7 +19,7 @@ def agent(path: Path, host: str | None, spare: bool, command: tuple[str, ...]) -
     SIGTERM ends the agent only. Its ranks train on, and the next agent adopts them.
     """
     log_to_stderr()
-    from firstfault.agent.service import serve
+    from firstfault.agent.shell.service import serve
 
     with plain_errors():
         serve(path, host, spare, command)

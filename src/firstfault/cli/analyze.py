@@ -13,11 +13,11 @@ from typing import TYPE_CHECKING, cast
 import click
 import msgspec
 
-from firstfault.api import words
 from firstfault.cli import render
 from firstfault.cli.options import EXISTING_FILE, EXISTING_FOLDER
-from firstfault.logs import patterns
-from firstfault.logs.classify import MAX_LINE_CHARS, Classifier, Reading
+from firstfault.coordinator.api import words
+from firstfault.evidence.logs import patterns
+from firstfault.evidence.logs.classify import MAX_LINE_CHARS, Classifier, Reading
 
 if TYPE_CHECKING:
     from firstfault.analyze.report import Report

@@ -16,15 +16,15 @@ from typing import TYPE_CHECKING, Any
 import click
 import msgspec
 
-from firstfault.api.errors import Rejected, Unreachable
 from firstfault.cli.options import DEFAULT_CONFIG, EXISTING_FOLDER
 from firstfault.cli.render import inert
 from firstfault.config import CONFIG_VARIABLE
+from firstfault.coordinator.api.errors import Rejected, Unreachable
 from firstfault.job import hostlist
 
 if TYPE_CHECKING:
-    from firstfault.api.archive import Archive
-    from firstfault.api.client import Client
+    from firstfault.coordinator.api.archive import Archive
+    from firstfault.coordinator.api.client import Client
 
 
 # 0 is success, and 2 is click's own code for a command line that makes no sense.
@@ -95,15 +95,15 @@ def with_source(command: _Command) -> _Command:
 
 
 def _archive(data_dir: Path) -> Archive:
-    from firstfault.api.archive import Archive
+    from firstfault.coordinator.api.archive import Archive
 
     return Archive(data_dir)
 
 
 def connect(config: Path | None, endpoints: Sequence[str], credentials: Path | None) -> Client:
     """Raises ValueError for a bad file, address or credential."""
-    from firstfault.api.client import Client
-    from firstfault.api.tokens import strongest_token
+    from firstfault.coordinator.api.client import Client
+    from firstfault.coordinator.api.tokens import strongest_token
 
     listed = [one for several in endpoints for one in several.replace(",", " ").split()]
     if config or not listed:

@@ -2,11 +2,11 @@
 
 import click
 
-from firstfault.agent.contract import METRIC_PREFIX
-from firstfault.api import words
+from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.cli import render
+from firstfault.cli.run.printer import Printer
+from firstfault.coordinator.api import words
 from firstfault.recovery import records
-from firstfault.run.printer import Printer
 
 
 class Console:

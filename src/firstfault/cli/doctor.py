@@ -14,9 +14,6 @@ from typing import TYPE_CHECKING, Literal
 import click
 from msgspec import Struct
 
-from firstfault.api.errors import Rejected, Unreachable
-from firstfault.api.models import Status
-from firstfault.api.words import count
 from firstfault.cli import render
 from firstfault.cli.connect import (
     EXIT_REFUSED,
@@ -26,6 +23,9 @@ from firstfault.cli.connect import (
     print_json,
 )
 from firstfault.cli.options import DEFAULT_CONFIG
+from firstfault.coordinator.api.errors import Rejected, Unreachable
+from firstfault.coordinator.api.models import Status
+from firstfault.coordinator.api.words import count
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.wire import tls

@@ -9,9 +9,9 @@ from typing import TYPE_CHECKING, Any, get_args
 import click
 from click.core import ParameterSource
 
-from firstfault.api.words import count
 from firstfault.cli.connect import Failure, read_hosts
 from firstfault.cli.options import DEFAULT_CONFIG, FOLDER
+from firstfault.coordinator.api.words import count
 from firstfault.job import hostlist
 from firstfault.job.spec import CAUTIOUS_TIMING, Layout
 

@@ -12,7 +12,7 @@ COMMANDS = {
     "doctor": ("doctor", "Check a configuration, this machine and the coordinators."),
     "coordinator": ("coordinator", "Run one coordinator."),
     "agent": ("agent", "Run this host's agent."),
-    "run": ("run", "Launch a PyTorch script as torchrun would, and watch it."),
+    "run": ("run.command", "Launch a PyTorch script as torchrun would, and watch it."),
     "status": ("read", "Show the job, its suspects and the quorum."),
     "incidents": ("read", "List verdicts and their plans."),
     "explain": ("read", "Show an incident's verdict and evidence chain."),

@@ -16,9 +16,6 @@ from typing import TYPE_CHECKING, Any
 import click
 import msgspec
 
-from firstfault.api import words
-from firstfault.api.errors import Rejected
-from firstfault.api.models import Done, Status
 from firstfault.cli import render
 from firstfault.cli.connect import (
     EXIT_ATTENTION,
@@ -29,9 +26,12 @@ from firstfault.cli.connect import (
     some_hosts,
     with_client,
 )
+from firstfault.coordinator.api import words
+from firstfault.coordinator.api.errors import Rejected
+from firstfault.coordinator.api.models import Done, Status
 
 if TYPE_CHECKING:
-    from firstfault.api.client import Client
+    from firstfault.coordinator.api.client import Client
 
 POLL_S = 0.25
 REMIND_EVERY_S = 10.0

@@ -10,8 +10,6 @@ from typing import TYPE_CHECKING, Any, get_args
 import click
 from msgspec.structs import replace
 
-from firstfault.api.errors import NotFound, Unreachable
-from firstfault.api.models import MAX_PAGE_EVENTS, EventQuery, Standing
 from firstfault.attribution.verdict import to_json
 from firstfault.cli import screens
 from firstfault.cli.connect import (
@@ -25,13 +23,15 @@ from firstfault.cli.connect import (
     table,
     with_source,
 )
+from firstfault.coordinator.api.errors import NotFound, Unreachable
+from firstfault.coordinator.api.models import MAX_PAGE_EVENTS, EventQuery, Standing
 from firstfault.evidence.events import Lane, Role
 from firstfault.job import hostlist
 from firstfault.store.disk import open_private
 
 if TYPE_CHECKING:
-    from firstfault.api.archive import Archive
-    from firstfault.api.client import Client
+    from firstfault.coordinator.api.archive import Archive
+    from firstfault.coordinator.api.client import Client
 
     Source = Client | Archive
 
@@ -207,8 +207,8 @@ def export(
     source: Source, incident: int | None, out: Path | None, trace: bool, as_json: bool
 ) -> None:
     """Save an incident's evidence bundle, verdict and report, for `replay` or a vendor."""
-    from firstfault.api.trace import perfetto
     from firstfault.attribution import bundle
+    from firstfault.coordinator.api.trace import perfetto
 
     number = _or_latest(source, incident)
     found, data = source.incident(number), source.bundle(number)

@@ -4,11 +4,18 @@ from collections.abc import Iterable
 
 import click
 
-from firstfault.api import words
-from firstfault.api.models import EventRow, HostRow, IncidentDetail, IncidentRow, Status, Why
 from firstfault.cli import render
 from firstfault.cli.connect import stamp, table
 from firstfault.cli.render import clip, inert
+from firstfault.coordinator.api import words
+from firstfault.coordinator.api.models import (
+    EventRow,
+    HostRow,
+    IncidentDetail,
+    IncidentRow,
+    Status,
+    Why,
+)
 
 _COLOURS = {"training": "green", "degraded": "yellow"} | dict.fromkeys(
     ("stalled", "unheard", "held"), "red"

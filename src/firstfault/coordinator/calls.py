@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Raw, Struct
 
-from firstfault.decider.live import Live
+from firstfault.coordinator.decider.live import Live
 from firstfault.evidence.batch import Batch
 from firstfault.ledger.status import Quorum
 from firstfault.recovery.records import Request

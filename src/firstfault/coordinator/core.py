@@ -15,9 +15,9 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
+from firstfault.coordinator.decider.core import Decider
+from firstfault.coordinator.decider.live import Live
 from firstfault.coordinator.witness import Witness
-from firstfault.decider.core import Decider
-from firstfault.decider.live import Live
 from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import BadBatch, Batch
 from firstfault.evidence.events import Lane

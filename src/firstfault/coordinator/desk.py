@@ -7,8 +7,8 @@ import msgspec
 
 from firstfault.coordinator import calls
 from firstfault.coordinator.core import CoordinatorCore, Effect
+from firstfault.coordinator.decider.core import Refused
 from firstfault.coordinator.machine import Machine
-from firstfault.decider.core import Refused
 from firstfault.ledger.core import CannotRecover
 from firstfault.wire.frames import frame
 

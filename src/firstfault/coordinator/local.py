@@ -9,8 +9,8 @@ from typing import Any
 from firstfault.config.cluster import Config
 from firstfault.coordinator import calls
 from firstfault.coordinator.calls import Status
+from firstfault.coordinator.decider.core import Refused
 from firstfault.coordinator.poster import Poster
-from firstfault.decider.core import Refused
 from firstfault.evidence.batch import Batch
 from firstfault.recovery.records import Request
 from firstfault.wire.frames import decoder, frame

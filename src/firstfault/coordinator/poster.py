@@ -5,8 +5,8 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from firstfault.agent.contract import Acknowledged, Effect
-from firstfault.agent.outbox import Outbox
+from firstfault.agent.core.contract import Acknowledged, Effect
+from firstfault.agent.core.outbox import Outbox
 from firstfault.config.cluster import Config
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch

@@ -133,7 +133,9 @@ async def _gateway(
 async def _api(
     config: Config, name: str, machine: Callable[[], Machine], parent: socket.socket, ending: Ending
 ) -> None:
-    from firstfault.api.server import serve  # here, so that the other processes stay small
+    from firstfault.coordinator.api.server import (
+        serve,  # here, so that the other processes stay small
+    )
 
     # The same query or record may break every coordinator's API. Deciding must outlive that.
     asyncio.get_running_loop().set_exception_handler(None)

@@ -3,7 +3,7 @@
 import random
 
 from firstfault.evidence.events import Role
-from firstfault.logs.classify import classify
+from firstfault.evidence.logs.classify import classify
 from firstfault.sim import lines
 
 DISTINCT_LINES = 20_000

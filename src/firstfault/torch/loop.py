@@ -11,7 +11,7 @@ from operator import or_
 
 import torch
 
-from firstfault.agent.contract import METRIC_PREFIX
+from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.job.view import Checkpoint
 from firstfault.rank.agreement import Ballot
 from firstfault.rank.protocol import Phase

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable
 
 import uvloop
 
-from firstfault.agent.datagrams import probe_address
+from firstfault.agent.shell.datagrams import probe_address
 from firstfault.config.cluster import Config
 from firstfault.rank.messages import Message, Piece
 from firstfault.rank.routes import Address

@@ -15,17 +15,17 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, NoReturn, TypeVar
 
-from firstfault.agent.client import RankClient
-from firstfault.agent.contract import Progress
 from firstfault.config.cluster import Config
 from firstfault.evidence.positions import Op, RankState
 from firstfault.job.channels import members
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
+from firstfault.rank.client import RankClient
 from firstfault.rank.donor import Donor
 from firstfault.rank.fence import Sender, outdated
 from firstfault.rank.follower import Follower
 from firstfault.rank.messages import Answer, Message, News, Outgoing, Part
+from firstfault.rank.progress import Progress
 from firstfault.rank.protocol import StepProtocol
 from firstfault.rank.routes import Address, Route, Routes, address
 from firstfault.torch.mesh import PIECE_BYTES, Mesh

@@ -6,11 +6,11 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 
 from firstfault import watch
-from firstfault.agent.client import RankClient
-from firstfault.agent.seat import Seat
 from firstfault.config import CONFIG_VARIABLE
 from firstfault.config.cluster import load_config
 from firstfault.job.spec import Job
+from firstfault.rank.client import RankClient
+from firstfault.rank.seat import Seat
 from firstfault.rank.transfer import digest
 from firstfault.torch import exits, guards
 from firstfault.torch.checkpoints import Checkpoints

@@ -10,10 +10,10 @@ from typing import get_args
 
 import click
 
-from firstfault.bench import ingest as ingest_bench
-from firstfault.bench.spread import spread_ms
-from firstfault.bench.traffic import Traffic
 from firstfault.config.cluster import DEFAULT_GATEWAYS, MAX_GATEWAYS
+from firstfault.sim.bench import ingest as ingest_bench
+from firstfault.sim.bench.spread import spread_ms
+from firstfault.sim.bench.traffic import Traffic
 from firstfault.sim.sample import storm_lines
 
 HOSTS_PER_DRIVER = 1500  # at ten connections each, well inside the usual limit on open files

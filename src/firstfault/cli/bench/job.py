@@ -8,13 +8,13 @@ from typing import get_args
 
 import click
 
-from firstfault.bench.spread import spread_ms
 from firstfault.cli.options import EXISTING_FILE, FOLDER, plain_errors
 from firstfault.cli.sim.narrator import conclude
 from firstfault.config.loading import read_toml, validate
 from firstfault.config.writing import dump_toml
-from firstfault.sim import benchmark as bench
 from firstfault.sim import history, outcome
+from firstfault.sim.bench import job as bench
+from firstfault.sim.bench.spread import spread_ms
 from firstfault.sim.processes import layout, run
 from firstfault.sim.processes.director import RunFailed
 from firstfault.sim.scenario import Scenario, load

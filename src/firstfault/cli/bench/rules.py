@@ -4,8 +4,8 @@ import secrets
 
 import click
 
-from firstfault.bench import rules as bench
-from firstfault.bench.spread import spread_ms
+from firstfault.sim.bench import rules as bench
+from firstfault.sim.bench.spread import spread_ms
 
 _REPLICA = bench.TP * bench.PP
 

@@ -5,11 +5,11 @@ from pathlib import Path
 
 import click
 
-from firstfault.api import words
 from firstfault.cli import render
 from firstfault.cli.options import FOLDER, plain_errors
 from firstfault.cli.sim.narrator import Narrator, heading
 from firstfault.config.loading import validate
+from firstfault.coordinator.api import words
 from firstfault.evidence.batch import unseal
 from firstfault.evidence.events import ERROR_ROLES, Event
 from firstfault.sim import outcome

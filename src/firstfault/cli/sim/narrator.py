@@ -2,8 +2,8 @@
 
 import click
 
-from firstfault.api import words
 from firstfault.cli import render
+from firstfault.coordinator.api import words
 from firstfault.recovery import records
 from firstfault.sim import history as seen
 from firstfault.sim.outcome import Outcome

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from firstfault.job.spec import MAX_STALL_LIMIT_S
-from firstfault.sim.benchmark import REAL_TIMING
+from firstfault.sim.bench.job import REAL_TIMING
 from firstfault.sim.checker.stops import RETURN_S
 from firstfault.sim.fuzz import kinds, pace
 from firstfault.sim.fuzz.draft import BRIEF_JOB, UNCHANGED_SHARE, Draft, small

@@ -9,8 +9,8 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
-from firstfault.agent.contract import Progress
 from firstfault.evidence.batch import Batch
+from firstfault.rank.progress import Progress
 
 Line = tuple[str, int, str]  # a host, its wall clock when its agent read the line, and the text
 

@@ -8,13 +8,13 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
-from firstfault.agent import contract
-from firstfault.agent.host import HostAgent, Input
-from firstfault.agent.launch import OnExit
-from firstfault.agent.seat import Seat
-from firstfault.agent.setup import Seams
+from firstfault.agent.core import contract
+from firstfault.agent.shell.host import HostAgent, Input
+from firstfault.agent.shell.launch import OnExit
+from firstfault.agent.shell.setup import Seams
 from firstfault.coordinator.machine import Alarm
 from firstfault.evidence.batch import Batch
+from firstfault.rank.seat import Seat
 from firstfault.sim import history as seen
 from firstfault.sim.physical.injector import holds_hardware_record
 from firstfault.sim.physical.storm import Noise

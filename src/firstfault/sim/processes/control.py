@@ -7,8 +7,8 @@ from typing import Literal
 
 from msgspec import Struct
 
-from firstfault.agent.seat import Seat
 from firstfault.job.view import View
+from firstfault.rank.seat import Seat
 from firstfault.sim.history import Observation
 from firstfault.sim.physical.injector import Arrival, Change
 from firstfault.sim.physical.stale import Life

@@ -11,8 +11,8 @@ from typing import Literal
 import httpx
 import msgspec
 
-from firstfault.api.tokens import strongest_token
 from firstfault.config.cluster import Config
+from firstfault.coordinator.api.tokens import strongest_token
 from firstfault.job.topology import Topology
 from firstfault.recovery import records
 from firstfault.recovery.state import JobState

@@ -13,9 +13,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from firstfault.agent.seat import Seat, read_view
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
+from firstfault.rank.seat import Seat, read_view
 from firstfault.sim import history as seen
 from firstfault.sim import lines
 from firstfault.sim.physical.physics import EVERY_GPU, Act

@@ -7,13 +7,13 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
-from firstfault.agent.client import RankClient
-from firstfault.agent.contract import METRIC_PREFIX
+from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.coordinator.machine import Alarm
 from firstfault.effects import Now
 from firstfault.evidence.events import SYMPTOM_ROLES
-from firstfault.logs.classify import classify
+from firstfault.evidence.logs.classify import classify
 from firstfault.rank.checkpoints import Learn, Load, Save
+from firstfault.rank.client import RankClient
 from firstfault.sim import faults
 from firstfault.sim import history as seen
 from firstfault.sim.physical.ailments import afflict

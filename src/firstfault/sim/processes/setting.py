@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
-from firstfault.agent.setup import Paths
+from firstfault.agent.shell.setup import Paths
 from firstfault.config.cluster import Config
 from firstfault.effects import Now
 from firstfault.sim.physical import storm

@@ -16,12 +16,12 @@ from typing import Self
 
 from msgspec.structs import replace
 
-from firstfault.agent.setup import SHARED_MEMORY
+from firstfault.agent.shell.setup import SHARED_MEMORY
 from firstfault.config.cluster import load_config
 from firstfault.config.writing import dump_toml
 from firstfault.coordinator.process import allow_many_files, run_coordinator
+from firstfault.evidence.logs.classify import classify
 from firstfault.job.topology import Topology
-from firstfault.logs.classify import classify
 from firstfault.sim import faults, lines
 from firstfault.sim import history as seen
 from firstfault.sim.physical.injector import Arrival, Change
@@ -264,7 +264,7 @@ class Share:
 
 def _load_before_forking() -> None:
     """What loads on first use would otherwise load in a thousand processes, at the first fault."""
-    import_module("firstfault.api.server")
+    import_module("firstfault.coordinator.api.server")
     for name in (*lines.KERNEL, *lines.RANK):
         classify(lines.render(name, "host", 0.0))
 

@@ -8,7 +8,6 @@ from math import inf
 from signal import SIGABRT, SIGKILL, SIGSEGV
 from typing import Literal
 
-from firstfault.agent.contract import Progress
 from firstfault.effects import Now
 from firstfault.evidence.positions import RankState
 from firstfault.job.channels import label
@@ -17,6 +16,7 @@ from firstfault.job.view import View
 from firstfault.rank.checkpoints import Learn, Reply
 from firstfault.rank.fence import Sender
 from firstfault.rank.messages import Answer, News, Part
+from firstfault.rank.progress import Progress
 from firstfault.rank.routes import informs_store
 from firstfault.sim.rank.device import Device
 from firstfault.sim.rank.effects import Effect, Post, Refused, StepPhase

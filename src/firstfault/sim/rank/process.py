@@ -8,13 +8,13 @@ from collections.abc import Generator, Iterable
 from math import inf
 from typing import TypeVar
 
-from firstfault.agent.crew import START_ALLOWANCE_S
 from firstfault.effects import Now
 from firstfault.evidence.positions import RankState
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.rank.fence import Sender
+from firstfault.rank.progress import START_ALLOWANCE_S
 from firstfault.rank.protocol import StepProtocol
 from firstfault.sim.rank.effects import Effect, Exit, Loaded, Log
 from firstfault.sim.rank.lines import Printer

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from math import inf
 from operator import add, or_
 
-from firstfault.agent.contract import METRIC_PREFIX
+from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.job.view import Checkpoint
 from firstfault.rank.agreement import NOTHING, Ballot
 from firstfault.rank.checkpoints import Learn, Load, Reply, Save

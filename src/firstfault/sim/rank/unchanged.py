@@ -8,11 +8,11 @@ told, and resumes from the newest that is complete.
 from collections import defaultdict
 from functools import lru_cache
 
-from firstfault.agent.contract import Progress
 from firstfault.evidence.positions import Op
 from firstfault.job.channels import group_channel
 from firstfault.job.view import Checkpoint
 from firstfault.rank.checkpoints import CheckpointStore, Load, Reply, Request, Save
+from firstfault.rank.progress import Progress
 from firstfault.sim.rank.device import Device
 from firstfault.sim.rank.process import Process
 

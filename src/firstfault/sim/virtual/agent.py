@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable, Sequence
 from typing import TYPE_CHECKING, Any
 
-from firstfault.agent import contract
+from firstfault.agent.core import contract
 from firstfault.effects import Broadcast, Send
 from firstfault.sim.virtual.scheduler import Process
 

@@ -9,9 +9,10 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from firstfault.agent.contract import Memory, Ping, Pong, Progress
+from firstfault.agent.core.contract import Memory, Ping, Pong
 from firstfault.evidence.batch import Batch
 from firstfault.job.view import View
+from firstfault.rank.progress import Progress
 from firstfault.sim import history as seen
 from firstfault.sim import lines
 from firstfault.sim.physical.physics import EVERY_GPU, Act

@@ -12,7 +12,7 @@ from itertools import groupby
 from operator import itemgetter
 from typing import TYPE_CHECKING
 
-from firstfault.agent.contract import Ping, Pong
+from firstfault.agent.core.contract import Ping, Pong
 from firstfault.evidence.batch import Batch
 from firstfault.sim.physical.held import Held, Stream
 from firstfault.sim.rank.messages import Message

@@ -5,8 +5,8 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
-from firstfault.api.history import History as LedgerHistory
-from firstfault.api.status import status
+from firstfault.coordinator.api.history import History as LedgerHistory
+from firstfault.coordinator.api.status import status
 from firstfault.evidence.batch import Batch
 from firstfault.recovery import records
 from firstfault.sim import history as seen

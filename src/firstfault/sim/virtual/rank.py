@@ -7,8 +7,8 @@ from typing import TYPE_CHECKING
 
 from firstfault.effects import Now
 from firstfault.evidence.events import SYMPTOM_ROLES
+from firstfault.evidence.logs.classify import classify
 from firstfault.job.view import View
-from firstfault.logs.classify import classify
 from firstfault.rank import checkpoints
 from firstfault.sim import history as seen
 from firstfault.sim.physical.ailments import afflict

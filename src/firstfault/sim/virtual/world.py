@@ -4,7 +4,7 @@ import random
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
-from firstfault.agent.core import Agent
+from firstfault.agent.core.agent import Agent
 from firstfault.coordinator.core import CoordinatorCore
 from firstfault.job.topology import Topology
 from firstfault.job.view import View

@@ -1,0 +1,10 @@
+"""The agent's pure core, in the order that a log line passes through it.
+
+contract, agent            what goes in and comes out, and how the parts are composed
+triage                     reads the line, and chooses its lane
+hardware, ports            what trusted records say, and whether the job depends on it
+reporter, stillness, pace  where the ranks are, and when to say so
+recorder, outbox           events, batches, and their way to a majority
+pulse, probes              heartbeats, and probes of other hosts
+crew, process, last_words  the ranks that the orders put here, and why each one ended
+"""

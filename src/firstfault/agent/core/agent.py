@@ -1,0 +1,374 @@
+"""The agent's core: inputs and a time in, effects out.
+
+It composes the parts of this package. `triage` reads lines, `hardware` weighs the host's records,
+`reporter` takes snapshots, `recorder` turns lines and snapshots into batches, `crew` carries out
+the orders, and `pulse` sends heartbeats. The core itself notices its own pauses, and records the
+faults behind exits.
+"""
+
+from collections.abc import Callable, Collection, Iterable, Sequence
+
+from msgspec.structs import replace
+
+from firstfault.agent.core.contract import (
+    Announce,
+    Board,
+    Datagram,
+    Effect,
+    Inventory,
+    Memory,
+    NoInventory,
+    Ping,
+    Pong,
+    Remember,
+    Settings,
+    Started,
+    StartRank,
+)
+from firstfault.agent.core.crew import Crew
+from firstfault.agent.core.hardware import Hardware
+from firstfault.agent.core.pace import Pace
+from firstfault.agent.core.ports import Ports
+from firstfault.agent.core.probes import Prober
+from firstfault.agent.core.process import Process
+from firstfault.agent.core.pulse import Pulse
+from firstfault.agent.core.recorder import Recorder
+from firstfault.agent.core.reporter import Reporter
+from firstfault.agent.core.stillness import Pauses
+from firstfault.agent.core.triage import Triage
+from firstfault.effects import Now
+from firstfault.evidence.batch import Batch
+from firstfault.evidence.events import Event, Fault, Lane
+from firstfault.evidence.logs.classify import Reading, classify
+from firstfault.evidence.positions import Outage
+from firstfault.job.spec import Job, Timing
+from firstfault.wire.messages import Ack, Ask, Orders
+
+
+class Agent:
+    def __init__(
+        self,
+        settings: Settings,
+        incarnation: int,
+        board: Board,
+        now: Now,
+        *,
+        memory: Memory | None = None,
+        alive: Collection[tuple[int, int]] = (),
+        spooled: Iterable[Batch] = (),
+        classify: Callable[[str], Reading] = classify,
+        inventory: Inventory | None = None,
+    ) -> None:
+        """After a restart, `alive` lists the (rank, generation) of processes that still run."""
+        memory, inventory = memory or Memory(), inventory or NoInventory()
+        self._settings = settings
+        self._out: list[Effect] = []
+        self._pauses = Pauses()
+        self._crew = Crew(settings.host, board)
+        self._ports = Ports(memory.ports_down_at_s, inventory, now.mono_s)
+        self._hardware = Hardware(inventory, memory)
+        self._prober = Prober(self._pauses, self._out)
+        self._recorder = Recorder(settings, incarnation, self._prober.relayed, self._out)
+        self._reporter = Reporter(
+            self._crew,
+            self._recorder,
+            self._prober,
+            self._ports,
+            self._pauses,
+            Pace(settings.host),
+            now.mono_s,
+        )
+        self._triage = Triage(
+            settings.host, classify, self._recorder, self._reporter, self._ports, self._hardware
+        )
+        self._orders: Orders | None = None
+        self._view = memory.view
+        adopted = tuple((started.rank, started.generation) for started in memory.started)
+        old = memory.from_first_release
+        self._from_first_release = adopted if old is None else old
+        # None: the check has not run since the host last had ranks.
+        self._passed_check: bool | None = None if settings.checks_health else True
+        self._pulse = Pulse(settings, self._crew, self._recorder, now.mono_s)
+        self._pulse.ledger = memory.ledger
+        self.wake_at = now.mono_s
+        self._set_job(memory.job)
+        self._recorder.slot = memory.slot
+        self._recorder.inherit(spooled, now)
+        self._out.extend(self._crew.adopt(memory, alive, now.mono_s))
+        if memory.job:
+            self._reporter.learn(memory.view, now.mono_s)
+
+    @property
+    def idle(self) -> bool:
+        """No rank process is left on this host."""
+        return all(p.ended or p.missing for p in self._crew.processes.values())
+
+    @property
+    def ledger(self) -> int:
+        """Whose orders it follows. Another ledger's need a new core, made from `legacy`."""
+        return self._pulse.ledger
+
+    @property
+    def skipped(self) -> dict[str, int]:
+        """The counts of skipped lines that no event gives yet."""
+        return dict(self._recorder.skipped)
+
+    def is_released_by(self, orders: Orders) -> bool:
+        """If so, pass on the host's logs to their ends first: the release is of those lines too."""
+        return orders.released.get(self._settings.host, 0) > self._recorder.slot
+
+    def legacy(self, ledger: int) -> Memory:
+        """All that holds under another ledger: the ports, and ranks that have yet to be stopped."""
+        held = self._crew.processes.values()
+        running = (process for process in held if not process.ended and not process.missing)
+        return Memory(
+            job=self._job,
+            started=tuple(Started(p.rank, p.generation, stopping=True) for p in running),
+            ports_down_at_s=self._ports.down_at_s,
+            ledger=ledger,
+        )
+
+    def tick(self, now: Now) -> list[Effect]:
+        self._enter(now)
+        return self._leave(now)
+
+    def on_progress(self, now: Now) -> list[Effect]:
+        """A rank's state has changed, which should not wait for the next heartbeat."""
+        self._enter(now)
+        return self._leave(now, look=True)
+
+    def on_message(self, coordinator: str, message: Orders | Ask | Ack, now: Now) -> list[Effect]:
+        self._enter(now)
+        if isinstance(message, Ack):
+            self._recorder.on_ack(coordinator, message, now)
+        elif isinstance(message, Ask):
+            for host in (*message.relay, *message.probe):
+                if host != self._settings.host:
+                    self._prober.ask(host, host in message.relay, now.mono_s)
+            if message.report or message.watch:
+                self._reporter.watch(now.mono_s)
+            if message.report:
+                self._reporter.want_if_moved(now.mono_s)
+            if message.refresh:
+                self._reporter.refresh(now.mono_s)
+        else:
+            return self._leave(now, look=self._on_orders(message, now))
+        return self._leave(now)
+
+    def on_connected(self, coordinator: str, lane: Lane, now: Now) -> list[Effect]:
+        self._enter(now)
+        self._recorder.on_connected(coordinator, lane)
+        if lane == "urgent":
+            self._pulse.due_at_s = now.mono_s
+        return self._leave(now)
+
+    def on_datagram(self, host: str, message: Ping | Pong, now: Now) -> list[Effect]:
+        self._enter(now)
+        if isinstance(message, Ping):
+            events = self._testimony(now) if message.relay else ()
+            self._out.append(Datagram(host, Pong(self._recorder.clock.stamp(now.wall_ns), events)))
+            return self._leave(now)
+        self._recorder.clock.observe(message.hlc)
+        if self._prober.on_pong(host, message, now.mono_s):
+            self._reporter.want("probe")
+        return self._leave(now)
+
+    def on_refused(self, host: str, now: Now) -> list[Effect]:
+        """A ping reached the host, and no agent was listening."""
+        self._enter(now)
+        if self._prober.on_response(host, "refused", now.mono_s):
+            self._reporter.want("probe")
+        return self._leave(now)
+
+    def on_lines(
+        self,
+        lines: Sequence[str],
+        now: Now,
+        source: tuple[int, int] | None = None,
+        epoch: int | None = None,
+        *,
+        monitor: bool = False,
+    ) -> list[Effect]:
+        """`source` is a (rank, generation), or None for the kernel's log or a `monitor`'s."""
+        self._enter(now)
+        if source is None:
+            epoch = self._recorder.epoch if epoch is None else epoch
+            self._triage.read_host(lines, epoch, now, self.idle, monitor)
+            return self._leave(now, look=self._hardware.changed or self._ports.changed)
+        process = self._crew.processes.get(source)
+        untroubled = False
+        if process and not process.ended:
+            # Not stored: the look that finds a move must be the one that reports it.
+            published = self._crew.peek(process)
+            epoch = published.epoch if epoch is None else epoch
+            untroubled = not published.noticed
+            if published.view > self._reporter.view:
+                self._reporter.look(now.mono_s)
+        if epoch is None:
+            epoch = process.progress.epoch if process else source[1]
+        live = process if process and not process.stopping else None
+        self._triage.read_rank(lines, source[0], live, epoch, now, untroubled)
+        return self._leave(now)
+
+    def on_skipped(self, what: str, count: int, now: Now) -> list[Effect]:
+        """So many lines will never be recorded. `what` follows their number in an event."""
+        self._enter(now)
+        self._recorder.skip(what, count, now)
+        return self._leave(now)
+
+    def on_exit(self, rank: int, generation: int, code: int | None, now: Now) -> list[Effect]:
+        """`code` is negative for a signal, and None if unknown. Pass on the last lines first."""
+        self._enter(now)
+        process = self._crew.processes.get((rank, generation))
+        if process and not process.ended:
+            if process.stopping:
+                self._crew.forget(process)
+            else:
+                self._judge(process, code, now)
+            self._obey(now)
+            if self._settings.checks_health and self.idle:
+                self._passed_check = None
+        return self._leave(now, look=True)
+
+    def on_health(self, passed: bool, now: Now) -> list[Effect]:
+        self._enter(now)
+        self._passed_check = passed
+        return self._leave(now, look=True)
+
+    def flush(self, now: Now) -> list[Effect]:
+        """Seals every open batch, as before the agent exits."""
+        self._enter(now)
+        self._recorder.flush(now.mono_s)
+        return self._leave(now)
+
+    def _enter(self, now: Now) -> None:
+        late_s = now.mono_s - self.wake_at
+        if late_s > self._pulse.period_s:
+            self._pauses.add(self.wake_at, now.mono_s)
+            self._reporter.ended(Outage("paused", late_s), now.mono_s)
+
+    def _leave(self, now: Now, look: bool = False) -> list[Effect]:
+        now_s, reporter = now.mono_s, self._reporter
+        if self._prober.wake_at <= now_s and self._prober.tick(now_s):
+            reporter.want("probe")
+        look = look or self._pulse.due_at_s <= now_s or reporter.look_at <= now_s
+        if look:
+            reporter.look(now_s)
+        reporter.send_if_due(now)
+        self._recorder.tick(now_s)
+        if self._crew.changed or self._ports.changed or self._hardware.changed:
+            self._remember(sync=False)  # a sync would hold up a fault's own batch
+        if look:
+            sound = not self._hardware.broken and not self._ports.down_at_s
+            healthy = sound and (self._passed_check or not self.idle)
+            failed_check = self._passed_check is False and self.idle
+            self._pulse.broken = self._hardware.broken or failed_check
+            self._out += self._pulse.beat(self._orders, healthy, self._triage.errors, now_s)
+        self.wake_at = min(
+            self._pulse.due_at_s,
+            reporter.look_at,
+            reporter.report_at,
+            self._prober.wake_at,
+            self._recorder.wake_at,
+        )
+        effects = self._out.copy()
+        self._out.clear()
+        return effects
+
+    def _set_job(self, job: Job | None) -> None:
+        timing = job.timing if job else Timing()
+        self._job, self._pulse.period_s = job, timing.heartbeat_s
+        self._ports.job = job
+        self._reporter.set_job(job)
+        self._triage.hosts = job.hosts if job else ()
+
+    def _on_orders(self, orders: Orders, now: Now) -> bool:
+        """Whether they were news."""
+        self._recorder.clock.observe(orders.hlc)
+        held = self._orders
+        if orders.slot < self._recorder.slot or (held and orders.slot == held.slot):
+            return False
+        if not held or held.begun != orders.begun:
+            if orders.job is None:
+                return False  # the next heartbeat tells the sender that the job is needed
+            self._set_job(orders.job.unpack())
+        released, is_first = self.is_released_by(orders), self._recorder.slot == 0
+        self._pulse.ledger = orders.ledger
+        self._orders, self._view, self._recorder.slot = orders, orders.view, orders.slot
+        if self._job and (not held or held.view != orders.view or held.begun != orders.begun):
+            self._out.append(Announce(self._job, orders.view))
+        self._reporter.learn(orders.view, now.mono_s)
+        if released:
+            self._hardware.release(orders.released[self._settings.host])
+        if is_first:
+            self._crew.changed = True  # so that even a spare's successor knows a slot
+            # A new agent reads no backlog, so its records came after any release. Coordinators
+            # would take their slot of 0 to say otherwise.
+            for event in list(self._recorder.faults) if released else ():
+                if event.incarnation == self._recorder.incarnation and event.role == "hardware":
+                    self._triage.convict(event.kind, event.text, now)
+        self._obey(now)
+        return True
+
+    def _obey(self, now: Now) -> None:
+        if not self._job or not self._orders:
+            return
+        may_start = self._job.code in ("", self._settings.code)
+        effects, lost = self._crew.obey(self._job, self._orders, may_start, now.mono_s)
+        if lost:
+            ranks = tuple(process.rank for process in lost)
+            text = f"ranks {', '.join(map(str, ranks))} are gone, and no exit was seen"
+            snapshot = self._reporter.snapshot(now)
+            self._recorder.urgent(
+                "software", "lost", text, now, fault=Fault("lost", ranks), snapshot=snapshot
+            )
+        if effects:
+            # A start is synced first, or a reboot could start this generation a second time.
+            self._remember(sync=any(isinstance(effect, StartRank) for effect in effects))
+        self._out.extend(effects)
+        deferred = self._hardware.deferred
+        if deferred and self._orders.running and not self._crew.processes:
+            self._triage.convict(deferred.kind, deferred.line, now)
+
+    def _judge(self, process: Process, code: int | None, now: Now) -> None:
+        self._reporter.look(now.mono_s)
+        elastic = bool(self._job and self._job.elastic)
+        if code == 0 and (process.rank, process.generation) in self._from_first_release:
+            elastic = False  # like an unchanged script, it has only its status to speak for it
+        kill, device = self._triage.recent_kill(now.mono_s), self._hardware.suspect(now.mono_s)
+        ending = process.judge(code, kill, device, elastic, self._settings.host)
+        process.ended, self._crew.changed = ending.state, True
+        if self._hardware.fatal_epoch == self._recorder.epoch:
+            return  # a dead device takes its rank with it. That is one fault, and it is on record
+        if ending.cause == "device":
+            self._triage.convict(ending.kind, ending.text, now, process.rank)
+        elif ending.cause:
+            fault = Fault(ending.cause, (process.rank,), ending.signature)
+            snapshot = self._reporter.snapshot(now)
+            self._recorder.urgent(
+                "software", ending.kind, ending.text, now,
+                rank=process.rank, fault=fault, snapshot=snapshot,
+            )  # fmt: skip
+
+    def _testimony(self, now: Now) -> tuple[Event, ...]:
+        """For a host that asks on behalf of coordinators that cannot hear this one."""
+        self._reporter.want_for_relay(now.mono_s)
+        self._reporter.send_if_due(now)
+        faults, latest = self._recorder.faults, self._recorder.latest
+        events = (*faults, latest) if latest and not latest.fault else faults
+        return tuple(replace(event, relayed=()) for event in events)
+
+    def _remember(self, sync: bool) -> None:
+        self._crew.changed = self._ports.changed = self._hardware.changed = False
+        memory = Memory(
+            slot=self._recorder.slot,
+            job=self._job,
+            view=self._view,
+            started=self._crew.started(),
+            fatal_slot=self._hardware.fatal_slot,
+            deferred=self._hardware.deferred,
+            ports_down_at_s=self._ports.down_at_s,
+            ledger=self.ledger,
+            from_first_release=self._from_first_release,
+        )
+        self._out.append(Remember(memory, sync))

@@ -1,0 +1,143 @@
+"""What goes into the agent's core, and the effects that come out."""
+
+from collections.abc import Callable
+from typing import Literal, Protocol
+
+from msgspec import Struct
+
+from firstfault.effects import Broadcast, Send
+from firstfault.evidence.batch import Batch
+from firstfault.evidence.events import Event
+from firstfault.evidence.positions import RankState
+from firstfault.job.spec import Job
+from firstfault.job.view import View
+from firstfault.rank.progress import Progress
+
+MEMORY_FORMAT = 1
+METRIC_PREFIX = "firstfault: metric "  # a rank's log line that starts so is a step's figure
+
+
+class Settings(Struct, frozen=True, kw_only=True):
+    host: str
+    coordinators: tuple[str, ...]
+    spare: bool = False  # ask to join the pool, if the job does not know this host
+    code: str = ""  # the digest of what this host would run
+    checks_health: bool = False  # an idle host is unhealthy until `on_health` says otherwise
+    max_spool_bytes: int = 64 << 20  # of unacknowledged bulk batches, compressed
+
+
+# (rank, generation) -> what that process last published, even if it has since died.
+Board = Callable[[int, int], Progress | None]
+
+
+Use = Literal["used", "unused", "unknown"]  # by this host's ranks
+
+
+class Inventory(Protocol):
+    """What the host can tell of a process or a device that a record names."""
+
+    def process(self, pid: int, name: str) -> Use: ...
+
+    def device(self, name: str) -> Use:
+        """`name` is a PCI address or a GPU's index. A GPU that is only perhaps in use is unused."""
+
+
+class NoInventory:
+    def process(self, pid: int, name: str) -> Use:
+        return "unknown"
+
+    def device(self, name: str) -> Use:
+        return "unknown"
+
+
+class Record(Struct, frozen=True, array_like=True):
+    """A hardware record, and how many ledger records the agent knew of when it read it."""
+
+    kind: str
+    line: str
+    slot: int
+
+
+class Started(Struct, frozen=True, array_like=True):
+    rank: int
+    generation: int
+    ended: RankState | None = None  # how, once its exit has been judged
+    stopping: bool = False
+    moved_at_s: float | None = None  # by then, so that a successor does not time it afresh
+
+
+class Memory(Struct, frozen=True, kw_only=True):
+    """What an agent must still know after its own restart."""
+
+    format: int = MEMORY_FORMAT
+    slot: int = 0  # orders older than this are stale
+    job: Job | None = None
+    view: View = View()
+    started: tuple[Started, ...] = ()
+    fatal_slot: int | None = None  # set by a fatal record; a later release clears it
+    deferred: Record | None = None  # a hardware fault that the running job does not depend on
+    ports_down_at_s: dict[str, float] = {}
+    ledger: int = 0  # that all this is about; 0 before any orders
+    # Adopted ranks of release 0.1.0, which never say that they have finished. That release's
+    # memory has None here, which stands for all of `started`.
+    from_first_release: tuple[tuple[int, int], ...] | None = None
+
+
+class Ping(Struct, frozen=True, array_like=True, gc=False, tag="ping"):
+    relay: bool
+
+
+class Pong(Struct, frozen=True, array_like=True, gc=False, tag="pong"):
+    hlc: int
+    events: tuple[Event, ...] = ()  # for a relay: the sender's faults and latest snapshot
+
+
+class Datagram(Struct, frozen=True, gc=False):
+    """Send this to another host's agent on the training network. It may be lost."""
+
+    to: str
+    message: Ping | Pong
+
+
+class Spool(Struct, frozen=True, gc=False):
+    """Keep this batch, and hand it to the agent's successor unless it is acknowledged."""
+
+    batch: Batch
+
+
+class Acknowledged(Struct, frozen=True, gc=False):
+    """A majority of coordinators has synced this batch. Comes once for each batch."""
+
+    batch: Batch
+
+
+class Remember(Struct, frozen=True, gc=False):
+    """Replace the stored memory before carrying out any later effect."""
+
+    memory: Memory
+    sync: bool  # whether it must also survive a power loss
+
+
+class Announce(Struct, frozen=True, gc=False):
+    """Hand this view to every rank on the host, those started later included."""
+
+    job: Job
+    view: View
+
+
+class StartRank(Struct, frozen=True, gc=False):
+    rank: int
+    generation: int
+
+
+class StopRank(Struct, frozen=True, gc=False):
+    """Kill this process, and call `on_exit` once it is gone."""
+
+    rank: int
+    generation: int
+
+
+# Send and Broadcast are for coordinators, and carry a Batch or a Heartbeat.
+Effect = (
+    Send | Broadcast | Datagram | Spool | Acknowledged | Remember | Announce | StartRank | StopRank
+)

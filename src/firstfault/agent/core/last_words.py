@@ -1,0 +1,97 @@
+"""What one rank has printed that could explain its own death.
+
+A job may print any text, such as a sample of its training data. So nothing here is a fault by
+itself: it is read only once the process has ended, and only the latest error counts.
+"""
+
+import re
+from math import inf
+
+from msgspec import Struct
+
+from firstfault.evidence.events import SYMPTOM_ROLES
+from firstfault.evidence.logs.classify import KILLS, MAX_LINE_CHARS, Reading
+from firstfault.evidence.logs.prefixes import message_start, strip_colour
+
+# A rank's last operation can complete a little after its traceback is read.
+CLUE_SLACK_S = 1.0
+
+_FRAME = re.compile(r'File "(?:[^"]*/)?(?P<file>[^"/]+)", line (?P<line>\d+)')
+_RAISED = re.compile(r"[\w.]*(?:Error|Exception)\w*: |what\(\): ")
+# The GPU's runtime speaks first in its own errors. A script's error that quotes one does not.
+_RAISED_BY_THE_RUNTIME = re.compile(
+    r"(?:[\w.]*(?:Runtime|Accelerator|Backend|Cuda|Driver)Error|what\(\)): +"
+    r"(?:\[[^\]]*\] |[\w ]* terminated with exception: )*(?:CUDA|cuda|HIP|Triton|NCCL)"
+)
+# Python prints one of these between an error and the one that a script raised over it.
+_CHAINED = ("was the direct cause of the following exception:", "another exception occurred:")
+_NCCL_CAUSE = "Last error:"  # PyTorch gives NCCL's own message on the line after this
+_OWN_EXCEPTION = Reading("software", "exception", {})
+
+
+class Clue(Struct, frozen=True, gc=False):
+    reading: Reading
+    line: str
+    at_s: float
+    site: str = ""  # the file and line that raised it, if a traceback came with it
+
+
+class LastWords:
+    def __init__(self) -> None:
+        self.symptom_at_s = -inf
+        self.raised_symptom_at_s = -inf
+        self.uncaught_symptom_at_s = -inf  # one that came with a traceback
+        self._error: Clue | None = None
+        self._previous = ""
+        self._site = ""
+        self._site_at_s = -inf
+        self._chained = False
+
+    def note(self, reading: Reading, line: str, now_s: float) -> None:
+        """Takes in every line that the process printed, in order."""
+        previous, self._previous = self._previous, line
+        if reading.role == "benign":
+            if reading.kind == "stack_frame" and (frame := _FRAME.search(line)):
+                self._site, self._site_at_s = f"{frame['file']}:{frame['line']}", now_s
+            elif line.endswith(_CHAINED):
+                self._chained = True
+        elif reading.role in SYMPTOM_ROLES:
+            self.symptom_at_s = now_s
+            if "Error: " in line:
+                self.raised_symptom_at_s = now_s
+                if self._site_now(now_s):
+                    self.uncaught_symptom_at_s = now_s
+        else:
+            self._note_error(reading, line, previous, now_s)
+
+    def error(self, moved_at_s: float) -> Clue | None:
+        """Its latest error, unless the rank went on working after it."""
+        error = self._error
+        if error is None or error.at_s < moved_at_s - CLUE_SLACK_S:
+            return None
+        if error.reading.role == "hardware":
+            # It quarantines a host, so it needs a traceback, or to be the very last sign of life.
+            thrown = error.site or "what():" in error.line
+            last = error.line is self._previous and error.at_s >= moved_at_s
+            return error if thrown or last else None
+        return error
+
+    def _note_error(self, reading: Reading, line: str, previous: str, now_s: float) -> None:
+        message = strip_colour(line[:MAX_LINE_CHARS])
+        message = message[message_start(message) :]
+        of_device = reading.role == "hardware" and (
+            _RAISED_BY_THE_RUNTIME.match(message)
+            or (previous.endswith(_NCCL_CAUSE) and reading.kind != "port_down")
+        )
+        if not of_device and (reading.role == "hardware" or reading.kind in KILLS):
+            if _RAISED.match(message):
+                reading = _OWN_EXCEPTION  # whatever its message quotes
+            elif reading.role == "hardware":
+                return
+        chained, self._chained = self._chained, False
+        if chained and self._error and self._error.reading.role == "hardware":
+            return  # the script has wrapped its device's error in one of its own
+        self._error = Clue(reading, line, now_s, self._site_now(now_s))
+
+    def _site_now(self, now_s: float) -> str:
+        return self._site if now_s - self._site_at_s <= CLUE_SLACK_S else ""

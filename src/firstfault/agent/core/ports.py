@@ -1,0 +1,138 @@
+"""Which of the host's network ports are down, going by what its kernel and monitors log.
+
+Each port has its own state. A port that the job does not use is forgotten, so it never convicts
+and never keeps the host from being healthy. Any of these shows that:
+
+- the job has no other host;
+- the ranks are training, and the host's inventory says that they hold nothing on that adapter;
+- since the port went down, every rank that talks to other hosts has gone on doing so.
+"""
+
+import re
+from bisect import bisect_right
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from math import inf
+
+from firstfault.agent.core.contract import Inventory
+from firstfault.agent.core.process import Process
+from firstfault.agent.core.stillness import PAST_S
+from firstfault.evidence.logs.classify import Reading
+from firstfault.job import channels
+from firstfault.job.spec import Job, Timing
+from firstfault.rank.progress import Progress
+
+MAX_PORTS = 64
+# These count operations begun after the port went down. The peers' part of one collective may
+# have arrived beforehand, and NCCL buffers up to eight sends, so it takes one more of each.
+COLLECTIVES_TO_DISMISS = 2
+SENDS_TO_DISMISS = 9
+STEPS_TO_DISMISS = 1 + COLLECTIVES_TO_DISMISS  # one step is under way already
+
+_LATER_PORT = re.compile(r"Port: ([2-9])")  # of an adapter that has several under one name
+
+
+@dataclass
+class _Port:
+    down_at_s: float
+    address: str = ""  # of its adapter on the PCI bus, if the line gave one
+    looked_up: bool = False
+    # Where each (rank, generation) was when the port went down, or when it next was training.
+    starts: dict[tuple[int, int], Progress] = field(default_factory=dict)
+
+
+class Ports:
+    def __init__(self, down_at_s: dict[str, float], inventory: Inventory, now_s: float) -> None:
+        self._down = {name: _Port(min(at_s, now_s)) for name, at_s in down_at_s.items()}
+        self._inventory = inventory
+        self._crossed = 0
+        self.job: Job | None = None
+        self.changed = False  # since the core last remembered `down_at_s`
+        self.wake_at = inf
+
+    @property
+    def down_at_s(self) -> dict[str, float]:
+        return {name: port.down_at_s for name, port in self._down.items()}
+
+    def down_s(self, now_s: float) -> float | None:
+        return now_s - min(self.down_at_s.values()) if self._down else None
+
+    def went_down(self, reading: Reading, line: str, now_s: float) -> bool:
+        """Whether that is news."""
+        name, address = _names(reading, line)
+        if name in self._down or len(self._down) >= MAX_PORTS:
+            return False
+        self._down[name] = _Port(now_s, address)
+        self.changed = True
+        return True
+
+    def came_up(self, reading: Reading, line: str, now_s: float) -> float | None:
+        """How long it was down, if it was. A link that is up has its cable in, too."""
+        names = {*_names(reading, line), ""}.intersection(self._down)
+        if not names:
+            return None
+        self.changed = True
+        return now_s - min([self._down.pop(name).down_at_s for name in names])
+
+    def look(self, processes: Sequence[Process], timing: Timing, now_s: float) -> bool:
+        """Whether to report."""
+        self.wake_at = inf
+        unused = [name for name, port in self._down.items() if self._is_unused(port, processes)]
+        for name in unused:
+            del self._down[name]
+            self.changed = True
+        down_s = self.down_s(now_s)
+        if down_s is None:
+            self._crossed = 0
+            return bool(unused)
+        limits_s = (timing.stall_limit_s, timing.collective_timeout_s)
+        before, self._crossed = self._crossed, bisect_right(limits_s, down_s)
+        if self._crossed < len(limits_s):
+            self.wake_at = now_s + limits_s[self._crossed] - down_s + PAST_S
+        return self._crossed > before or bool(unused)
+
+    def _is_unused(self, port: _Port, processes: Sequence[Process]) -> bool:
+        if self.job is None:
+            return False
+        if len(self.job.hosts) == 1:
+            return True
+        if not processes or any(process.state != "running" for process in processes):
+            port.starts.clear()  # a rank that loads a state jumps to its step
+            return False
+        if not port.looked_up and all(process.progress.trained for process in processes):
+            port.looked_up = True
+            if self._inventory.device(port.address) == "unused":
+                return True
+        proofs = set()
+        for process in processes:
+            at = process.progress
+            start = port.starts.setdefault((process.rank, process.generation), at)
+            if start.regroup != at.regroup:  # its groups are new, and so are their counts
+                start = port.starts[process.rank, process.generation] = at
+            proofs.add(_has_reached_others(process.rank, start, at, self.job.ranks_per_host))
+        return True in proofs and False not in proofs
+
+
+def _has_reached_others(rank: int, start: Progress, at: Progress, per_host: int) -> bool | None:
+    """Whether it has done so since `start`. None if it talks to no other host."""
+    if at.step - start.step >= STEPS_TO_DISMISS:
+        return True
+    begun = start.done | {op.channel: op.seq for op in start.pending}
+    reached = None
+    for channel in {*at.done, *(op.channel for op in at.pending)}:
+        members = channels.members(channel)
+        if members[0] // per_host == members[-1] // per_host == rank // per_host:
+            continue
+        needed = SENDS_TO_DISMISS if ">" in channel else COLLECTIVES_TO_DISMISS
+        if at.done.get(channel, 0) - begun.get(channel, 0) >= needed:
+            return True
+        reached = False
+    return reached
+
+
+def _names(reading: Reading, line: str) -> tuple[str, str]:
+    """The port's name, and its adapter's address. A line about a cable gives only the address."""
+    address = str(reading.fields.get("pci", ""))
+    name = str(reading.fields.get("device", address))
+    later = _LATER_PORT.search(line)
+    return f"{name}:{later[1]}" if later else name, address

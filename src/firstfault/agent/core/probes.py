@@ -1,0 +1,189 @@
+"""Probing other hosts on the training network, while coordinators ask for it.
+
+- A target is pinged every quarter of `settle_s`. It is *silent* once a ping has gone unanswered
+  for the probe time-out, counted from that ping; *refused* if its host turns the ping away.
+- An ask lasts twice `settle_s`. A silent target is probed on until it answers, or for twice the
+  job's time-out, so that the age of its silence carries across views.
+- A silent target gets a last ping just before its silence, or a wait on this host, reaches the
+  stall limit. So an outage that has ended is not timed out.
+- A target that answers after a silence is *recovering*, and is probed on, for as long as TCP may
+  take to try the path again. TCP doubles its wait, so that is about as long as the cut lasted.
+- A report is due when the results are first all in, when one changes, and when one that is not
+  an answer passes the stall limit or the time-out. So it is when probing ends, or the host's
+  latest snapshot would vouch for a target for ever.
+"""
+
+from bisect import bisect_right
+from math import inf
+from typing import Literal
+
+from firstfault.agent.core.contract import Datagram, Effect, Ping, Pong
+from firstfault.agent.core.stillness import PAST_S, Pauses
+from firstfault.evidence.events import Event
+from firstfault.evidence.positions import Probe
+from firstfault.job.spec import Timing
+
+MAX_TARGETS = 128  # with all that they relay, a report still fits in one batch
+MAX_BACK_OFF_S = 120.0  # Linux's TCP_RTO_MAX
+
+Result = Literal["answered", "refused", "silent"]
+
+
+class _Target:
+    def __init__(self) -> None:
+        self.asked_at_s = -inf
+        self.relay_asked_at_s = -inf
+        self.ping_at_s = -inf
+        self.unanswered_at_s: float | None = None  # the oldest ping since its last response
+        self.result: Result | None = None
+        self.since_s = 0.0
+        self.crossed = 0
+        self.recovered_at_s: float | None = None  # set while it is recovering
+        self.confirm_at_s = inf  # when to report that its return has lasted
+        self.relayed: tuple[Event, ...] = ()  # its latest answer to a relay
+
+
+class Prober:
+    def __init__(self, pauses: Pauses, out: list[Effect]) -> None:
+        self._pauses = pauses
+        self._out = out
+        self._targets: dict[str, _Target] = {}
+        self._first_results_due = False
+        self._overdue_at_s = inf
+        self.timing = Timing()
+        self.wake_at = inf
+
+    @property
+    def any_silent(self) -> bool:
+        return any(target.result == "silent" for target in self._targets.values())
+
+    def ask(self, host: str, relay: bool, now_s: float) -> None:
+        target = self._targets.get(host)
+        if target is None:
+            if len(self._targets) >= MAX_TARGETS:
+                return
+            target = self._targets[host] = _Target()
+            self._first_results_due = True
+        if relay:
+            if not self._lasts(target.relay_asked_at_s, now_s):
+                target.ping_at_s = -inf
+            target.relay_asked_at_s = now_s
+        target.asked_at_s = now_s
+        self.wake_at = min(self.wake_at, max(now_s, target.ping_at_s))
+
+    def expect_overdue(self, at_s: float, now_s: float) -> None:
+        """A rank of this host will have waited for the stall limit then."""
+        self._overdue_at_s = at_s
+        for target in self._targets.values():
+            self._ping_before(target, at_s, now_s)
+
+    def on_response(self, host: str, result: Result, now_s: float) -> bool:
+        """Whether to report."""
+        target = self._targets.get(host)
+        if target is None:
+            return False
+        target.unanswered_at_s = None
+        return self._set(target, result, now_s)
+
+    def on_pong(self, host: str, pong: Pong, now_s: float) -> bool:
+        """Whether to report."""
+        report = self.on_response(host, "answered", now_s)
+        target = self._targets.get(host)
+        events = tuple(event for event in pong.events if event.host == host and not event.relayed)
+        if target and events and events != target.relayed:
+            target.relayed = events
+            return True
+        return report
+
+    def relayed(self) -> tuple[Event, ...]:
+        return tuple(
+            event for _, target in sorted(self._targets.items()) for event in target.relayed
+        )
+
+    def tick(self, now_s: float) -> bool:
+        """Whether to report."""
+        report = False
+        self.wake_at = inf
+        for host, target in list(self._targets.items()):
+            silent = target.result == "silent"
+            lingers = silent and now_s < target.asked_at_s + 2 * self.timing.collective_timeout_s
+            if target.recovered_at_s is not None and now_s >= target.recovered_at_s:
+                target.recovered_at_s, report = None, True
+            if target.confirm_at_s <= now_s:
+                target.confirm_at_s, report = inf, True
+            lingers |= target.recovered_at_s is not None
+            if not lingers and not self._lasts(target.asked_at_s, now_s):
+                del self._targets[host]
+                report |= target.result is not None
+                continue
+            if target.ping_at_s <= now_s:
+                relay = self._lasts(target.relay_asked_at_s, now_s)
+                if target.relayed and not relay:
+                    target.relayed, report = (), True
+                self._out.append(Datagram(host, Ping(relay)))
+                target.ping_at_s = now_s + self.timing.settle_s / 4
+                if target.unanswered_at_s is None:
+                    target.unanswered_at_s = now_s
+            self.wake_at = min(self.wake_at, target.ping_at_s)
+            report |= self._age(target, now_s)
+        return report
+
+    def results(self, now_s: float) -> tuple[Probe, ...]:
+        return tuple(
+            Probe(
+                host,
+                target.result,
+                self._pauses.awake_s(target.since_s, now_s),
+                recovering=target.recovered_at_s is not None,
+            )
+            for host, target in sorted(self._targets.items())
+            if target.result
+        )
+
+    def _lasts(self, asked_at_s: float, now_s: float) -> bool:
+        return now_s < asked_at_s + 2 * self.timing.settle_s
+
+    def _age(self, target: _Target, now_s: float) -> bool:
+        report = False
+        if target.result != "silent" and target.unanswered_at_s is not None:
+            waited_s = self._pauses.awake_s(target.unanswered_at_s, now_s)
+            if waited_s >= self.timing.probe_timeout_s:
+                report = self._set(target, "silent", target.unanswered_at_s)
+            else:
+                self._wake_in(self.timing.probe_timeout_s - waited_s, now_s)
+        self._ping_before(target, self._overdue_at_s, now_s)
+        if not target.crossed:
+            self._ping_before(target, target.since_s + self.timing.stall_limit_s, now_s)
+        if target.result in ("silent", "refused"):
+            limits_s = (self.timing.stall_limit_s, self.timing.collective_timeout_s)
+            for_s = self._pauses.awake_s(target.since_s, now_s)
+            before, target.crossed = target.crossed, bisect_right(limits_s, for_s)
+            report |= target.crossed > before
+            if target.crossed < len(limits_s):
+                self._wake_in(limits_s[target.crossed] - for_s, now_s)
+        return report
+
+    def _ping_before(self, target: _Target, deadline_s: float, now_s: float) -> None:
+        last_s = deadline_s - self.timing.heartbeat_s / 4
+        if target.result == "silent" and now_s + PAST_S < last_s < target.ping_at_s:
+            target.ping_at_s = last_s
+            self.wake_at = min(self.wake_at, last_s)
+
+    def _wake_in(self, delay_s: float, now_s: float) -> None:
+        self.wake_at = min(self.wake_at, now_s + delay_s + PAST_S)
+
+    def _set(self, target: _Target, result: Result, since_s: float) -> bool:
+        if target.result == result:
+            return False
+        changed, target.recovered_at_s = target.result is not None, None
+        if target.result == "silent":
+            # Probing starts only once ranks have waited, so the cut is older than the silence.
+            cut_s = since_s - target.since_s + 2 * self.timing.settle_s
+            target.recovered_at_s = since_s + min(cut_s, MAX_BACK_OFF_S)
+            target.confirm_at_s = since_s + self.timing.settle_s + PAST_S
+        target.result, target.since_s, target.crossed = result, since_s, 0
+        target.relayed = ()  # a host that has stopped answering may have moved on
+        if self._first_results_due and all(other.result for other in self._targets.values()):
+            self._first_results_due = False
+            return True
+        return changed

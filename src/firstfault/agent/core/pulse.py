@@ -1,0 +1,49 @@
+"""Heartbeats: one each period, and one at once for news that a decision may be waiting on."""
+
+from firstfault.agent.core.contract import Effect, Settings
+from firstfault.agent.core.crew import Crew
+from firstfault.agent.core.recorder import Recorder
+from firstfault.effects import Broadcast
+from firstfault.job.spec import Timing
+from firstfault.wire.messages import Heartbeat, Orders
+
+
+class Pulse:
+    def __init__(self, settings: Settings, crew: Crew, recorder: Recorder, now_s: float) -> None:
+        self._settings, self._crew, self._recorder = settings, crew, recorder
+        self._standing: object = None  # what the latest heartbeat said, less its counters
+        self.period_s = Timing().heartbeat_s
+        self.due_at_s = now_s
+        self.ledger = 0
+        self.broken = False
+
+    def beat(self, orders: Orders | None, healthy: bool, errors: int, now_s: float) -> list[Effect]:
+        crew, settings = self._crew, self._settings
+        duties = crew.duties(now_s)
+        slot, begun = (orders.slot, orders.begun) if orders else (0, 0)
+        phases = [(duty.replica, duty.generation, duty.phase) for duty in duties]
+        refusal = max([process.progress.refusal for process in crew.current], default="")
+        standing = (healthy, self.broken, begun, phases, refusal)
+        if now_s < self.due_at_s and standing == self._standing:
+            return []
+        self._standing, self.due_at_s = standing, now_s + self.period_s
+        published = [process.progress for process in crew.processes.values()]
+        latest = self._recorder.latest
+        heartbeat = Heartbeat(
+            incarnation=self._recorder.incarnation,
+            slot=slot,
+            begun=begun,
+            reported=latest.seq if latest else 0,
+            duties=duties,
+            healthy=healthy,
+            spare=settings.spare,
+            code=settings.code,
+            checkpoint=max([at.checkpoint for at in published if at.checkpoint], default=None),
+            refused=crew.refused_by_gone + sum([at.refused for at in published]),
+            errors=errors,
+            ledger=self.ledger,
+            broken=self.broken,
+            checkpoint_trouble=max([at.checkpoint_trouble for at in published], default=""),
+            refusal=refusal,
+        )
+        return [Broadcast(settings.coordinators, heartbeat)]

@@ -1,0 +1,206 @@
+"""Snapshots of the host, and when to send one.
+
+A report is wanted by a change: in a rank's stillness, a port, a probe, or the age of the view.
+It goes at once, unless another went within the last 30 ms; then changes share the next one.
+In a large job, a host that is only waiting or moving takes its turn (see `pace`).
+Every snapshot is read afresh and is complete, so it answers all wants before it.
+"""
+
+from math import inf
+
+from firstfault.agent.core.crew import Crew
+from firstfault.agent.core.pace import Pace
+from firstfault.agent.core.ports import Ports
+from firstfault.agent.core.probes import Prober
+from firstfault.agent.core.recorder import Recorder
+from firstfault.agent.core.stillness import COALESCE_S, PAST_S, Pauses, Stillness
+from firstfault.effects import Now
+from firstfault.evidence.positions import Outage, Snapshot
+from firstfault.job.spec import Job, Timing
+from firstfault.job.view import View
+
+_TEXTS = {
+    "stall": "ranks hold still, or have ended",
+    "moving": "positions",
+    "probe": "probe results",
+}
+
+
+class Reporter:
+    def __init__(
+        self,
+        crew: Crew,
+        recorder: Recorder,
+        prober: Prober,
+        ports: Ports,
+        pauses: Pauses,
+        pace: Pace,
+        now_s: float,
+    ) -> None:
+        self._crew = crew
+        self._recorder = recorder
+        self._prober = prober
+        self._ports = ports
+        self._stillness = Stillness(crew, pauses)
+        self._timing = Timing()
+        self.view = 0  # the highest number known here, from orders or from a rank
+        self._regroup = -1
+        self._regroup_at_s = now_s
+        self._settled_at_s = inf  # when the view is old enough for laggards to stand out
+        self._port_was_down = False
+        self._port_settles_at_s = inf  # when probes have had time to find that it is back
+        self.pace = pace
+        self._wanted = ""
+        self._turn_at_s = inf  # for a routine report
+        self._asked = False
+        self._watched_until_s = -inf
+        self._reported_at_s = -inf
+        self._reported_spots: list[object] | None = None
+        self._relay_asked_at_s = -inf
+        self._steps: tuple[object, float] = ((), -inf)  # as a relay last found them, and since when
+
+    @property
+    def look_at(self) -> float:
+        settles_at_s = min(self._settled_at_s, self._port_settles_at_s)
+        return min(self._stillness.wake_at, self._ports.wake_at, settles_at_s)
+
+    @property
+    def report_at(self) -> float:
+        blocked = not self._wanted or self._recorder.urgent_is_full
+        if blocked:
+            return inf
+        soonest_s = self._reported_at_s + COALESCE_S
+        return max(soonest_s, self._turn_at_s) if self._turn_at_s < inf else soonest_s
+
+    def set_job(self, job: Job | None) -> None:
+        self._stillness.job = job or Job(hosts=())
+        self._timing = self._prober.timing = self._stillness.job.timing
+        self.pace.set_job(job)
+
+    def learn(self, view: View, now_s: float) -> None:
+        self._learn(view.number, view.regroup, view.epoch, now_s)
+
+    def look(self, now_s: float) -> None:
+        if kind := self._stillness.look(now_s):
+            self.want(kind)
+        self._prober.expect_overdue(self._stillness.overdue_at_s, now_s)
+        current = self._crew.current
+        for process in current:
+            at = process.progress
+            if at.view > self.view:  # ranks gossip views, so they can be ahead of their agent
+                self._learn(at.view, at.regroup, at.epoch, now_s)
+        if self._ports.look(current, self._timing, now_s):
+            self.want("stall")
+        self._follow_port(now_s)
+        if self._settled_at_s <= now_s:
+            self._settled_at_s = inf
+            if self._stillness.any_stalled:
+                self.want("stall")
+
+    def want(self, kind: str) -> None:
+        if self._wanted != "stall":
+            self._wanted = kind
+
+    def watch(self, now_s: float) -> None:
+        """A coordinator has a use for this host's next reports, so they take no turn."""
+        self._watched_until_s = now_s + 2 * self._timing.settle_s
+
+    def want_if_moved(self, now_s: float, older_than_s: float = 0.0) -> None:
+        self.look(now_s)
+        stale = now_s - self._reported_at_s >= older_than_s
+        if stale and self._stillness.spots() != self._reported_spots:
+            self._asked = True
+            self.want("stall" if self._stillness.any_stalled else "moving")
+
+    def refresh(self, now_s: float) -> None:
+        """Reports how long ranks have been still. Every coordinator asks, and one answer serves."""
+        self.look(now_s)
+        if now_s - self._reported_at_s >= self._timing.heartbeat_s / 2:
+            self._asked = True
+            self.want("stall" if self._stillness.any_stalled else "moving")
+
+    def want_for_relay(self, now_s: float) -> None:
+        """A host that keeps applying steps holds nobody up, so one snapshot in a view says it all.
+
+        Reporting its every move would add to the backlog that may be why coordinators ask.
+        """
+        self.look(now_s)
+        settle_s, latest = self._timing.settle_s, self._recorder.latest
+        if (steps := self._stillness.steps()) != self._steps[0]:
+            self._steps = (steps, now_s)
+        asked_before = now_s - self._relay_asked_at_s < 2 * settle_s
+        self._relay_asked_at_s = now_s
+        told = asked_before and latest and latest.snapshot and latest.snapshot.view == self.view
+        if not told or now_s - self._steps[1] >= settle_s:
+            self.want_if_moved(now_s, older_than_s=settle_s / 2 if asked_before else 0.0)
+        if self._stillness.any_stalled and now_s - self._reported_at_s >= 2 * settle_s:
+            self.refresh(now_s)  # coordinators that are not heard here cannot ask for that
+
+    def ended(self, outage: Outage, now_s: float) -> None:
+        """A disturbance is over. It matters only if it outlasted the stall limit."""
+        if outage.lasted_s >= self._timing.stall_limit_s and self._crew.current:
+            self.look(now_s)
+            self._stillness.note(outage)
+            self.want("moving")
+
+    def send_if_due(self, now: Now) -> None:
+        if self._wanted and self.pace.gap_s > COALESCE_S:
+            turn_s = max(self._reported_at_s + self.pace.gap_s, now.mono_s + self.pace.hold_s)
+            self._turn_at_s = min(self._turn_at_s, turn_s) if self._is_routine(now) else inf
+        if self._wanted and self.report_at <= now.mono_s:
+            self.look(now.mono_s)
+            kind, telling = self._wanted, not self._is_routine(now)
+            self._recorder.urgent(
+                "report", kind, _TEXTS[kind], now, snapshot=self._take(now), telling=telling
+            )
+
+    def snapshot(self, now: Now) -> Snapshot:
+        """For an urgent event that the caller records next."""
+        self.look(now.mono_s)
+        return self._take(now)
+
+    def _follow_port(self, now_s: float) -> None:
+        was_down, self._port_was_down = self._port_was_down, self._ports.down_s(now_s) is not None
+        if was_down and not self._port_was_down:
+            self._port_settles_at_s = now_s + self._timing.settle_s
+        elif self._port_settles_at_s <= now_s:
+            self._port_settles_at_s = inf
+            self.want("probe")
+
+    def _is_routine(self, now: Now) -> bool:
+        """Whether nobody has asked, and waiting cannot end here."""
+        watched = now.mono_s < self._watched_until_s
+        if self._asked or watched or self._ports.down_at_s or self._prober.any_silent:
+            return False
+        return all(
+            not process.stall
+            or (
+                process.state in ("running", "failed", "loading")
+                and process.progress.pending
+                and process.progress.view >= self._regroup
+            )
+            for process in self._crew.current
+        )
+
+    def _take(self, now: Now) -> Snapshot:
+        now_s = now.mono_s
+        self._wanted, self._reported_at_s = "", now_s
+        self._turn_at_s, self._asked = inf, False
+        self._reported_spots = self._stillness.spots()
+        return Snapshot(
+            view=self.view,
+            view_age_s=now_s - self._regroup_at_s,
+            positions=self._stillness.positions(now_s),
+            port_down_s=self._ports.down_s(now_s),
+            probes=self._prober.results(now_s),
+            outage=self._stillness.outage,
+            port_just_back=self._port_settles_at_s < inf,
+        )
+
+    def _learn(self, number: int, regroup: int, epoch: int, now_s: float) -> None:
+        self.view = max(self.view, number)
+        self._recorder.epoch = max(self._recorder.epoch, epoch)
+        if regroup > self._regroup:
+            self._regroup, self._regroup_at_s = regroup, now_s
+            self._stillness.regroups.append((regroup, now_s))
+            self._settled_at_s = now_s + self._timing.settle_s / 2 + PAST_S

@@ -1,0 +1,87 @@
+"""What stillness is usual for one rank, learned from its own recent steps.
+
+No constant fits both a job that moves every millisecond and one whose only visible move is a 45 s
+step. So each *round* notes the longest stillness of each kind: idle, or in each group's
+operations. A round is a step, or a step's time where steps are not known. The usual figure is the
+median round's, so a rare evaluation or checkpoint does not raise it, and a lasting change does.
+
+A rare pause is remembered with the point at which it came. A twin that is still at that same point
+is then known to need as long.
+"""
+
+from collections import deque
+from statistics import median_low
+
+from firstfault.evidence.positions import Pause
+from firstfault.job import channels
+from firstfault.job.spec import STOPPED_FACTOR, Job
+from firstfault.rank.progress import Progress
+
+ROUNDS = 7
+MAX_KINDS = 64  # a script may make groups without end
+NOTABLE_FACTOR = 1.5  # an agent samples its ranks, so it can overstate a short stillness so much
+MAX_PAUSES = 3
+PAUSE_KEPT_S = 120.0  # by then, a twin that is still there has had its verdict
+
+
+class Rhythm:
+    def __init__(self, job: Job, at: Progress, now_s: float) -> None:
+        self._timing, self._has_steps = job.timing, job.elastic
+        self._rounds: deque[dict[str, float]] = deque(maxlen=ROUNDS)
+        self._longest_s: dict[str, float] = {}  # in the round that is open
+        self._round_began_s = now_s
+        self._saw_its_start = at.state != "running"  # an agent may take a rank over in mid-step
+        self._usual_s: dict[str, float] = {}
+        self._pauses: deque[tuple[float, Pause]] = deque(maxlen=MAX_PAUSES)  # with their ends
+
+    def usual_s(self, at: Progress) -> float:
+        """Until a round has been seen, any stillness may last a whole step."""
+        if at.state != "running":
+            return 0.0
+        return self._usual_s.get(_kind(at), 0.0) if self._rounds else self._timing.step_s
+
+    def step(self, at: Progress) -> int:
+        """For comparing with twins. An unchanged script may hint its steps on some ranks only."""
+        return at.step if self._has_steps else 0
+
+    def pauses(self, at: Progress, now_s: float) -> tuple[Pause, ...]:
+        """A twin that joins late comes to this step's pauses however long after they ended."""
+        step = at.step if self._has_steps else None
+        return tuple(
+            pause
+            for end_s, pause in self._pauses
+            if now_s - end_s < PAUSE_KEPT_S or pause.step == step
+        )
+
+    def moved(self, before: Progress, after: Progress, still_s: float) -> None:
+        """The rank was seen at `before`, and `still_s` after that move it had got to `after`."""
+        if before.state == "running" and not before.allowed_s:
+            kind, usual_s = _kind(before), self._usual_s.get(_kind(before), 0.0)
+            if kind in self._longest_s or len(self._longest_s) < MAX_KINDS:
+                self._longest_s[kind] = max(still_s, self._longest_s.get(kind, 0.0))
+            # Anything shorter is within what any rank is allowed, or has been learned already.
+            if still_s > max(usual_s, self._timing.settle_s / STOPPED_FACTOR) * NOTABLE_FACTOR:
+                self._pauses.append(
+                    (
+                        after.moved_at_s,
+                        Pause(self.step(before), before.enqueued, still_s, bool(kind)),
+                    )
+                )
+        if self._longest_s and self._ends_round(before, after):
+            if self._saw_its_start:
+                self._rounds.append(self._longest_s)
+            self._longest_s, self._round_began_s, self._saw_its_start = {}, after.moved_at_s, True
+            self._usual_s = {
+                kind: median_low([each.get(kind, 0.0) for each in self._rounds])
+                for kind in set[str]().union(*self._rounds)
+            }
+
+    def _ends_round(self, before: Progress, after: Progress) -> bool:
+        if self._has_steps:
+            return after.step != before.step
+        length_s = max(self._timing.step_s, self._timing.settle_s)
+        return after.moved_at_s - self._round_began_s >= length_s
+
+
+def _kind(at: Progress) -> str:
+    return channels.label(at.pending[0].channel) if at.pending else ""

@@ -1,0 +1,166 @@
+"""How long each rank has held still, and when that calls for a report.
+
+A rank is *stalled* once it has been still for longer than is usual for it (see `rhythm`), or as
+soon as it fails or ends; *overdue* after the stall limit; *expired* after its group's time-out.
+Stillness declared in advance is added to each, and time for which the agent itself was paused never
+counts. A `ready` rank asks its donor for each step, so it is allowed at least one. The allowance
+for loading does not cover waiting for other ranks, and no allowance outlives a process.
+
+A rank that was waiting for others was not at fault for that time. So if it then fails to follow
+a view that takes effect at once, its stillness counts from when the host learned of that view.
+If its wait ends and it does not move on, its stillness counts from the end of the wait.
+"""
+
+from bisect import bisect_right
+from collections import deque
+from math import inf
+from typing import Literal
+
+from firstfault.agent.core.crew import Crew
+from firstfault.agent.core.process import Process
+from firstfault.agent.core.rhythm import Rhythm
+from firstfault.evidence.positions import Outage, Position
+from firstfault.job.spec import Job
+from firstfault.rank.progress import Progress
+
+COALESCE_S = 0.03  # ranks that cross a threshold this close together share one report
+MAX_PAUSES = 256
+MAX_REGROUPS = 64
+PAST_S = 1e-6  # timers aim this far past a threshold, so that rounding cannot leave it uncrossed
+OVERDUE = 2
+
+
+class Pauses:
+    """The times at which this agent was not running."""
+
+    def __init__(self) -> None:
+        self._spans: deque[tuple[float, float]] = deque(maxlen=MAX_PAUSES)
+
+    def add(self, from_s: float, to_s: float) -> None:
+        self._spans.append((from_s, to_s))
+
+    def awake_s(self, since_s: float, now_s: float) -> float:
+        awake_s = now_s - since_s
+        for from_s, to_s in reversed(self._spans):
+            if to_s <= since_s:
+                break
+            awake_s -= to_s - max(from_s, since_s)
+        return awake_s if awake_s > 0 else 0.0
+
+
+class Stillness:
+    def __init__(self, crew: Crew, pauses: Pauses) -> None:
+        self._crew = crew
+        self._pauses = pauses
+        self._outage_ends_with: tuple[tuple[int, int, int], ...] = ()
+        self._freed_at_s: dict[int, float] = {}  # by rank: when a wait last ended with no move
+        self.regroups: deque[tuple[int, float]] = deque(maxlen=MAX_REGROUPS)  # view, learned at
+        self.outage: Outage | None = None
+        self.wake_at = inf
+        self.overdue_at_s = inf  # when the next stalled rank will be overdue
+        self._rhythms: dict[tuple[int, int], Rhythm] = {}  # by rank and generation
+        self.job = Job(hosts=())
+
+    @property
+    def any_stalled(self) -> bool:
+        return any(process.stall for process in self._crew.current)
+
+    def look(self, now_s: float) -> Literal["stall", "moving"] | None:
+        """Reads every rank, and says which kind of report the changes call for."""
+        report: Literal["stall", "moving"] | None = None
+        crossings_s = []
+        hung_s, self.overdue_at_s = 0.0, inf
+        for process in self._crew.current:
+            before, rhythm = process.progress, self._rhythm(process, now_s)
+            progress = process.progress = before if process.ended else self._crew.peek(process)
+            if progress.moved_at_s != before.moved_at_s:
+                still_s = self._pauses.awake_s(before.moved_at_s, progress.moved_at_s)
+                rhythm.moved(before, progress, still_s)
+            if before.pending and not progress.pending and progress.moved_at_s == before.moved_at_s:
+                self._freed_at_s[process.rank] = now_s
+            if process.stall and _spot(progress) != _spot(before):
+                if process.stall >= OVERDUE and before.state == "running" and not before.pending:
+                    hung_s = max(hung_s, progress.moved_at_s - before.moved_at_s)
+                process.stall, report = 0, report or "moving"
+            state = process.state
+            since_s = self._still_since_s(process)
+            over_s = self._pauses.awake_s(since_s, now_s) - self._allowed_s(process)
+            limits_s = self._limits_s(rhythm.usual_s(progress), progress.timeout_s)
+            stall = bisect_right(limits_s, over_s)
+            if stall < len(limits_s):
+                crossings_s.append(now_s + limits_s[stall] - over_s)
+            if stall == OVERDUE - 1:
+                self.overdue_at_s = min(self.overdue_at_s, crossings_s[-1])
+            if not stall and state not in ("running", "loading", "ready"):
+                stall = 1
+            if stall > process.stall or (stall and state != process.stalled_as):
+                report = "stall"
+            elif stall < process.stall and since_s == progress.moved_at_s:
+                report = report or "moving"
+            process.stall, process.stalled_as = stall, state
+        self.wake_at = inf
+        if crossings_s:
+            horizon_s = min(crossings_s) + COALESCE_S
+            self.wake_at = max([at_s for at_s in crossings_s if at_s <= horizon_s]) + PAST_S
+        if self.outage and self.steps() != self._outage_ends_with:
+            self.outage = None
+        if hung_s:
+            self.note(Outage("hang", hung_s))
+        return report
+
+    def note(self, outage: Outage) -> None:
+        """Keeps it until a step is applied or the generation changes."""
+        self.outage, self._outage_ends_with = outage, self.steps()
+
+    def spots(self) -> list[object]:
+        """Differs from an earlier result exactly when some rank has moved or changed state."""
+        return [(p.rank, p.generation, p.state, _spot(p.progress)) for p in self._crew.current]
+
+    def steps(self) -> tuple[tuple[int, int, int], ...]:
+        return tuple((p.rank, p.generation, p.progress.step) for p in self._crew.current)
+
+    def positions(self, now_s: float) -> tuple[Position, ...]:
+        return tuple(self._position(process, now_s) for process in self._crew.current)
+
+    def _rhythm(self, process: Process, now_s: float) -> Rhythm:
+        key = process.rank, process.generation
+        if key not in self._rhythms:
+            live = self._crew.processes
+            self._rhythms = {each: known for each, known in self._rhythms.items() if each in live}
+            self._rhythms[key] = Rhythm(self.job, process.progress, now_s)
+        return self._rhythms[key]
+
+    def _limits_s(self, usual_s: float, timeout_s: float) -> tuple[float, float, float]:
+        """When a rank is stalled, overdue and expired."""
+        timing = self.job.timing
+        overdue_s = timing.overdue_after_s(usual_s, timeout_s)
+        expired_s = max(overdue_s, timeout_s or timing.collective_timeout_s)
+        return timing.settled_after_s(usual_s, timeout_s), overdue_s, expired_s
+
+    def _allowed_s(self, process: Process) -> float:
+        at = process.progress
+        if process.ended or (at.state == "loading" and at.pending):
+            return 0.0
+        return max(at.allowed_s, self.job.timing.step_s) if at.state == "ready" else at.allowed_s
+
+    def _still_since_s(self, process: Process) -> float:
+        at = process.progress
+        behind = self.regroups and at.view < self.regroups[-1][0] and not process.ended
+        if behind and (at.pending or at.state == "failed"):
+            learned_s = next(at_s for view, at_s in self.regroups if view > at.view)
+            return max(at.moved_at_s, learned_s)
+        return max(at.moved_at_s, self._freed_at_s.get(process.rank, -inf))
+
+    def _position(self, process: Process, now_s: float) -> Position:
+        at, rhythm = process.progress, self._rhythm(process, now_s)
+        still_s = self._pauses.awake_s(self._still_since_s(process), now_s)
+        return Position(
+            process.rank, process.generation, at.view, rhythm.step(at), at.enqueued, process.state,
+            at.pending, at.done, still_s, self._allowed_s(process),
+            at.noticed or process.ended == "failed", at.awaits, at.familiar, at.timeout_s,
+            0.0 if process.ended else rhythm.usual_s(at), rhythm.pauses(at, now_s),
+        )  # fmt: skip
+
+
+def _spot(progress: Progress) -> tuple[float, int, int, int]:
+    return progress.moved_at_s, progress.view, progress.step, progress.enqueued

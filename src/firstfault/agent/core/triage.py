@@ -1,0 +1,188 @@
+"""Reads log lines, and chooses each one's lane.
+
+Urgent: the host's first fatal record until it is released; a port going down or coming up; and
+the first line of each kind in a view, the first symptom with a snapshot. All else is bulk, and
+so are the lines of a fenced rank or an earlier epoch, and the symptoms of an untroubled rank.
+In a large job, first symptoms are spread out. Only the fatal record is exempt from the
+limit on urgent lines, so no flood can queue ahead of it.
+
+Only the kernel and the configured monitors are trusted about hardware, ports and kills. A rank's
+lines are recorded, and kept for the judging of its own exit. They change nothing else.
+"""
+
+from collections.abc import Callable, Sequence
+from math import inf
+
+from firstfault.agent.core.contract import METRIC_PREFIX
+from firstfault.agent.core.hardware import ADAPTER_FAULT, DRAIN_ADVISED, Hardware
+from firstfault.agent.core.last_words import Clue
+from firstfault.agent.core.ports import Ports
+from firstfault.agent.core.process import Process
+from firstfault.agent.core.recorder import Recorder
+from firstfault.agent.core.reporter import Reporter
+from firstfault.effects import Now
+from firstfault.evidence.events import SYMPTOM_ROLES, Fault
+from firstfault.evidence.logs.classify import KILLS, Reading
+from firstfault.evidence.logs.kernel import is_from_a_program
+from firstfault.evidence.positions import Outage
+
+MAX_URGENT_LINES_PER_S = 16
+KILL_RECORD_S = 5.0  # how long the kernel's record of a kill may precede the exit
+# With the hardware role, these are the lines that change what is known of the host.
+_OF_THE_HOST = frozenset({"port_up", DRAIN_ADVISED, *KILLS})
+
+
+class Triage:
+    def __init__(
+        self,
+        host: str,
+        classify: Callable[[str], Reading],
+        recorder: Recorder,
+        reporter: Reporter,
+        ports: Ports,
+        hardware: Hardware,
+    ) -> None:
+        self._host = host
+        self._classify = classify
+        self._recorder = recorder
+        self._reporter = reporter
+        self._ports = ports
+        self._hardware = hardware
+        self._view = 0
+        self._kinds: set[str] = set()  # seen in that view
+        self._had_symptom = False
+        self._allowance = 0
+        self._allowance_at_s = -inf
+        self._kill: Clue | None = None
+        self._errors = (0, 0)  # an epoch, and the lines read in it that were not benign
+        self.hosts: tuple[str, ...] = ()  # the job's
+
+    @property
+    def errors(self) -> int:
+        epoch, count = self._errors
+        return count if epoch == self._recorder.epoch else 0
+
+    def recent_kill(self, now_s: float) -> Clue | None:
+        return self._kill if self._kill and now_s - self._kill.at_s <= KILL_RECORD_S else None
+
+    def read_rank(
+        self,
+        lines: Sequence[str],
+        rank: int,
+        process: Process | None,
+        epoch: int,
+        now: Now,
+        untroubled: bool,
+    ) -> None:
+        """`process` is None for a fenced rank.
+
+        An `untroubled` rank has noticed nothing wrong, so its symptoms explain nothing.
+        """
+        classify, bulk = self._classify, self._recorder.bulk
+        current = epoch >= self._recorder.epoch and process is not None
+        # A rank that has yet to hear of a new epoch still dies of what it prints now.
+        words = process.words if process and epoch >= process.progress.epoch else None
+        errors = self.errors
+        for line in lines:
+            if line.startswith(METRIC_PREFIX):
+                bulk("metric", "step", line, rank, epoch, now)
+                continue
+            reading = classify(line)
+            if words:
+                words.note(reading, line, now.mono_s)
+            errors += reading.role != "benign"
+            telling = current and not (untroubled and reading.role == "symptom")
+            self._record(reading, line, rank, epoch, now, telling)
+        self._errors = (self._recorder.epoch, errors)
+
+    def read_host(
+        self, lines: Sequence[str], epoch: int, now: Now, idle: bool, monitor: bool
+    ) -> None:
+        """Lines of the kernel's log, or of a `monitor`'s. An `idle` host has no ranks."""
+        current, errors = epoch >= self._recorder.epoch, self.errors
+        for line in lines:
+            reading = self._classify(line)
+            of_the_host = reading.role == "hardware" or reading.kind in _OF_THE_HOST
+            if of_the_host and not monitor and is_from_a_program(line):
+                self._recorder.bulk("benign", "quoted", line, -1, epoch, now)
+                continue
+            errors += reading.role != "benign"
+            if not (of_the_host and self._take_in(Clue(reading, line, now.mono_s), idle, now)):
+                self._record(reading, line, -1, epoch, now, current)
+        self._errors = (self._recorder.epoch, errors)
+
+    def convict(self, kind: str, line: str, now: Now, rank: int = -1) -> None:
+        """Records the host's fatal record."""
+        fault = Fault("device", (rank,) if rank >= 0 else ())
+        snapshot = self._reporter.snapshot(now)
+        self._hardware.convict(self._recorder.slot, self._recorder.epoch)
+        self._kinds.add(kind)
+        self._recorder.urgent(
+            "hardware", kind, line, now, rank=rank, fault=fault, snapshot=snapshot
+        )
+
+    def _take_in(self, clue: Clue, idle: bool, now: Now) -> bool:
+        """Whether the line changed what is known of this host, and so has been recorded."""
+        reading = clue.reading
+        if reading.fields.get("host", self._host) != self._host:
+            return False
+        if reading.kind in KILLS:
+            if not self._hardware.is_anothers(reading):
+                self._kill = clue
+            return False
+        if reading.kind not in ("port_down", "port_up"):
+            if self._hardware.weigh(clue, idle, self._recorder.slot):
+                self.convict(reading.kind, clue.line, now)
+                return True
+            # An adapter that has failed is a port that stays down: the ranks show if they need it.
+            if reading.kind != ADAPTER_FAULT or self._hardware.fatal_slot is not None:
+                return False
+        if not self._port_changed(clue):
+            return False
+        if not self._may_hurry(now):
+            self._reporter.want("stall")
+            return False
+        snapshot = self._reporter.snapshot(now)
+        self._kinds.add(reading.kind)
+        self._recorder.urgent(reading.role, reading.kind, clue.line, now, snapshot=snapshot)
+        return True
+
+    def _port_changed(self, clue: Clue) -> bool:
+        if clue.reading.kind != "port_up":
+            return self._ports.went_down(clue.reading, clue.line, clue.at_s)
+        down_s = self._ports.came_up(clue.reading, clue.line, clue.at_s)
+        if down_s is not None:
+            self._reporter.ended(Outage("port_down", down_s), clue.at_s)
+        return down_s is not None
+
+    def _record(
+        self, reading: Reading, line: str, rank: int, epoch: int, now: Now, telling: bool
+    ) -> None:
+        if telling and reading.role != "benign":
+            if self._view != self._reporter.view:
+                self._view, self._kinds, self._had_symptom = self._reporter.view, set(), False
+            if reading.kind not in self._kinds and self._may_hurry(now):
+                self._first_of_its_kind(reading, line, rank, now)
+                return
+        self._recorder.bulk(reading.role, reading.kind, line, rank, epoch, now)
+
+    def _first_of_its_kind(self, reading: Reading, line: str, rank: int, now: Now) -> None:
+        self._kinds.add(reading.kind)
+        snapshot = None
+        if reading.role in SYMPTOM_ROLES and not self._had_symptom:
+            self._had_symptom = True
+            snapshot = self._reporter.snapshot(now)
+        named = str(reading.fields.get("peer", ""))
+        peer = next((name for name in (named, named.partition(".")[0]) if name in self.hosts), "")
+        # A cascade reaches every host at once, and the verdict must not queue behind it.
+        hold_s = self._reporter.pace.hold_s if reading.role == "symptom" else 0.0
+        self._recorder.urgent(
+            reading.role, reading.kind, line, now, rank=rank, snapshot=snapshot, peer=peer,
+            hold_s=hold_s,
+        )  # fmt: skip
+
+    def _may_hurry(self, now: Now) -> bool:
+        if now.mono_s - self._allowance_at_s >= 1.0:
+            self._allowance, self._allowance_at_s = MAX_URGENT_LINES_PER_S, now.mono_s
+        self._allowance -= 1
+        return self._allowance >= 0 and not self._recorder.urgent_is_full

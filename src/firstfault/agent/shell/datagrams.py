@@ -1,0 +1,220 @@
+"""Probes between hosts, over UDP on the training network.
+
+With credentials, each datagram is encrypted and authenticated under the cluster's probe key,
+for one addressee. A pong echoes its ping's token, so an old one cannot be played again. Replies
+go to the configured address of the host named, never to a packet's source.
+"""
+
+import asyncio
+import os
+import socket
+import struct
+import time
+import zlib
+from collections.abc import Callable
+from contextlib import suppress
+from errno import ECONNREFUSED
+from typing import Any
+
+import msgspec
+import structlog
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+from msgspec import Struct
+
+from firstfault.agent.core.contract import Ping, Pong
+from firstfault.config.cluster import Config, NetworkTable
+from firstfault.evidence.batch import pack, unpack
+from firstfault.job.hostlist import is_host_name
+from firstfault.wire.connection import Gate
+from firstfault.wire.peers import Address, Peer, is_ip_address, is_loopback
+from firstfault.wire.tls import CredentialsError, probe_key
+
+FORMAT = 1
+MAX_DATAGRAM_BYTES = 65_000
+MAX_UNPACKED_BYTES = 1 << 20
+MAX_DATAGRAMS_A_TURN = 64
+MAX_KNOWN_HOSTS = 4096
+MAX_PONG_AGE_S = 30.0
+REFUSAL_WAIT_S = 0.02  # for an ICMP error to come back; a later one is read at the next ping
+NONCE_BYTES = 12
+
+_RECVERR = {socket.AF_INET: (socket.IPPROTO_IP, 11), socket.AF_INET6: (socket.IPPROTO_IPV6, 25)}
+_log = structlog.get_logger()
+
+
+class _Envelope(Struct, frozen=True, array_like=True):
+    format: int
+    sender: str
+    to: str
+    token: float  # when the ping was sent, on its sender's monotonic clock
+    message: Ping | Pong
+
+
+_decode = msgspec.msgpack.Decoder(_Envelope).decode
+
+
+def probe_address(config: Config, host: str) -> Address:
+    """A cluster with no credentials and no addresses is on one machine, all on loopback."""
+    network = config.network
+    unplaced = network.host_address == NetworkTable.model_fields["host_address"].default
+    if config.credentials or not unplaced or host in network.addresses:
+        return network.probe_address(host)
+    _, b, c, d = zlib.crc32(host.encode()).to_bytes(4)
+    return Address(f"127.{b % 254 + 1}.{c}.{d}", network.probe_port)
+
+
+class ProbeSocket:
+    def __init__(
+        self,
+        config: Config,
+        host: str,
+        gate: Gate | None,
+        on_datagram: Callable[[str, Ping | Pong], None],
+        on_refused: Callable[[str], None],
+    ) -> None:
+        self._config, self._host, self._gate = config, host, gate
+        self._on_datagram, self._on_refused = on_datagram, on_refused
+        self._loop = asyncio.get_running_loop()
+        folder = config.credentials
+        self._cipher = ChaCha20Poly1305(probe_key(folder)) if folder else None
+        self._addresses: dict[str, Any] = {}  # None while a name is being looked up
+        self._tokens: dict[str, float] = {}  # of each host's latest ping
+        self._lookups: set[asyncio.Task[None]] = set()
+        self._timer: asyncio.TimerHandle | None = None
+        self._inbound = _bind(self._address(host))
+        # Errors queue on a socket that the event loop does not watch: it treats them as fatal.
+        self._outbound = _bind(Address(self._inbound.getsockname()[0], 0))
+        self._outbound.setsockopt(*_RECVERR[self._outbound.family], 1)
+        self._loop.add_reader(self._inbound.fileno(), self._receive)
+
+    def send(self, host: str, message: Ping | Pong) -> None:
+        if self._gate and not self._gate(Peer("host", host), True):
+            return
+        ping = isinstance(message, Ping)
+        token = time.monotonic() if ping else self._tokens.get(host, 0.0)
+        data = self._seal(_Envelope(FORMAT, self._host, host, token, message))
+        if isinstance(message, Pong) and len(data) > MAX_DATAGRAM_BYTES:
+            self.send(host, Pong(message.hlc, message.events[1:]))
+        elif host in self._addresses:
+            self._transmit(host, data)
+        else:
+            self._look_up(host, data)
+        if ping and self._timer is None:
+            self._timer = self._loop.call_later(REFUSAL_WAIT_S, self._read_refusals)
+
+    def close(self) -> None:
+        for pending in (self._timer, *self._lookups):
+            if pending:
+                pending.cancel()
+        self._loop.remove_reader(self._inbound.fileno())
+        self._inbound.close()
+        self._outbound.close()
+
+    def _address(self, host: str) -> Address:
+        address = probe_address(self._config, host)
+        if self._cipher is None and not is_loopback(address.host):
+            raise CredentialsError(
+                f"{address.host} is not a loopback address, so credentials are required; "
+                "`firstfault init` writes them"
+            )
+        return address
+
+    def _look_up(self, host: str, data: bytes) -> None:
+        async def resolve(address: Address) -> None:
+            try:
+                found = await self._loop.getaddrinfo(*address, family=self._outbound.family)
+            except OSError as error:
+                _log.warning("cannot probe", host=host, address=str(address), error=str(error))
+                self._addresses.pop(host, None)
+            else:
+                self._addresses[host] = found[0][4][:2]
+                self._transmit(host, data)
+
+        try:
+            address = self._address(host)
+        except ValueError as error:
+            _log.warning("cannot probe", host=ascii(host), error=str(error))
+            return
+        _make_room(self._addresses)
+        if is_ip_address(address.host):
+            self._addresses[host] = tuple(address)
+            self._transmit(host, data)
+        else:
+            self._addresses[host] = None
+            task = self._loop.create_task(resolve(address))
+            self._lookups.add(task)
+            task.add_done_callback(self._lookups.discard)
+
+    def _transmit(self, host: str, data: bytes) -> None:
+        if self._addresses.get(host) is None:
+            return
+        # An earlier datagram's error, whatever its address, fails one send in its place.
+        for _ in range(2):
+            with suppress(OSError):
+                self._outbound.sendto(data, self._addresses[host])
+                return
+
+    def _read_refusals(self) -> None:
+        self._timer = None
+        refused = set()
+        with suppress(OSError):
+            while True:
+                _, notes, _, address = self._outbound.recvmsg(0, 512, socket.MSG_ERRQUEUE)
+                if notes and struct.unpack_from("I", notes[0][2])[0] == ECONNREFUSED:
+                    refused.add(address[:2])
+        for host in [host for host, known in self._addresses.items() if known in refused]:
+            if self._gate is None or self._gate(Peer("host", host), False):
+                self._on_refused(host)
+
+    def _receive(self) -> None:
+        for _ in range(MAX_DATAGRAMS_A_TURN):
+            try:
+                envelope = self._open(self._inbound.recv(1 << 16))
+            except OSError:
+                return
+            if envelope is None:
+                continue
+            sender, message = envelope.sender, envelope.message
+            if self._gate and not self._gate(Peer("host", sender), False):
+                continue
+            if isinstance(message, Ping):
+                _make_room(self._tokens)
+                self._tokens[sender] = envelope.token
+            elif not 0 <= time.monotonic() - envelope.token <= MAX_PONG_AGE_S:
+                continue
+            self._on_datagram(sender, message)
+
+    def _seal(self, envelope: _Envelope) -> bytes:
+        data = pack(msgspec.msgpack.encode(envelope))
+        if self._cipher is None:
+            return data
+        nonce = os.urandom(NONCE_BYTES)
+        return nonce + self._cipher.encrypt(nonce, data, None)
+
+    def _open(self, data: bytes) -> _Envelope | None:
+        try:
+            if self._cipher:
+                data = self._cipher.decrypt(data[:NONCE_BYTES], data[NONCE_BYTES:], None)
+            envelope = _decode(unpack(data, MAX_UNPACKED_BYTES))
+        except (InvalidTag, ValueError, RecursionError, msgspec.DecodeError):
+            return None
+        ours = envelope.format == FORMAT and envelope.to == self._host
+        return envelope if ours and is_host_name(envelope.sender) else None
+
+
+def _bind(address: Address) -> socket.socket:
+    family = socket.AF_INET6 if ":" in address.host else socket.AF_INET
+    sock = socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+    try:
+        sock.bind(address)
+    except OSError as error:
+        sock.close()
+        message = f"cannot answer probes at {address} (see [network]): {error.strerror}"
+        raise OSError(error.errno, message) from None
+    return sock
+
+
+def _make_room(table: dict[str, Any]) -> None:
+    if len(table) >= MAX_KNOWN_HOSTS:
+        del table[next(iter(table))]

@@ -1,0 +1,362 @@
+"""The agent's shell: it owns the sockets, files and clocks, and carries out the core's effects.
+
+It keeps no state in its process, so any number can share one event loop. Closing one is the
+same as its crash, less the last second of reading: ranks train on, and a successor on the same
+paths adopts them and sends what was left unacknowledged.
+"""
+
+import asyncio
+import os
+import secrets
+import shutil
+import time
+from collections.abc import Callable, Collection, Sequence
+from contextlib import ExitStack, suppress
+from functools import partial
+from math import inf
+
+import structlog
+from msgspec import Struct
+from msgspec.structs import replace
+
+from firstfault.agent.core import contract
+from firstfault.agent.core.agent import Agent
+from firstfault.agent.core.contract import Effect, Memory, Ping, Pong
+from firstfault.agent.shell.datagrams import ProbeSocket
+from firstfault.agent.shell.follow import Cursor, Follower, KernelFollower, follow
+from firstfault.agent.shell.health import HealthCheck
+from firstfault.agent.shell.inventory import HostInventory
+from firstfault.agent.shell.launch import Launcher, SeesProcesses
+from firstfault.agent.shell.links import Links
+from firstfault.agent.shell.seats import Key, Seats
+from firstfault.agent.shell.setup import Paths, Seams, settings_for
+from firstfault.agent.shell.spawn import boot_id
+from firstfault.agent.shell.spool import Bookmarks, Spool
+from firstfault.config.cluster import Config
+from firstfault.effects import Broadcast, Now, Send
+from firstfault.evidence.batch import Batch
+from firstfault.evidence.events import Lane
+from firstfault.evidence.logs.classify import Classifier, classify
+from firstfault.evidence.logs.kernel import Numbering
+from firstfault.rank import seat as files
+from firstfault.wire.messages import Ack, Ask, Orders
+from firstfault.wire.network import Network
+from firstfault.wire.peers import Peer
+
+BOOKMARK_S = 1.0  # at most this much reading is repeated after a crash
+MAX_BOOKMARK_AGE_S = 300.0  # an idle host's older records are from before any job of ours
+ACK_POLL_S = 0.02
+# What follows the number in a `skipped` event.
+OVERWRITTEN = "kernel records were overwritten before they were read"
+ABANDONED = "lines of a rank that had ended were not recorded before the agent stopped"
+
+_log = structlog.get_logger()
+
+Input = Callable[[Now], list[Effect]]
+
+
+class HostAgent:
+    def __init__(
+        self,
+        config: Config,
+        host: str,
+        paths: Paths,
+        launcher: Launcher,
+        *,
+        spare: bool = False,
+        seams: Seams | None = None,
+    ) -> None:
+        self.host = host
+        self._config, self._paths, self._seams = config, paths, seams or Seams()
+        self._settings = settings_for(config, host, spare)
+        self._seats = Seats(host, paths.run, paths.logs, launcher, self._on_lines, self._on_exit)
+        real = isinstance(launcher, SeesProcesses)
+        self._inventory = HostInventory(self._seats.pids, self._seams.root) if real else None
+        self._health = HealthCheck(config.agent, self._on_health)
+        self._logs: dict[str, Follower] = {}
+        self._cursors: dict[str, Cursor] = {}
+        self._numbering = Numbering(None)
+        self._bell: int | None = None
+        self._cleanup = ExitStack()
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at_s = inf
+        self._bookmark_at_s = inf
+        self._open = False
+
+    async def start(self) -> None:
+        """Raises OSError, StateError, PatternError or CredentialsError, with the cause."""
+        self._loop = asyncio.get_running_loop()
+        try:
+            self._start()
+        except BaseException:
+            self._open = False
+            self._cleanup.close()
+            raise
+
+    async def finish(self, timeout_s: float) -> None:
+        """For an agent that will have no successor: stores or counts every line, if it can."""
+        if count := self._seats.abandon_stretches():
+            self.apply(partial(self._core.on_skipped, ABANDONED, count))
+        deadline_s = time.monotonic() + timeout_s
+        self.apply(self._core.flush)
+        while self.unacknowledged and time.monotonic() < deadline_s:
+            await asyncio.sleep(ACK_POLL_S)
+            self.apply(self._core.flush)
+
+    def close(self) -> None:
+        if self._open:
+            self._bookmark()
+            self._open = False
+            if self._seats.empty:  # or ranks still use it, or a successor must learn their ends
+                shutil.rmtree(self._paths.run, ignore_errors=True)
+            self._cleanup.close()
+
+    @property
+    def idle(self) -> bool:
+        return self._core.idle
+
+    @property
+    def unacknowledged(self) -> int:
+        """How many sealed batches still wait for a majority."""
+        return len(self._spool.waiting)
+
+    def feed(self, lines: Sequence[str], epoch: int | None = None) -> None:
+        """Takes lines as if the kernel had logged them."""
+        self.apply(lambda now: self._core.on_lines(lines, now, None, epoch))
+
+    def apply(self, step: Input) -> None:
+        """Every input to the core comes through here."""
+        if not self._open:
+            return
+        now = Now(time.monotonic(), self._seams.wall_ns())
+        effects = step(now)
+        if self._core.wake_at < self._timer_at_s:
+            self._arm()
+        self._carry_out(effects)
+
+    def _start(self) -> None:
+        later = self._cleanup.callback
+        patterns = [path.read_text("utf-8-sig") for path in self._config.agent.patterns]
+        self._classify = Classifier(patterns).classify if patterns else classify
+        network = Network(Peer("host", self.host), self._config.credentials, self._seams.gate)
+        self._paths.create()
+        self._spool = Spool(self._paths.state)
+        later(self._spool.close)
+        self._probes = ProbeSocket(
+            self._config, self.host, self._seams.gate, self._on_datagram, self._on_refused
+        )
+        later(self._probes.close)
+        later(self._seats.close)
+        later(self._health.set_idle, False)
+        later(self._disarm)
+        memory = self._spool.memory() or Memory()
+        found = self._adopt(memory)
+        self._core = self._new_core(memory, found)
+        self._follow_host_logs()
+        later(self._close_bell)
+        self._open_bell()
+        self._links = Links(self._config, network, self._on_message, self._on_connected)
+        later(self._links.close)
+        self._open = True
+        if marks := self._spool.bookmarks:
+            for rank, generation, stretch in marks.stretches:
+                self._seats.read_later((rank, generation), stretch)
+            for what, count in marks.skipped.items():
+                self.apply(partial(self._core.on_skipped, what, count))
+        self._bookmark()
+        # With no word from its launcher, a rank is judged by its board and logs alone.
+        for key in [key for key, watched in found.items() if not watched]:
+            self._on_exit(key, None)
+
+    def _new_core(self, memory: Memory, alive: Collection[Key]) -> Agent:
+        return Agent(
+            self._settings, secrets.randbits(63), self._seats.progress,
+            Now(time.monotonic(), self._seams.wall_ns()), memory=memory, alive=alive,
+            spooled=list(self._spool.waiting.values()), classify=self._classify,
+            inventory=self._inventory,
+        )  # fmt: skip
+
+    def _join(self, ledger: int) -> None:
+        """Slots and generations start again in a new ledger, so nothing said of the old holds."""
+        memory = self._core.legacy(ledger)
+        _log.warning(
+            "the coordinators have a new ledger; leaving the old one's job",
+            ranks=len(memory.started),
+            unacknowledged_batches=self.unacknowledged,
+        )
+        for batch in list(self._spool.waiting.values()):
+            self._spool.remove(batch)
+        self._seats.disown()
+        self._carry_out([contract.Remember(memory, sync=True)])
+        self._core = self._new_core(memory, {(s.rank, s.generation) for s in memory.started})
+
+    def _adopt(self, memory: Memory) -> dict[Key, bool]:
+        """The ranks that have left a trace since the boot, and whether each was adopted."""
+        marks = self._spool.bookmarks
+        if marks and marks.boot != boot_id():
+            memory.ports_down_at_s.clear()
+            return {}
+        if marks and (memory.started or time.monotonic() - marks.at_s < MAX_BOOKMARK_AGE_S):
+            self._cursors = marks.cursors
+        found = {}
+        for started in memory.started:
+            key = (started.rank, started.generation)
+            running = self._seats.adopt(key, memory.job, self._cursors) if memory.job else None
+            if running is not None:
+                found[key] = running
+        return found
+
+    def _follow_host_logs(self) -> None:
+        """Each is read from where an earlier agent stopped, or else from its end."""
+        sinks = dict.fromkeys(self._config.agent.logs, self._on_monitor_lines)
+        if self._paths.kernel_log:
+            sinks.setdefault(self._paths.kernel_log, self._on_kernel_lines)
+        for path, sink in sinks.items():
+            log = self._logs[str(path)] = follow(path, sink, self._cursors.get(str(path)))
+            self._cleanup.callback(log.close)
+            if isinstance(log, KernelFollower):
+                self._numbering = Numbering(log.cursor.offset)
+
+    def _open_bell(self) -> None:
+        def rung() -> None:
+            files.silence(bell)
+            self.apply(self._core.on_progress)
+
+        bell = self._bell = files.open_bell(self._paths.run / files.AGENT_BELL)
+        self._loop.add_reader(bell, rung)
+
+    def _close_bell(self) -> None:
+        if self._bell is not None:
+            self._loop.remove_reader(self._bell)
+            os.close(self._bell)
+            self._bell = None
+
+    def _keep_run_folder(self) -> None:
+        """By default, logind empties /dev/shm of a user's files when that user logs out."""
+        if (self._paths.run / files.AGENT_BELL).exists() and self._seats.announced:
+            return
+        _log.warning("the run folder was removed; putting it back", folder=str(self._paths.run))
+        with suppress(FileNotFoundError):  # it is still being removed, so the next look will do
+            self._paths.create()
+            self._close_bell()
+            self._open_bell()
+            self._seats.put_back()
+
+    def _on_kernel_lines(self, lines: list[str], epoch: int | None) -> None:
+        if missing := self._numbering.missing(lines):
+            self.apply(partial(self._core.on_skipped, OVERWRITTEN, missing))
+        self.feed(lines, epoch)
+
+    def _on_monitor_lines(self, lines: list[str], epoch: int | None) -> None:
+        self.apply(lambda now: self._core.on_lines(lines, now, None, epoch, monitor=True))
+
+    def _drain_host_logs(self) -> None:
+        for log in self._logs.values():
+            log.drain()
+
+    def _on_message(self, coordinator: str, message: Orders | Ask | Ack) -> None:
+        if isinstance(message, Orders):
+            if self._core.ledger not in (0, message.ledger):
+                self._join(message.ledger)
+            if self._core.is_released_by(message):
+                self._drain_host_logs()
+        self.apply(partial(self._core.on_message, coordinator, message))
+
+    def _on_connected(self, coordinator: str, lane: Lane) -> None:
+        self.apply(partial(self._core.on_connected, coordinator, lane))
+
+    def _on_datagram(self, host: str, message: Ping | Pong) -> None:
+        self.apply(partial(self._core.on_datagram, host, message))
+
+    def _on_refused(self, host: str) -> None:
+        self.apply(partial(self._core.on_refused, host))
+
+    def _on_health(self, passed: bool) -> None:
+        self.apply(partial(self._core.on_health, passed))
+
+    def _on_lines(self, key: Key, lines: list[str], epoch: int | None) -> None:
+        self.apply(lambda now: self._core.on_lines(lines, now, key, epoch))
+        if self._seams.echo:
+            self._seams.echo(key[0], lines)
+
+    def _on_exit(self, key: Key, code: int | None) -> None:
+        if not self._open:
+            return
+        self._drain_host_logs()
+        self._seats.drain(key)
+        self.apply(partial(self._core.on_exit, *key, code))
+
+    def _disarm(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+
+    def _arm(self) -> None:
+        self._disarm()
+        self._timer_at_s = self._core.wake_at
+        # uvloop rounds a delay to the nearest millisecond, and waking early achieves nothing.
+        delay_s = max(self._timer_at_s - time.monotonic(), 0.0) + 0.001
+        self._timer = self._loop.call_later(delay_s, self._wake)
+
+    def _wake(self) -> None:
+        self._timer, self._timer_at_s = None, inf
+        if self._bookmark_at_s <= time.monotonic():
+            self._bookmark()
+        else:
+            self.apply(self._core.tick)
+
+    def _bookmark(self) -> None:
+        """Spools every line read so far, then notes how far that is."""
+        now_s = time.monotonic()
+        self._bookmark_at_s = now_s + BOOKMARK_S
+        cursors = {path: log.cursor for path, log in self._logs.items()} | self._seats.cursors()
+        stretches, marks = self._seats.stretches(), self._spool.bookmarks
+        fresh = marks and 0 <= now_s - marks.at_s < MAX_BOOKMARK_AGE_S / 2
+        where = (cursors, self._core.skipped, stretches)
+        if marks and fresh and (marks.cursors, marks.skipped, marks.stretches) == where:
+            self.apply(self._core.tick)
+        else:
+            self.apply(self._core.flush)
+            self._spool.add(Bookmarks(boot_id(), now_s, *where))
+            self._seats.trim_logs()
+        self._keep_run_folder()
+        self._check_health()
+
+    def _check_health(self) -> None:
+        if self._settings.checks_health:
+            self._health.set_idle(self._core.idle)
+
+    def _carry_out(self, effects: list[Effect]) -> None:
+        for effect in effects:
+            if self._seams.observe:
+                self._seams.observe(effect)
+            match effect:
+                case Broadcast():
+                    self._send(effect.to, effect.message)
+                case contract.Spool():
+                    self._spool.add(effect.batch)
+                case contract.Acknowledged():
+                    self._spool.remove(effect.batch)
+                case Send():
+                    self._send((effect.to,), effect.message)
+                case contract.Datagram():
+                    self._probes.send(effect.to, effect.message)
+                case contract.Announce():
+                    self._keep_run_folder()
+                    self._seats.announce(effect.job, effect.view)
+                case contract.Remember():
+                    self._spool.remember(effect.memory, effect.sync)
+                    self._seats.keep_only({(s.rank, s.generation) for s in effect.memory.started})
+                    self._check_health()
+                case contract.StartRank():
+                    self._keep_run_folder()
+                    self._seats.start((effect.rank, effect.generation))
+                case contract.StopRank():
+                    self._seats.stop((effect.rank, effect.generation))
+
+    def _send(self, names: Sequence[str], message: Struct) -> None:
+        if isinstance(message, Batch):
+            message = replace(message, ledger=self._core.ledger)
+        if self._seams.courier and isinstance(message, Batch):
+            self._seams.courier(message, partial(self._links.send, names, message))
+        else:
+            self._links.send(names, message)

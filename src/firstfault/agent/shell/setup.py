@@ -1,0 +1,104 @@
+"""From a cluster's configuration to one agent's folders and settings."""
+
+import hashlib
+import os
+import socket
+import stat
+import tempfile
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import structlog
+
+from firstfault.agent.core.contract import Effect, Settings
+from firstfault.agent.shell.spool import StateError
+from firstfault.config.cluster import Config
+from firstfault.evidence.batch import Batch
+from firstfault.job.hostlist import is_host_name
+from firstfault.store.disk import PRIVATE_FOLDER, SHARED_FOLDER, make_folder
+from firstfault.wire.connection import Gate
+
+SHARED_MEMORY = Path("/dev/shm")
+
+_log = structlog.get_logger()
+
+
+@dataclass(frozen=True)
+class Paths:
+    state: Path  # on disk: the spool, the agent's memory and the ranks' logs
+    run: Path  # in memory, and empty after a reboot: what ranks and their agent share
+    kernel_log: Path | None
+
+    @classmethod
+    def of(cls, config: Config, host: str) -> "Paths":
+        state = (config.agent.data / host).absolute()
+        memory = SHARED_MEMORY if SHARED_MEMORY.is_dir() else Path(tempfile.gettempdir())
+        run = memory / f"firstfault-{hashlib.sha256(os.fsencode(state)).hexdigest()[:16]}"
+        return cls(state, run, _kernel_log(config))
+
+    @property
+    def logs(self) -> Path:
+        return self.state / "logs"
+
+    def create(self) -> None:
+        make_folder(self.state.parent, SHARED_FOLDER)
+        for folder in (self.state, self.logs):
+            folder.mkdir(PRIVATE_FOLDER, exist_ok=True)
+            if folder.stat().st_uid == os.geteuid():
+                folder.chmod(PRIVATE_FOLDER)  # it may exist already, with logs in it
+        self.run.mkdir(PRIVATE_FOLDER, parents=True, exist_ok=True)
+        found = self.run.lstat()
+        if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.geteuid():
+            raise StateError(f"{self.run} is not a folder that this user owns")
+
+
+@dataclass(frozen=True)
+class Seams:
+    """Where a simulator, a test or `firstfault run` comes between an agent and the world."""
+
+    wall_ns: Callable[[], int] = time.time_ns
+    gate: Gate | None = None  # asked about coordinators' links, and about probes of hosts
+    observe: Callable[[Effect], None] | None = None  # sees each effect before it is carried out
+    courier: Callable[[Batch, Callable[[], None]], None] | None = None  # calls it to send a batch
+    echo: Callable[[int, list[str]], None] | None = None  # sees each rank's lines
+    root: Path = Path("/")  # where proc/ and sys/ list the host's GPUs and adapters
+
+
+def settings_for(config: Config, host: str, spare: bool) -> Settings:
+    table = config.agent
+    return Settings(
+        host=host,
+        coordinators=config.names,
+        spare=spare,
+        code=hashlib.sha256(table.code_file.read_bytes()).hexdigest() if table.code_file else "",
+        checks_health=bool(table.health_check),
+        max_spool_bytes=table.spool_mib << 20,
+    )
+
+
+def host_name(config: Config, given: str | None) -> str:
+    """Unless given, this machine's name as the job spells it: with its domain, or without."""
+    known = (*config.job.hosts, *config.job.spares) if config.job else ()
+    full = socket.gethostname()
+    name = given if given is not None else full if full in known else full.partition(".")[0]
+    if not is_host_name(name):
+        raise ValueError(f"{name!a} is not a host's name; give one with --host")
+    return name
+
+
+def _kernel_log(config: Config) -> Path | None:
+    """One that was asked for must be readable. The default may need privileges."""
+    path = config.agent.kernel_log
+    if "kernel_log" not in config.agent.model_fields_set:
+        try:
+            path.open("rb").close()
+        except OSError as error:
+            _log.warning(
+                "cannot read the kernel log, so device faults will show only as exits and stalls",
+                reason=str(error),
+                fix="grant CAP_SYSLOG, or set agent.kernel_log to a file",
+            )
+            return None
+    return path

@@ -1,0 +1,186 @@
+"""A rank's process and its waiter, which any agent on this host can find again.
+
+Each leads a session of its own. The waiter blocks every signal that it can, so one sent to all of
+a service's processes reaches the rank and is recorded. It has neither the rank's command line nor
+its variables, so nobody who looks for a rank finds its waiter.
+"""
+
+import ctypes
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import suppress
+from functools import cache, partial
+from pathlib import Path
+from typing import NamedTuple
+
+import psutil
+
+from firstfault.agent.shell import waiter
+from firstfault.rank.seat import VARIABLE, Seat, replace_file
+from firstfault.store.disk import open_private
+
+# Some builds of Python, such as conda-forge's, have no `os.pidfd_open`. The system call has this
+# number on every architecture that has GPUs.
+_SYS_PIDFD_OPEN = 434
+_PR_CAP_AMBIENT, _PR_CAP_AMBIENT_CLEAR_ALL = 47, 4  # from linux/prctl.h
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+class Pid(NamedTuple):
+    number: int
+    born: str  # tells it from a later process with its number
+
+    @classmethod
+    def of(cls, number: int) -> "Pid":
+        fields = _stat(number)
+        return cls(number, f"{boot_id()}/{int(fields[19])}" if fields else "gone")
+
+    def open(self) -> int | None:
+        """A descriptor that is readable once it has ended; None if it is gone already."""
+        try:
+            descriptor = _pidfd_open(self.number)
+        except ProcessLookupError:
+            return None
+        except OSError:
+            if Pid.of(self.number) == self:
+                raise
+            return None  # a thread has its number now
+        if Pid.of(self.number) == self:
+            return descriptor
+        os.close(descriptor)
+        return None
+
+    def is_stopped(self) -> bool:
+        return _stat(self.number)[:1] in ([b"T"], [b"t"])
+
+    def signal_group(self, number: int) -> None:
+        with suppress(ProcessLookupError):
+            os.killpg(self.number, number)
+
+
+class Spawned(NamedTuple):
+    rank: Pid
+    waiter: Pid
+    child: subprocess.Popen[bytes] | None = None  # the waiter, if this agent must reap it
+
+
+def spawn(seat: Seat, command: Sequence[str], environment: Mapping[str, str]) -> Spawned:
+    """Raises OSError if the command cannot run."""
+    seat.path("exit").unlink(missing_ok=True)
+    reading, writing = os.pipe()
+    with open(reading, "rb") as pipe:
+        with open(writing, "wb"), open_private(Path(seat.log_path), "ab") as log:
+            child = subprocess.Popen(
+                command,
+                env=environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+                preexec_fn=partial(_split, writing, str(seat.path("exit"))),
+            )
+        if not (told := pipe.read()):
+            raise OSError(f"rank {seat.rank}'s waiter ended with status {child.wait()}")
+    spawned = Spawned(Pid.of(int(told)), Pid.of(child.pid), child)
+    write_down(seat, spawned)
+    return spawned
+
+
+def write_down(seat: Seat, spawned: Spawned) -> None:
+    with suppress(OSError):  # it runs all the same, though a successor must search for it
+        replace_file(
+            seat.path("pid"), "{} {} {} {}".format(*spawned.rank, *spawned.waiter).encode()
+        )
+
+
+def find(seat: Seat) -> Spawned | None:
+    """What an earlier agent started in this seat, whether or not it still runs."""
+    try:
+        rank, rank_born, parent, parent_born = seat.path("pid").read_text().split()
+        return Spawned(Pid(int(rank), rank_born), Pid(int(parent), parent_born))
+    except (OSError, ValueError):
+        return None
+
+
+def search(seat: Seat) -> Spawned | None:
+    """The same, by the variables of this user's processes, for when the run folder was removed."""
+    for process in psutil.process_iter():
+        with suppress(psutil.Error, OSError):
+            if os.getsid(process.pid) != process.pid or process.uids().real != os.getuid():
+                continue
+            if process.environ().get(VARIABLE) == seat.environment()[VARIABLE]:
+                parent = psutil.Process(process.ppid())
+                if waiter.__file__ in parent.cmdline():
+                    return Spawned(Pid.of(process.pid), Pid.of(parent.pid))
+    return None
+
+
+def family(pids: Collection[int]) -> set[int]:
+    """These processes, and all that descend from them."""
+    children: dict[int, list[int]] = {}
+    for pid in psutil.pids() if pids else ():
+        if fields := _stat(pid):
+            children.setdefault(int(fields[1]), []).append(pid)
+    found = list(pids)
+    for pid in found:
+        found += children.pop(pid, ())
+    return set(found)
+
+
+def open_files(pid: int) -> Iterator[tuple[Path, str]]:
+    """For each descriptor, a path that opens it again, and what it was opened as."""
+    with suppress(OSError):
+        for entry in list(os.scandir(f"/proc/{pid}/fd")):
+            with suppress(OSError):
+                yield Path(entry.path), os.readlink(entry.path)
+
+
+def exit_status(seat: Seat) -> int | None:
+    """Negative for a signal. None if the waiter was killed first."""
+    try:
+        return int(seat.path("exit").read_bytes())
+    except (OSError, ValueError):
+        return None
+
+
+@cache
+def boot_id() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
+
+def _split(pipe: int, exit_path: str) -> None:
+    """Runs between fork and exec. The half that returns becomes the rank, and the other waits.
+
+    So the rank never waits for an interpreter to start, and the agent has its pid at once.
+    """
+    # The agent may have been lent CAP_SYSLOG, with which a rank could clear the kernel's log.
+    _libc.prctl(*map(ctypes.c_ulong, (_PR_CAP_AMBIENT, _PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0)))
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    if pid := os.fork():
+        try:
+            os.write(pipe, b"%d" % pid)
+            python = sys.executable
+            os.execv(python, [python, "-I", "-S", waiter.__file__, str(pid), exit_path])
+        finally:
+            os._exit(1)
+    os.setsid()
+    signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+
+def _pidfd_open(pid: int) -> int:
+    descriptor: int = _libc.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0)))
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), f"pidfd_open: {os.strerror(ctypes.get_errno())}")
+    return descriptor
+
+
+def _stat(pid: int) -> list[bytes]:
+    """The fields of proc_pid_stat(5) from the third on. Empty once the process is gone."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+    except OSError:
+        return []

@@ -1,0 +1,140 @@
+"""What the agent keeps on disk for its successor: batches, cursors, and its memory.
+
+Batches and cursors share one log, so a cursor is never ahead of the lines spooled. The log is
+not synced: it outlives the agent, and an event is promised only once it is acknowledged. A
+failing disk is logged and costs only that copy; the agent goes on reporting from memory.
+"""
+
+import fcntl
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+import structlog
+from msgspec import Struct
+
+from firstfault.agent.core.contract import MEMORY_FORMAT, Memory
+from firstfault.agent.shell.follow import Cursor
+from firstfault.evidence.batch import Batch
+from firstfault.rank.seat import replace_file
+from firstfault.store.logfile import LogFile
+
+MAX_DEAD_BYTES = 4 << 20  # of acknowledged batches, beyond as much again as is still waiting
+
+_log = structlog.get_logger()
+
+
+class StateError(OSError):
+    """The agent's folder cannot be used."""
+
+
+class Bookmarks(Struct, frozen=True, array_like=True, tag="bookmarks"):
+    boot: str
+    at_s: float  # on that boot's monotonic clock
+    cursors: dict[str, Cursor]  # by path
+    skipped: dict[str, int] = {}  # lines before the cursors that no spooled event counts
+    stretches: tuple[tuple[int, int, Cursor], ...] = ()  # still unread, by rank and generation
+
+
+class _Done(Struct, frozen=True, array_like=True, tag="done"):
+    incarnation: int
+    lane: str
+    first: int
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Batch | _Done | Bookmarks).decode
+
+
+class Spool:
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._path = folder / "spool.log"
+        self._lock = os.open(folder / "lock", os.O_RDWR | os.O_CREAT, 0o600)
+        try:
+            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            os.close(self._lock)
+            raise StateError(f"another agent is using {folder}") from None
+        self._file = LogFile(self._path, "spool")
+        self._failing = False
+        self._waiting_bytes = 0
+        self.waiting: dict[_Done, Batch] = {}
+        self.bookmarks: Bookmarks | None = None
+        for record in map(_decode, self._file.take_recovered()):
+            self._apply(record)
+
+    def memory(self) -> Memory | None:
+        """None also if a power loss has torn it: the orders then show what was lost."""
+        path = self._folder / "memory"
+        try:
+            memory = msgspec.msgpack.decode(path.read_bytes(), type=Memory)
+        except FileNotFoundError:
+            return None
+        except msgspec.DecodeError as error:
+            _log.warning("the agent's memory is damaged", path=str(path), error=str(error))
+            return None
+        if memory.format != MEMORY_FORMAT:
+            raise StateError(
+                f"{path} has format {memory.format}; this release reads {MEMORY_FORMAT}"
+            )
+        return memory
+
+    def remember(self, memory: Memory, sync: bool) -> None:
+        with self._best_effort():
+            replace_file(self._folder / "memory", _encode(memory), sync)
+
+    def add(self, record: Batch | Bookmarks) -> None:
+        self._write(record)
+
+    def remove(self, batch: Batch) -> None:
+        self._write(_Done(batch.incarnation, batch.lane, batch.first))
+
+    def close(self) -> None:
+        self._file.close()
+        # Explicitly, because a forked rank may share the descriptor.
+        fcntl.flock(self._lock, fcntl.LOCK_UN)
+        os.close(self._lock)
+
+    def _write(self, record: Batch | _Done | Bookmarks) -> None:
+        self._apply(record)
+        with self._best_effort():
+            self._file.append([_encode(record)], sync=False)
+            if self._file.size_bytes > 2 * self._waiting_bytes + MAX_DEAD_BYTES:
+                self._compact()
+
+    def _apply(self, record: Batch | _Done | Bookmarks) -> None:
+        if isinstance(record, Bookmarks):
+            self.bookmarks = record
+        elif isinstance(record, Batch):
+            self.waiting[_Done(record.incarnation, record.lane, record.first)] = record
+            self._waiting_bytes += len(record.payload)
+        elif batch := self.waiting.pop(record, None):
+            self._waiting_bytes -= len(batch.payload)
+
+    def _compact(self) -> None:
+        draft = self._folder / "spool.new"
+        draft.unlink(missing_ok=True)
+        kept = [*self.waiting.values(), *([self.bookmarks] if self.bookmarks else [])]
+        fresh = LogFile(draft, "spool")
+        try:
+            fresh.append([_encode(record) for record in kept], sync=False)
+            draft.replace(self._path)
+        except OSError:
+            fresh.close()
+            raise
+        self._file.close()
+        self._file = fresh
+
+    @contextmanager
+    def _best_effort(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            if not self._failing:
+                _log.error("cannot write the spool", folder=str(self._folder), error=str(error))
+            self._failing = True
+        else:
+            self._failing = False

@@ -1,0 +1,256 @@
+"""`firstfault run`: torchrun's command line."""
+
+import os
+import shutil
+import socket
+import sys
+import tempfile
+from contextlib import ExitStack, closing
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any
+
+import click
+import uvloop
+
+from firstfault.agent.shell.setup import Paths, host_name
+from firstfault.cli.connect import connect
+from firstfault.cli.console import Console
+from firstfault.cli.logfmt import log_to_stderr
+from firstfault.cli.options import DEFAULT_CONFIG, plain_errors
+from firstfault.cli.run import local
+from firstfault.cli.run.host import LocalHost
+from firstfault.cli.run.session import Session, Terms
+from firstfault.cli.run.torchrun import Flags, torchrun_options
+from firstfault.config import CONFIG_VARIABLE
+from firstfault.config.cluster import Config, load_config
+from firstfault.config.loading import validate
+from firstfault.config.writing import dump_toml
+from firstfault.coordinator.api.errors import Rejected, Unreachable
+from firstfault.job.spec import Policy
+from firstfault.store.disk import open_private
+
+NCCL_TIMEOUT_S, GLOO_TIMEOUT_S = 600.0, 1800.0  # PyTorch's defaults
+LONGEST_START_S = 7 * 86_400.0
+MAX_RESTARTS_IN_VAIN = 1000  # the most that `policy.max_full_restarts` may be
+
+
+@dataclass(frozen=True)
+class Options:
+    config: Path | None
+    host: str | None
+    elastic: bool
+    tp: int | None
+    pp: int | None
+    collective_timeout: float | None
+    step_time: float
+    startup_timeout: float
+    sit_out: bool
+    local_hosts: int
+    spares: int
+    kernel_log: Path | None
+
+
+_seconds = click.FloatRange(0, LONGEST_START_S, min_open=True)
+
+
+@click.command(context_settings={"allow_interspersed_args": False, "show_default": True})
+@torchrun_options
+@click.option("--config", type=click.Path(path_type=Path), help="Join this cluster as one host.")
+@click.option("--host", help="With --config: this host's name.  [default: the machine's]")
+@click.option("--elastic", is_flag=True, help="The script uses firstfault.torch.")
+@click.option("--tp", type=click.IntRange(1), help="Ranks in a tensor group, if known.")
+@click.option("--pp", type=click.IntRange(1), help="Stages in a pipeline, if known.")
+@click.option(
+    "--collective-timeout",
+    type=_seconds,
+    help="Seconds of stall that the job rides out, in a group that the script gave no time-out."
+    "  [default: 1800, or 600 with --elastic]",
+)
+@click.option("--step-time", type=_seconds, default=2.0, help="Seconds in a usual step.")
+@click.option(
+    "--startup-timeout",
+    type=_seconds,
+    default=1800.0,
+    help="Seconds that a rank may take to reach its first operation.",
+)
+@click.option(
+    "--sit-out/--no-sit-out",
+    default=Policy().sit_out,
+    help="With --elastic: train on without a stalled replica.",
+)
+@click.option(
+    "--local-hosts",
+    type=click.IntRange(1, 256),
+    default=1,
+    help="Play this many hosts on this machine, each with --nproc-per-node ranks.",
+)
+@click.option("--spares", type=click.IntRange(0, 256), default=0, help="Play this many spares too.")
+@click.option("--kernel-log", type=click.Path(path_type=Path), help="In place of /dev/kmsg.")
+@click.argument("script")
+@click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
+def run(script: str, arguments: tuple[str, ...], **given: Any) -> None:
+    """Launch SCRIPT as torchrun would, and watch it.
+
+    A rank that dies or hangs gets a verdict, and the job is restarted up to --max-restarts times.
+    Without --config the coordinator is started too, on this machine. Exits 0 once the job has
+    finished.
+    """
+    log_to_stderr()
+    options = Options(**{name: given.pop(name) for name in Options.__dataclass_fields__})
+    flags = Flags.of(given)
+    command = [*_interpreter(script, flags), script, *arguments]
+    with plain_errors(), ExitStack() as stack:
+        console = stack.enter_context(closing(Console(flags.local_ranks_filter)))
+        stack.enter_context(local.leaving_no_process())
+        if options.config:
+            path, config = options.config, load_config(options.config)
+            _check_agreement(config, flags, options)
+            hosts = [host_name(config, options.host or _listed_host(config, flags))]
+            terms = Terms(lasting=True, shutdown_s=flags.shutdown_timeout)
+        else:
+            path, hosts, terms = _own_cluster(flags, options, stack)
+            config = load_config(path)
+            console.say(
+                f"logs and evidence are in {path.parent}; see `firstfault status -c {path}`"
+            )
+        console.ranks_per_host = config.job.ranks_per_host if config.job else 1
+        environment = _environment(path, flags, len(hosts) * console.ranks_per_host)
+        played = [
+            LocalHost(
+                config, host, _paths(config, host, options), command, environment, console.echo
+            )
+            for host in hosts
+        ]
+        try:
+            status = uvloop.run(Session(played, connect(path, (), None), console, terms).run())
+        except (Rejected, Unreachable) as error:
+            raise click.ClickException(str(error)) from error
+    sys.exit(status)
+
+
+def _interpreter(script: str, flags: Flags) -> list[str]:
+    if flags.no_python:
+        if not shutil.which(script):
+            raise click.UsageError(f"{script!r} is not a program that can be run")
+        return []
+    if not flags.module and not Path(script).exists():
+        raise click.UsageError(f"there is no script {script!r}")
+    python = os.environ.get("PYTHON_EXEC", sys.executable)
+    return [python, "-u", *(["-m"] if flags.module else [])]
+
+
+def _listed_host(config: Config, flags: Flags) -> str | None:
+    if flags.node_rank is None or config.job is None:
+        return None
+    if flags.node_rank >= len(config.job.hosts):
+        raise click.UsageError(
+            f"--node-rank must be below {len(config.job.hosts)}, the job's hosts"
+        )
+    return config.job.hosts[flags.node_rank]
+
+
+def _check_agreement(config: Config, flags: Flags, options: Options) -> None:
+    """The cluster's file describes the job. A flag that says otherwise is a mistake."""
+    source = click.get_current_context().get_parameter_source
+    own = set(Options.__dataclass_fields__) - {"config", "host", "elastic"}
+    for name in sorted(own | {"max_restarts"}):
+        if source(name) is click.core.ParameterSource.COMMANDLINE:
+            raise click.UsageError(f"with --config, set --{name.replace('_', '-')} in the file")
+    if (job := config.job) is None:
+        return
+    if job.elastic != options.elastic:
+        raise click.UsageError(
+            "for a script that uses firstfault.torch, set job.elastic = true and pass --elastic; "
+            "for an unchanged one, leave job.elastic = false and leave out --elastic"
+        )
+    for flag, value, expected in (
+        ("--nnodes", flags.nnodes, len(job.hosts)),
+        ("--nproc-per-node", flags.nproc_per_node, job.ranks_per_host),
+    ):
+        if value not in (None, expected):
+            raise click.UsageError(f"{flag} is {value}, but the cluster's file says {expected}")
+
+
+def _own_cluster(flags: Flags, options: Options, stack: ExitStack) -> tuple[Path, list[str], Terms]:
+    """Writes a cluster's file, and on node 0 starts its coordinator."""
+    nodes = flags.nnodes or 1
+    if nodes > 1 and options.local_hosts > 1:
+        raise click.UsageError("--local-hosts plays every host, so it does not go with --nnodes")
+    node, port = flags.place_on_loopback()
+    data = _tables(flags, options, max(nodes, options.local_hosts), port)
+    validate(data, Config, "the job that these flags describe")
+    if flags.log_dir:
+        flags.log_dir.mkdir(parents=True, exist_ok=True)
+    folder = Path(tempfile.mkdtemp(prefix="firstfault-", dir=flags.log_dir)).absolute()
+    path, log = folder / DEFAULT_CONFIG, folder / "coordinator.log"
+    hosts, spares = data["job"]["hosts"], data["job"]["spares"]
+    # Several commands have no folder in common but the user's own.
+    keeper = folder if nodes == 1 else Path(click.get_app_dir("firstfault")).absolute()
+    data["credentials"] = str(keeper / "credentials")
+    local.keep_strangers_out(keeper / "credentials", [*hosts, *spares])
+    with open_private(path, "wb") as file:
+        file.write(dump_toml(data).encode())
+    terms = Terms(lasting=False, shutdown_s=flags.shutdown_timeout)
+    if node:
+        return path, [hosts[node]], terms
+    coordinator = stack.enter_context(local.coordinator(path, log))
+    terms = replace(terms, serves_others=nodes > 1, coordinator=coordinator)
+    return path, [*hosts[: options.local_hosts], *spares], terms
+
+
+def _tables(flags: Flags, options: Options, hosts: int, port: int | None) -> dict[str, Any]:
+    per_host = flags.nproc_per_node or 1
+    ranks = hosts * per_host
+    # With no shape given, no two ranks can be assumed to run the same code: it is one replica.
+    shaped = options.elastic or options.tp or options.pp
+    tp, pp = (options.tp or 1, options.pp or 1) if shaped else (ranks, 1)
+    if ranks % (tp * pp):
+        raise click.UsageError(f"--tp times --pp is {tp * pp}, which does not divide {ranks} ranks")
+    alone = [socket.gethostname().partition(".")[0]]
+    job = {
+        "name": flags.rdzv_id,
+        "tp": tp,
+        "pp": pp,
+        "dp": ranks // (tp * pp),
+        "ranks_per_host": per_host,
+        "hosts": [f"node{index}" for index in range(hosts)] if hosts > 1 else alone,
+        "spares": [f"spare{index}" for index in range(options.spares)],
+        "elastic": options.elastic,
+    }
+    agent = {"kernel_log": str(options.kernel_log.absolute())} if options.kernel_log else {}
+    # A rank is allowed twice `resync_s`. A lone rank may never have an operation to reach.
+    start_s = options.startup_timeout / 2 if ranks > 1 else LONGEST_START_S
+    timeout_s = NCCL_TIMEOUT_S if options.elastic else GLOO_TIMEOUT_S
+    return local.tables(job, port, agent) | {
+        "timing": {
+            "step_s": options.step_time,
+            "collective_timeout_s": options.collective_timeout or timeout_s,
+            "resync_s": start_s,
+        },
+        "policy": _restarts(flags, options) | {"sit_out": options.sit_out},
+    }
+
+
+def _restarts(flags: Flags, options: Options) -> dict[str, int]:
+    """For an unchanged script the flag means what it does to torchrun: so many in all, or none."""
+    if options.elastic:
+        return {} if flags.max_restarts is None else {"max_full_restarts": flags.max_restarts}
+    allowed = flags.max_restarts or 0
+    return {"max_restarts": allowed, "max_full_restarts": min(allowed, MAX_RESTARTS_IN_VAIN)}
+
+
+def _paths(config: Config, host: str, options: Options) -> Paths:
+    paths = Paths.of(config, host)
+    several = config.job is not None and len(config.job.hosts) + len(config.job.spares) > 1
+    if several and not options.config and not options.kernel_log:
+        # Hosts that are played on one machine would all be blamed for one record in its log.
+        return replace(paths, kernel_log=None)
+    return paths
+
+
+def _environment(path: Path, flags: Flags, ranks_here: int) -> dict[str, str]:
+    environment = {CONFIG_VARIABLE: str(path.absolute()), "ROLE_NAME": flags.role}
+    if "OMP_NUM_THREADS" not in os.environ and ranks_here > 1:
+        environment["OMP_NUM_THREADS"] = "1"  # or each rank would start a thread for every core
+    return environment

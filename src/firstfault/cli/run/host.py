@@ -1,0 +1,53 @@
+"""One of the hosts that `firstfault run` plays: an agent, and the ranks that it starts."""
+
+import asyncio
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+
+from firstfault.agent.shell.host import HostAgent
+from firstfault.agent.shell.launch import Subprocesses
+from firstfault.agent.shell.setup import Paths, Seams
+from firstfault.config.cluster import Config
+
+
+class LocalHost:
+    def __init__(
+        self,
+        config: Config,
+        host: str,
+        paths: Paths,
+        command: Sequence[str],
+        environment: Mapping[str, str],
+        echo: Callable[[int, list[str]], None],
+    ) -> None:
+        self.paths = paths
+        self.launcher = Subprocesses(config, command, environment)
+        self._new_agent = partial(
+            HostAgent, config, host, paths, self.launcher, seams=Seams(echo=echo)
+        )
+        self._agent: HostAgent | None = None
+
+    @property
+    def has_started(self) -> bool:
+        return self._agent is not None
+
+    @property
+    def idle(self) -> bool:
+        return self._agent is None or self._agent.idle
+
+    async def start(self) -> None:
+        """A later agent adopts the ranks of the one before, as it would under systemd."""
+        self.close()
+        await asyncio.sleep(0)  # its sockets close in the loop's next turn
+        agent = self._new_agent()
+        await agent.start()
+        self._agent = agent
+
+    async def finish(self, timeout_s: float) -> None:
+        if self._agent:
+            await self._agent.finish(timeout_s)
+
+    def close(self) -> None:
+        if self._agent:
+            agent, self._agent = self._agent, None
+            agent.close()

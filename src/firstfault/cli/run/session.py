@@ -1,0 +1,212 @@
+"""Runs this machine's agents until the job ends, and tells what the ledger records meanwhile.
+
+Unlike `firstfault agent`, it takes its ranks with it: a signal is passed on to them as SIGTERM,
+and none is left when it returns. It never judges that a job is stuck. It gives up when the
+coordinator says that the job is held, or when it has no ranks left and no coordinator. If its own
+agents or coordinator fail, it starts them again, and the ranks train on meanwhile.
+"""
+
+import asyncio
+import re
+import shutil
+import signal
+import time
+import traceback
+from collections.abc import Sequence
+from dataclasses import dataclass
+from math import inf
+from typing import Any, Protocol
+
+from firstfault.cli.run.host import LocalHost
+from firstfault.cli.run.local import Coordinator
+from firstfault.coordinator.api.client import Client
+from firstfault.coordinator.api.errors import Rejected, Unreachable
+from firstfault.coordinator.api.models import Status
+from firstfault.evidence.logs.classify import warm
+from firstfault.recovery.records import Entry
+from firstfault.recovery.state import JobState
+
+FAILED = 1
+EXIT_STATUS = {"finished": 0, "stopped": 0, "terminated": 128 + signal.SIGTERM}  # by `End.reason`
+POLL_S = 0.5
+STATUS_READS_PER_S = 16  # by all the commands of a job together, however many hosts it has
+SPARE_PATIENCE_S = 5.0  # a spare may be a moment from ready
+KILL_WAIT_S = 10.0
+JOIN_WAIT_S = 120.0  # for the run's own coordinator, which another command may be starting
+RETURN_WAIT_S = 20.0  # for a coordinator that is starting again, on a busy machine
+REVIVE_GAP_S = 5.0  # so that a coordinator that cannot start does not take a core from the job
+LINGER_S = 2.0  # so that the other commands of this run, or `firstfault stop`, read its end too
+MAX_AGENT_FAILURES = 3  # within this time; then a new agent will do no better
+AGENT_FAILURES_S = 60.0
+REPORT_WAIT_S = 2.0  # for the agents' last evidence to be acknowledged
+
+# A run that ends when its job is held leaves nothing to resume, so this clause is left out.
+_ADVICE_TO_RESUME = re.compile(r"[;.] [^;.]*`firstfault resume`[^;.]*")
+
+
+class Console(Protocol):
+    def say(self, text: str) -> None: ...
+    def record(self, entry: Entry) -> None: ...
+
+
+@dataclass(frozen=True, kw_only=True)
+class Terms:
+    lasting: bool  # the cluster outlives this run, and has an operator to end a hold
+    serves_others: bool = False  # this command runs the coordinator of other commands
+    shutdown_s: float
+    coordinator: Coordinator | None = None  # if this command runs it
+
+
+class Session:
+    def __init__(
+        self, hosts: Sequence[LocalHost], client: Client, console: Console, terms: Terms
+    ) -> None:
+        self._hosts, self._client, self._console, self._terms = hosts, client, console, terms
+        self._state = JobState()
+        self._status: Status | None = None
+        self._signal = 0
+        self._heard = False
+        self._took_part = not terms.lasting  # a lasting cluster may show an earlier job's end
+        self._answered_at_s = time.monotonic()
+        self._status_at_s = self._revived_at_s = -inf
+        self._held_at_s = inf
+        self._agent_error: BaseException | None = None
+        self._agents_failed_at_s: list[float] = []
+
+    async def run(self) -> int:
+        """Returns the exit status."""
+        loop = asyncio.get_running_loop()
+        for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT):
+            loop.add_signal_handler(number, self._interrupt, number)
+        loop.set_exception_handler(self._on_error)
+        warm()
+        try:
+            for host in self._hosts:
+                await host.start()
+            status = await self._follow()
+            if self._terms.serves_others or self._state.ended == "stopped":
+                await asyncio.sleep(LINGER_S)
+            return status
+        finally:
+            await self._clear()
+
+    def _interrupt(self, number: int) -> None:
+        for host in self._hosts:
+            host.launcher.shut_down(signal.SIGKILL if self._signal else signal.SIGTERM)
+        self._signal = number
+
+    def _on_error(self, _: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        error = context.get("exception")
+        one_connections = isinstance(error, OSError) and "transport" in context
+        if error and not one_connections:
+            self._agent_error = self._agent_error or error
+
+    async def _follow(self) -> int:
+        while not self._signal:
+            answered = await self._read()
+            if self._took_part and self._state.ended:
+                return EXIT_STATUS.get(self._state.ended, FAILED)
+            reason = self._why_held() if answered else self._mend_coordinator()
+            if reason := reason or await self._mend_agents():
+                self._console.say(f"giving up: {reason}")
+                return FAILED
+        await self._until_idle(self._terms.shutdown_s)
+        await self._read()
+        return 128 + self._signal
+
+    async def _read(self) -> bool:
+        try:
+            self._tell(await asyncio.to_thread(self._client.entries, self._state.slot, POLL_S))
+            period_s = len(self._state.job.hosts) / STATUS_READS_PER_S
+            if not self._terms.lasting or time.monotonic() - self._status_at_s >= period_s:
+                self._status_at_s = time.monotonic()
+                self._take_in(await asyncio.to_thread(self._client.status))
+        except (Unreachable, Rejected) as error:
+            # A wrong token shows at the start. One that is withdrawn later must not end the job.
+            if isinstance(error, Rejected) and not self._heard:
+                raise
+            await asyncio.sleep(POLL_S)
+            return False
+        self._answered_at_s = time.monotonic()
+        return True
+
+    def _tell(self, entries: Sequence[Entry]) -> None:
+        for entry in entries:
+            self._state.apply(entry)
+            if self._took_part:
+                self._console.record(entry)
+        if not self._took_part and not self._heard and self._state.ended:
+            self._console.say("the last job has ended; waiting for `firstfault start`")
+        self._heard = True
+        self._took_part |= self._state.running
+
+    def _take_in(self, status: Status) -> None:
+        if status.slot != self._state.slot:
+            return  # the records that it speaks of are told first
+        told, self._status = self._status.attention if self._status else (), status
+        ends_if_held = not (status.paused or self._terms.lasting)
+        if ends_if_held and status.condition == "held":
+            self._held_at_s = min(self._held_at_s, time.monotonic())
+            return
+        self._held_at_s = inf
+        for text in status.attention if self._state.running else ():
+            if text not in told:
+                shown = _ADVICE_TO_RESUME.sub("", text) if ends_if_held else text
+                self._console.say(f"Needs attention: {shown}")
+
+    def _why_held(self) -> str:
+        if not self._status or self._status.slot != self._state.slot:
+            return ""
+        unready = set(self._status.spares).difference(self._status.ready_spares)
+        patience_s = SPARE_PATIENCE_S if unready else 0.0
+        return self._status.held if time.monotonic() - self._held_at_s >= patience_s else ""
+
+    def _mend_coordinator(self) -> str:
+        """Returns the reason to give up, if there is one."""
+        if self._terms.lasting:
+            return ""
+        now_s, own = time.monotonic(), self._terms.coordinator
+        trouble = own.trouble() if own else ""
+        patience_s = RETURN_WAIT_S if self._heard else 0.0 if trouble else JOIN_WAIT_S
+        # A healthy job trains on without a coordinator, so only an idle host stops waiting.
+        if now_s - self._answered_at_s > patience_s and all(host.idle for host in self._hosts):
+            return trouble or "the coordinator, which node 0 runs, does not answer"
+        if own and trouble and now_s - self._revived_at_s >= REVIVE_GAP_S:
+            self._console.say(f"{trouble}; starting it again")
+            self._revived_at_s = now_s
+            own.start()
+        return ""
+
+    async def _mend_agents(self) -> str:
+        """An error may have left an effect undone. Returns the reason to give up, if any."""
+        error, self._agent_error = self._agent_error, None
+        if error is None or self._signal:
+            return ""
+        now_s, cause = time.monotonic(), traceback.format_exception_only(error)[-1].strip()
+        recent = [at_s for at_s in self._agents_failed_at_s if now_s - at_s < AGENT_FAILURES_S]
+        self._agents_failed_at_s = [*recent, now_s]
+        if len(self._agents_failed_at_s) >= MAX_AGENT_FAILURES:
+            for line in "".join(traceback.format_exception(error)).splitlines():
+                self._console.say(line)
+            return f"the agent keeps failing: {cause}"
+        self._console.say(f"an agent failed ({cause}); starting it again")
+        for host in self._hosts:
+            await host.start()
+        return ""
+
+    async def _until_idle(self, timeout_s: float) -> None:
+        deadline_s = time.monotonic() + timeout_s
+        while time.monotonic() < deadline_s and any(h.launcher.running for h in self._hosts):
+            await asyncio.sleep(0.02)
+
+    async def _clear(self) -> None:
+        for host in self._hosts:
+            host.launcher.shut_down(signal.SIGKILL)
+        await self._until_idle(KILL_WAIT_S)
+        # A host that did not start may have found its folder in use by another agent.
+        started = [host for host in self._hosts if host.has_started]
+        if time.monotonic() - self._answered_at_s < RETURN_WAIT_S:
+            await asyncio.gather(*(host.finish(REPORT_WAIT_S) for host in started))
+        for host in started:
+            host.close()
+            shutil.rmtree(host.paths.run, ignore_errors=True)

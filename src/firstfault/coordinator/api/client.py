@@ -1,0 +1,172 @@
+"""A client of the HTTP API, for which any live coordinator will do.
+
+A read goes to one endpoint, and then to all the rest if that is slow or fails, so a frozen
+coordinator costs a moment. An answer that no majority confirmed is used only as a last resort.
+An action is sent to a coordinator that answered, under one request id however often it is
+retried.
+"""
+
+import queue
+import ssl
+import threading
+import uuid
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, TypeVar
+from urllib.parse import quote, urlencode
+
+import msgspec
+
+from firstfault.coordinator.api import models
+from firstfault.coordinator.api.errors import Rejected, Unreachable
+from firstfault.coordinator.api.transport import Answer, exchange
+from firstfault.recovery import records
+from firstfault.wire.peers import Address, parse_address
+from firstfault.wire.tls import authority_path
+
+DEFAULT_API_PORT = 7401
+HEDGE_AFTER_S = 0.25
+READ_TIMEOUT_S = 5.0
+ACT_TIMEOUT_S = 15.0  # longer than the coordinator's own wait for a quorum
+
+_T = TypeVar("_T")
+
+
+class Client:
+    """Methods raise Unreachable or Rejected. `stale` tells whether the last read may be old."""
+
+    def __init__(
+        self, endpoints: Sequence[str], credentials: Path | None = None, token: str = ""
+    ) -> None:
+        self.endpoints = [_address(endpoint, credentials is not None) for endpoint in endpoints]
+        self.stale = False
+        self._trust = _trust(credentials) if credentials else None
+        self._headers = {"Content-Type": "application/json"}
+        if token:
+            if not (token.isascii() and token.isprintable()):
+                raise ValueError("the token has characters that no token has")
+            self._headers["Authorization"] = f"Bearer {token}"
+
+    def status(self) -> models.Status:
+        return self._get("/v1/status", models.Status)
+
+    def incidents(self, last: int = 0) -> list[models.IncidentRow]:
+        return self._get("/v1/incidents", list[models.IncidentRow], last=last)
+
+    def incident(self, number: int) -> models.IncidentDetail:
+        return self._get(f"/v1/incidents/{number}", models.IncidentDetail)
+
+    def bundle(self, number: int) -> bytes:
+        return self._read(f"/v1/incidents/{number}/bundle", {})
+
+    def hosts(self, listed: str = "") -> list[models.HostRow]:
+        return self._get("/v1/hosts", list[models.HostRow], hosts=listed)
+
+    def why(self, host: str) -> models.Why:
+        return self._get(f"/v1/hosts/{quote(host, safe='')}", models.Why)
+
+    def entries_in_words(self, last: int) -> list[models.HistoryRow]:
+        return self._get("/v1/history", list[models.HistoryRow], last=last)
+
+    def events(self, query: models.EventQuery) -> models.EventPage:
+        params = {k: v for k, v in msgspec.structs.asdict(query).items() if v not in (None, "")}
+        return self._get("/v1/events", models.EventPage, **params)
+
+    def entries(self, since: int, wait_s: float = 0.0) -> list[records.Entry]:
+        """Ledger entries from slot `since` on; none if `wait_s` passes without one."""
+        data = self._read("/v1/ledger", {"since": since, "wait_s": wait_s}, wait_s=wait_s)
+        return [records.decode(value) for value in msgspec.msgpack.decode(data, type=list[bytes])]
+
+    def act(self, verb: str, **fields: Any) -> models.Done:
+        """`fields` are those of models.Action."""
+        action = models.Action(**{"request_id": uuid.uuid4().hex, **fields})
+        return self._post(f"/v1/actions/{verb}", action, models.Done)
+
+    def recover(self, actor: str) -> models.Status:
+        return self._post("/v1/recover", models.Action(actor=actor), models.Status)
+
+    def _get(self, path: str, kind: type[_T], **params: Any) -> _T:
+        return self._decode(self._read(path, params), kind)
+
+    def _decode(self, data: bytes, kind: type[_T]) -> _T:
+        try:
+            return msgspec.json.decode(data, type=kind)
+        except msgspec.DecodeError as error:
+            raise Rejected(f"{self.endpoints[0]} is not a firstfault API ({error})") from error
+
+    def _read(self, path: str, params: Mapping[str, Any], wait_s: float = 0.0) -> bytes:
+        answers = []
+        for answer in self._race(f"{path}?{urlencode(params)}", self.endpoints, wait_s):
+            answers.append(answer)
+            if answer.usable and not answer.stale:
+                break
+        if not (usable := [answer for answer in answers if answer.usable]):
+            raise Unreachable(_failures("no coordinator answered", answers))
+        best = min(usable, key=lambda answer: answer.stale)
+        self.endpoints = sorted(self.endpoints, key=lambda endpoint: endpoint != best.endpoint)
+        self.stale = best.stale
+        return _body(best)
+
+    def _race(self, target: str, endpoints: list[Address], wait_s: float) -> Iterator[Answer]:
+        answers: queue.SimpleQueue[Answer] = queue.SimpleQueue()  # at most one an endpoint
+
+        def ask(endpoint: Address) -> None:
+            timeout_s = READ_TIMEOUT_S + wait_s
+            answers.put(exchange(endpoint, self._trust, target, self._headers, timeout_s))
+
+        def start(some: list[Address]) -> None:
+            for endpoint in some:
+                threading.Thread(target=ask, args=(endpoint,), daemon=True).start()
+
+        start(endpoints[:1])
+        waiting, answered = len(endpoints), False
+        with suppress(queue.Empty):
+            answer = answers.get(timeout=HEDGE_AFTER_S + wait_s)
+            waiting, answered = waiting - 1, answer.usable
+            yield answer
+        start(endpoints[1:])
+        with suppress(queue.Empty):
+            for _ in range(waiting):
+                # With some answer in hand, a silent endpoint is not worth its whole time-out.
+                answer = answers.get(timeout=HEDGE_AFTER_S if answered else None)
+                answered |= answer.usable
+                yield answer
+
+    def _post(self, path: str, request: msgspec.Struct, kind: type[_T]) -> _T:
+        self._read("/v1/history", {"last": 1})  # puts a coordinator with a quorum first
+        body, answers = msgspec.json.encode(request), []
+        for endpoint in self.endpoints[:1] if self.stale else self.endpoints:
+            answer = exchange(endpoint, self._trust, path, self._headers, ACT_TIMEOUT_S, body)
+            if answer.usable:
+                done = self._decode(_body(answer), kind)
+                self.stale = False
+                return done
+            answers.append(answer)
+        lead = "not confirmed; it may yet take effect, so check `firstfault history`"
+        raise Unreachable(_failures(lead, answers))
+
+
+def _address(endpoint: str, secure: bool) -> Address:
+    scheme, _, address = endpoint.rstrip("/").rpartition("://")
+    if scheme not in ("", "https" if secure else "http"):
+        rule = "with credentials the API speaks https" if secure else "https needs credentials"
+        raise ValueError(f"cannot use the endpoint {endpoint}: {rule}")
+    return parse_address(address, DEFAULT_API_PORT)
+
+
+def _trust(credentials: Path) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=authority_path(credentials))
+    except OSError as error:
+        raise ValueError(f"cannot use {authority_path(credentials)}: {error}") from error
+
+
+def _body(answer: Answer) -> bytes:
+    if answer.code != 200:
+        raise Rejected(answer.cause)
+    return answer.body
+
+
+def _failures(lead: str, answers: list[Answer]) -> str:
+    return "\n  ".join([lead, *(f"{answer.endpoint}: {answer.cause}" for answer in answers)])

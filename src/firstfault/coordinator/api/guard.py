@@ -1,0 +1,81 @@
+"""Who may ask for what. Every request passes here first.
+
+With credentials, the API speaks TLS and each request carries a bearer token. A reader may only
+read, a monitor may also post events, and an operator may act. A host's certificate is none of
+these. No cookie is used, so a browser never lends its rights to another site.
+
+Without credentials the API listens on loopback alone, and trusts local programs. It still turns
+away what a web page elsewhere can make a browser send: a request to another host name (DNS
+rebinding), one with a foreign Origin, and a POST that is not JSON.
+"""
+
+import hmac
+from urllib.parse import urlsplit
+
+from starlette.datastructures import Headers, MutableHeaders
+from starlette.responses import JSONResponse
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from firstfault.coordinator.api.tokens import ROLES
+from firstfault.wire.peers import is_loopback
+
+_OPEN = ("/", "/healthz", "/openapi.json")  # these, and the page's files, hold no job's data
+_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; base-uri 'none'; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Cache-Control": "no-cache",
+}
+
+
+class Guard:
+    def __init__(self, app: ASGIApp, tokens: dict[str, str] | None) -> None:
+        self._app = app
+        self._tokens = tokens
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        async def send_with_headers(message: Message) -> None:
+            if message["type"] == "http.response.start":
+                MutableHeaders(scope=message).update(_HEADERS)
+            await send(message)
+
+        app = self._app
+        if scope["type"] == "http" and (refusal := self._refusal(scope)):
+            code, detail = refusal
+            challenge = {"WWW-Authenticate": "Bearer"} if code == 401 else None
+            app = JSONResponse({"detail": detail}, code, challenge)
+        await app(scope, receive, send_with_headers)
+
+    def _refusal(self, scope: Scope) -> tuple[int, str] | None:
+        headers, path = Headers(scope=scope), scope["path"]
+        host, reads = headers.get("host", ""), scope["method"] in ("GET", "HEAD")
+        if self._tokens is None and not _names_loopback(host):
+            return 403, "this API has no credentials, so it answers only at a loopback address"
+        if "origin" in headers and headers["origin"].partition("://")[2] != host:
+            return 403, "requests from other sites are refused"
+        media_type = headers.get("content-type", "").partition(";")[0].strip().lower()
+        if not reads and media_type != "application/json":
+            return 415, "send the header Content-Type: application/json"
+        if self._tokens is None or (reads and (path in _OPEN or path.startswith("/page/"))):
+            return None
+        needed = "reader" if reads else "monitor" if path == "/v1/events" else "operator"
+        role = _role(self._tokens, headers.get("authorization", ""))
+        if role is None:
+            return 401, "send a valid token, as the header Authorization: Bearer TOKEN"
+        if ROLES.index(role) < ROLES.index(needed):
+            return 403, f"this needs the {needed} token, and yours is the {role} token"
+        return None
+
+
+def _role(tokens: dict[str, str], authorization: str) -> str | None:
+    scheme, _, offered = authorization.partition(" ")
+    for role, token in tokens.items():
+        if scheme.lower() == "bearer" and hmac.compare_digest(offered.encode(), token.encode()):
+            return role
+    return None
+
+
+def _names_loopback(host_header: str) -> bool:
+    try:
+        return is_loopback(urlsplit(f"//{host_header}").hostname or "")
+    except ValueError:
+        return False

@@ -1,0 +1,157 @@
+"""A reader's copy of the ledger: the job's state, and each entry in words.
+
+Bundles are not kept, so a year of incidents stays small. They are read again when asked for.
+"""
+
+from collections import Counter
+
+from msgspec import Struct
+
+from firstfault.coordinator.api import words
+from firstfault.coordinator.api.models import HistoryRow
+from firstfault.job import hostlist
+from firstfault.recovery import records
+from firstfault.recovery.records import Aside, Entry
+from firstfault.recovery.state import JobState
+
+
+class Course(Struct):
+    """What the entries around an incident show, beyond the job's state."""
+
+    arose_in: int  # the epoch that its storm is stamped with
+    sat_out_wall_ns: int | None = None  # when the others went on without its replica, if earlier
+    planned_wall_ns: int | None = None
+    admitted_wall_ns: int | None = None
+    restarted: tuple[str, ...] = ()  # hosts that held its plan's replicas before the plan
+
+
+class SetAside(Struct, frozen=True):
+    slot: int
+    wall_ns: int
+    host: str
+    aside: Aside
+
+
+class History:
+    def __init__(self) -> None:
+        self.state = JobState()
+        self.rows: list[HistoryRow] = []
+        self.plans: dict[int, records.Plan] = {}  # by slot
+        self.courses: list[Course] = []  # one for each of state.incidents
+        self.quarantines: list[SetAside] = []
+        self.hook_outcomes: Counter[str] = Counter()
+        self.hosts: dict[str, None] = {}  # of this job and every earlier one
+        self._sat_out_wall_ns: dict[int, int] = {}  # by replica
+
+    def apply(self, value: bytes) -> None:
+        entry, state = records.decode(value), self.state
+        record, slot, aside = entry.record, state.slot, dict(state.aside)
+        if isinstance(record, records.Ruling):
+            self.courses.append(Course(state.view.epoch, self._sat_out(record)))
+        if plan := records.plan_of(record):
+            self.plans[slot] = plan
+            self._note_plan(plan, entry.wall_ns)
+        state.apply(entry)
+        if isinstance(record, records.Admit):
+            self._note_admission(entry.wall_ns)
+        elif isinstance(record, records.SitOut):
+            self._sat_out_wall_ns.update(dict.fromkeys(record.replicas, entry.wall_ns))
+        elif isinstance(record, records.Note) and record.topic == "hook":
+            self.hook_outcomes[record.text.partition(" ")[0]] += 1
+        elif isinstance(record, records.Begin | records.AddSpares):
+            self.hosts.update(state.known)
+        self.quarantines += [
+            SetAside(slot, entry.wall_ns, host, now)
+            for host, now in state.aside.items()
+            if now.standing == "quarantined" and _standing(aside.get(host)) != "quarantined"
+        ]
+        kind = type(record).__name__.lower()
+        self.rows.append(
+            HistoryRow(slot, entry.wall_ns, kind, self._describe(entry), entry.by, entry.actor)
+        )
+
+    def _sat_out(self, ruling: records.Ruling) -> int | None:
+        state = self.state
+        replicas = state.replicas_on(ruling.verdict.hosts)
+        if replicas and replicas.issubset(state.sitting):
+            return max(self._sat_out_wall_ns[replica] for replica in replicas)
+        return None
+
+    def _note_plan(self, plan: records.Plan, wall_ns: int) -> None:
+        state = self.state
+        places = [place for replica in plan.replicas for place in state.topology.places_of(replica)]
+        holders = tuple(state.view.holder(state.job, place) for place in places)
+        for number in plan.incidents:
+            course = self.courses[number - 1]
+            course.planned_wall_ns, course.restarted = wall_ns, holders
+
+    def _note_admission(self, wall_ns: int) -> None:
+        for incident, course in zip(self.state.incidents, self.courses, strict=True):
+            plan = incident.plan
+            if (
+                plan
+                and incident.status == "healing"
+                and all(map(self.state.view.trains, plan.replicas))
+            ):
+                course.admitted_wall_ns = wall_ns
+
+    def _describe(self, entry: Entry) -> str:
+        plan = records.plan_of(entry.record)
+        text = _record_text(entry.record, len(self.state.incidents))
+        closings = map(words.closing_line, records.closings_of(entry.record))
+        return "; ".join(filter(None, [text, words.plan_line(plan) if plan else "", *closings]))
+
+
+def _standing(aside: Aside | None) -> str:
+    return aside.standing if aside else ""
+
+
+def _record_text(record: records.Record, incidents: int) -> str:
+    match record:
+        case records.Begin(job):
+            size = f"{words.count(job.ranks, 'rank')} on {words.count(len(job.hosts), 'host')}"
+            if record.restore:
+                step = record.restore.step
+                return f"{job.name} begins at step {step}, if its folder holds that: {size}"
+            return f"{job.name} begins{' at step 0' if record.fresh else ''}: {size}"
+        case records.Ruling(verdict):
+            return (
+                f"incident {incidents}: {verdict.outcome} {hostlist.brief(verdict.hosts)}".strip()
+            )
+        case records.Replan(plan):
+            return plan.reason
+        case records.Dismiss() | records.Close():
+            return ""
+        case records.Return(hosts):
+            return f"{hostlist.brief(hosts)} sound again, and back in the spare pool"
+        case records.SitOut(replicas, reason):
+            return f"{words.replicas(replicas)} sitting out: {reason}"
+        case records.Regroup(reason):
+            return f"every rank redoes the step: {reason}"
+        case records.Admit(replicas):
+            return f"{words.replicas(replicas)} admitted"
+        case records.Healed(replicas):
+            return f"{words.replicas(replicas)} training"
+        case records.Checkpointed(checkpoint):
+            return f"checkpoint of step {checkpoint.step} complete"
+        case records.AddSpares(hosts):
+            return f"{hostlist.brief(hosts)} added to the spare pool"
+        case records.Release(hosts):
+            return f"{hostlist.brief(hosts)} released"
+        case records.Evict(hosts, reason):
+            return f"{hostlist.brief(hosts)} evicted{_because(reason)}"
+        case records.Pause(reason):
+            return f"plans paused{_because(reason)}"
+        case records.Resume():
+            return "plans resumed"
+        case records.Stop():
+            return "the job is to checkpoint and stop"
+        case records.End(reason, checkpoint):
+            saved = f", with a checkpoint of step {checkpoint.step}" if checkpoint else ""
+            return f"the job ended ({reason}){saved}{record.failure and ': '}{record.failure}"
+        case records.Note(topic, text):
+            return f"{topic}: {text}"
+
+
+def _because(reason: str) -> str:
+    return f" ({reason})" if reason else ""

@@ -1,0 +1,173 @@
+"""Tells the site of each incident, and drains each quarantined host.
+
+What is owed follows from the ledger, and a Note there settles it. So a coordinator's crash
+loses no hook: the next to propose delivers it, at least once, under the same id. Hooks run in
+the API process after their entry has committed, so recovery never waits for one.
+"""
+
+import asyncio
+import os
+import signal
+import tempfile
+import time
+from collections import deque
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import Literal
+
+import httpx
+import msgspec
+import structlog
+from msgspec import Struct
+
+from firstfault.config.hooks import HooksTable
+from firstfault.coordinator.api import incidents
+from firstfault.coordinator.api.history import History
+from firstfault.coordinator.api.service import REQUEST_TIMEOUT_S, Service
+from firstfault.coordinator.local import NoQuorum, Refused
+from firstfault.job import hostlist
+from firstfault.recovery.records import Note
+
+OUTCOMES = ("delivered", "failed", "capped")
+RETRY_AFTER_S = (1.0, 2.0, 5.0, 15.0, 60.0, 120.0, 300.0)
+POLL_S = 0.25
+MAX_RUNNING = 4  # of each kind, so that a dead webhook holds up no drain
+_HOUR_NS = 3600 * 10**9
+HORIZON_NS = 24 * _HOUR_NS  # a hook that is configured today does not replay last month
+
+_log = structlog.get_logger()
+
+
+class Owed(Struct, frozen=True):
+    id: str
+    kind: Literal["webhook", "drain"]
+    payload: dict[str, object]
+    capped: bool = False
+
+
+class _Failed(Exception):
+    pass
+
+
+def owed(history: History, hooks: HooksTable, wall_ns: int) -> list[Owed]:
+    since_ns = wall_ns - HORIZON_NS
+    found = list(_webhooks(history, since_ns)) if hooks.webhook else []
+    found += _drains(history, hooks.max_drains_per_hour, since_ns) if hooks.drain else []
+    return [hook for hook in found if f"hook/{hook.id}" not in history.state.requests]
+
+
+def _webhooks(history: History, since_ns: int) -> Iterator[Owed]:
+    job = history.state.job.name
+    for incident in history.state.incidents:
+        if incident.wall_ns >= since_ns:
+            row = incidents.row(incident)
+            named = f"{row.outcome} {hostlist.brief(row.hosts)}".strip()
+            text = f"{job}, incident {row.number}, {named}: {row.summary}\nAction: {row.action}"
+            # Slack reads these three as markup, with which a log line could page a channel.
+            text = text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;")
+            name = f"incident-{row.number}-{row.wall_ns:x}"
+            yield Owed(name, "webhook", {"text": text, "id": name, "job": job, "incident": row})
+
+
+def _drains(history: History, cap: int, since_ns: int) -> Iterator[Owed]:
+    """The cap counts by the ledger's own stamps, so every coordinator caps the same hosts."""
+    recent: deque[int] = deque()
+    for entry in history.quarantines:
+        while recent and recent[0] <= entry.wall_ns - _HOUR_NS:
+            recent.popleft()
+        if not (capped := len(recent) >= cap):
+            recent.append(entry.wall_ns)
+        released = history.state.released.get(entry.host, 0) > entry.slot
+        if entry.wall_ns >= since_ns and entry.host in history.state.aside and not released:
+            name = f"drain-{entry.host}-{entry.wall_ns:x}"
+            about = {"host": entry.host, "reason": entry.aside.reason}
+            yield Owed(
+                name, "drain", {"id": name, "incident": entry.aside.incident, **about}, capped
+            )
+
+
+class Hooks:
+    def __init__(self, service: Service, table: HooksTable) -> None:
+        self._service = service
+        self._table = table
+        self._slots = {kind: asyncio.Semaphore(MAX_RUNNING) for kind in ("webhook", "drain")}
+
+    async def run(self) -> None:
+        running: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            while self._table.webhook or self._table.drain:
+                await asyncio.sleep(POLL_S)
+                due = self._due()
+                for name in running.keys() - due.keys():  # settled elsewhere, or released
+                    running.pop(name).cancel()
+                for name in due.keys() - running.keys():
+                    running[name] = tasks.create_task(self._settle(due[name]))
+
+    def _due(self) -> dict[str, Owed]:
+        hooks = owed(self._service.reports.history, self._table, time.time_ns())
+        return {hook.id: hook for hook in hooks}
+
+    async def _settle(self, hook: Owed) -> None:
+        await self._wait_for_turn()
+        outcome = f"capped {hook.id}" if hook.capped else await self._deliver(hook)
+        while True:
+            with suppress(NoQuorum, Refused):
+                note, request_id = Note("hook", outcome), f"hook/{hook.id}"
+                await self._service.local.request(note, request_id, "", REQUEST_TIMEOUT_S)
+                return
+            await asyncio.sleep(POLL_S)
+
+    async def _wait_for_turn(self) -> None:
+        """Only the coordinator that would propose next delivers, so repeats are rare."""
+        while True:
+            with suppress(NoQuorum):
+                fresh, quorum = await self._service.look(), self._service.reports.quorum
+                if fresh and quorum and quorum.proposer == quorum.name:
+                    return
+            await asyncio.sleep(POLL_S)
+
+    async def _deliver(self, hook: Owed) -> str:
+        cause = ""
+        for delay_s in (0.0, *RETRY_AFTER_S):
+            await asyncio.sleep(delay_s)
+            await self._wait_for_turn()
+            try:
+                async with self._slots[hook.kind], asyncio.timeout(self._table.timeout_s):
+                    await (self._post(hook) if hook.kind == "webhook" else self._drain(hook))
+                return f"delivered {hook.id}"
+            except (_Failed, OSError, httpx.HTTPError, httpx.InvalidURL) as error:
+                # An HTTP error's own text may quote the URL, which is a secret.
+                cause = str(error) if isinstance(error, _Failed | OSError) else ""
+                cause = cause or type(error).__name__
+                _log.warning("hook failed", id=hook.id, cause=cause)
+        return f"failed {hook.id}: {cause}"
+
+    async def _post(self, hook: Owed) -> None:
+        headers = {"Content-Type": "application/json", "Idempotency-Key": hook.id}
+        content = msgspec.json.encode(hook.payload)
+        async with (
+            httpx.AsyncClient(timeout=None) as client,
+            client.stream("POST", self._table.webhook, content=content, headers=headers) as answer,
+        ):
+            if not answer.is_success:
+                raise _Failed(f"the webhook answered {answer.status_code}")
+
+    async def _drain(self, hook: Owed) -> None:
+        with tempfile.TemporaryFile() as payload:  # unlike a pipe, the program need not read it
+            payload.write(msgspec.json.encode(hook.payload))
+            payload.seek(0)
+            process = await asyncio.create_subprocess_exec(
+                *self._table.drain,
+                str(hook.payload["host"]),
+                hook.id,
+                stdin=payload,
+                start_new_session=True,
+            )
+        try:
+            await process.wait()
+        finally:
+            if process.returncode is None:
+                with suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)
+        if process.returncode:
+            raise _Failed(f"{self._table.drain[0]} exited with status {process.returncode}")

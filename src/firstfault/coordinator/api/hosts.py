@@ -1,0 +1,132 @@
+"""Hosts: where each stands, why it was or was not blamed, and the page's grid of them."""
+
+from collections.abc import Iterable, Iterator
+
+from firstfault.coordinator.api import incidents, words
+from firstfault.coordinator.api.history import Course, History
+from firstfault.coordinator.api.models import Grid, HostRow, Layout, Mention, Standing, Why
+from firstfault.coordinator.decider.live import Live
+from firstfault.job import hostlist
+from firstfault.recovery.state import Incident, JobState
+
+MAX_MENTIONS = 50
+ASIDE = {
+    "quarantined": "quarantined",
+    "suspect": "set aside as a suspect",
+    "evicted": "evicted",
+    "absent": "absent, and returns to the pool by itself once it is sound",
+    "held": "out of the job, but not quarantined or drained, as so many hosts just were",
+}
+
+
+def activity(live: Live | None) -> dict[str, str]:
+    """What each host is doing, unless it simply trains or idles. Later sources say more."""
+    if live is None:
+        return {}
+    doing = dict.fromkeys(live.ready_spares, "standby") | live.phases
+    doing.update(dict.fromkeys(live.stalled, "stalled"))
+    doing.update(dict.fromkeys(live.unheard_s, "unheard"))
+    doing.update({host: "suspected" for suspect in live.suspects for host in suspect.hosts})
+    return doing
+
+
+def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[HostRow]:
+    state, doing, strikes = history.state, activity(live), history.state.strikes
+    for host in names:
+        place, aside = state.places.get(host), state.aside.get(host)
+        standing: Standing = "spare" if host in state.known else "retired"
+        if aside or place is not None:
+            standing = aside.standing if aside else "holding"
+        usual = "training" if place is not None and state.running else "idle"
+        if standing == "spare":
+            usual = "not ready"  # unhealthy, still ending its ranks, or running other code
+        yield HostRow(
+            host=host,
+            standing=standing,
+            place=place,
+            replicas=() if place is None else tuple(sorted(state.topology.replicas_at(place))),
+            doing=doing.get(host, usual) if live else "",
+            strikes=strikes.get(host, 0),
+            reason=aside.reason if aside else "",
+        )
+
+
+def why(history: History, live: Live | None, host: str) -> Why:
+    row = next(rows(history, live, [host]))
+    mentions: list[Mention] = []
+    for incident in reversed(history.state.incidents):
+        mentions += _mentions(host, incident, history.courses[incident.number - 1])
+        if len(mentions) >= MAX_MENTIONS:
+            break
+    if not mentions and history.state.incidents:
+        last = history.state.incidents[-1]
+        because = f"None of the evidence points at it. The verdict was: {last.verdict.summary}"
+        mentions.append(Mention(last.number, "bystander", because))
+    suspicions = [s.because for s in live.suspects if host in s.hosts] if live else []
+    return Why(row, _answer(row, mentions, suspicions), tuple(mentions))
+
+
+def _answer(row: HostRow, mentions: list[Mention], suspicions: list[str]) -> str:
+    host = row.host
+    if row.standing in ASIDE:
+        return f"{host} is {ASIDE[row.standing]}: {row.reason or 'no reason was given'}"
+    if suspicions:
+        return f"{host} is not blamed, but the job waits on it now: {suspicions[0]}"
+    if named := [m.incident for m in mentions if m.part in ("root", "candidate")]:
+        strikes = f", and has {words.count(row.strikes, 'strike')}" if row.strikes else ""
+        return f"{host} was named in incident {words.numbers(named)}. It is in service{strikes}."
+    recent = "recent " if len(mentions) >= MAX_MENTIONS else ""
+    return f"{host} was not blamed in any {recent}incident."
+
+
+def _mentions(host: str, incident: Incident, course: Course) -> list[Mention]:
+    number, verdict, plan = incident.number, incident.verdict, incident.plan
+    closed = f". Closed: {closing}" if (closing := incidents.row(incident).closing) else ""
+    found = [
+        Mention(number, "candidate" if f.outcome == "ambiguous" else "root", f.summary + closed)
+        for f in verdict.findings
+        if host in f.hosts
+    ]
+    if found:
+        return found
+    for cleared in verdict.cleared:
+        if cleared.host == host:
+            suspected_as = cleared.suspected_as.replace("_", " ")
+            found.append(
+                Mention(number, "cleared", f"It was the {suspected_as}: {cleared.because}")
+            )
+    for finding in verdict.findings:
+        cause = hostlist.brief(finding.hosts) or "a cause outside this host"
+        if link := next((k for k in finding.chain if k.kind == "waits" and k.host == host), None):
+            found.append(Mention(number, "victim", f"It waited on {cause}: {link.text}"))
+        elif any(event.startswith(f"{host}/") for event in finding.explains):
+            found.append(Mention(number, "victim", f"Its errors came of waiting on {cause}."))
+    if plan and host in plan.moves.values():
+        found.append(Mention(number, "replacement", f"It took a place in {words.plan_line(plan)}"))
+    elif plan and host in course.restarted:
+        found.append(Mention(number, "restarted", f"Its ranks ended with {words.plan_line(plan)}"))
+    return found
+
+
+def layout(state: JobState) -> Layout:
+    if not state.begun:
+        return Layout(0, (), (), ())
+    topology = state.topology
+    places = tuple(tuple(topology.places_of(replica)) for replica in range(state.job.dp))
+    stages = tuple(
+        words.numbers(
+            topology.stage(r) for r in topology.ranks_at(place) if topology.replica(r) == 0
+        )
+        for place in places[0]
+    )
+    return Layout(state.begun, stages, places, state.job.hosts)
+
+
+def grid(state: JobState, live: Live | None) -> Grid:
+    doing = activity(live)
+    doing.update({host: "blamed" for incident in state.held() for host in incident.verdict.hosts})
+    marks: dict[str, list[str]] = {}
+    for host, what in doing.items():
+        if host in state.places:
+            marks.setdefault(what, []).append(host)
+    return Grid(state.begun, state.view.moved, marks)

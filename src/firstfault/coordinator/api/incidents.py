@@ -1,0 +1,92 @@
+"""Incidents: what was concluded, what was done, and how far that has got."""
+
+from firstfault.coordinator.api import words
+from firstfault.coordinator.api.history import Course, History
+from firstfault.coordinator.api.models import IncidentDetail, IncidentRow, Milestone
+from firstfault.coordinator.decider.live import Live
+from firstfault.recovery.state import Incident
+
+# From a fault to the survivors' next step, in order.
+STAGES = ("notice", "acknowledge", "decide", "commit", "deliver", "regroup")
+
+
+def row(incident: Incident) -> IncidentRow:
+    verdict = incident.verdict
+    return IncidentRow(
+        number=incident.number,
+        wall_ns=incident.wall_ns,
+        epoch=incident.epoch,
+        outcome=verdict.outcome,
+        hosts=verdict.hosts,
+        summary=verdict.summary,
+        status=incident.status,
+        action=_action(incident),
+        closed=incident.closing.how if incident.closing else "",
+        closing=_closing(incident),
+        cleared_by=incident.cleared_by,
+    )
+
+
+def _closing(incident: Incident) -> str:
+    closing = incident.closing
+    text = f"{closing.how} ({closing.reason})" if closing else ""
+    if incident.cleared_by:
+        text += f"; its host is cleared by incident {incident.cleared_by}"
+    return text
+
+
+def _action(incident: Incident) -> str:
+    if incident.plan:
+        return words.plan_line(incident.plan)
+    if incident.would_plan:
+        return f"observe-only; would have opened {words.plan_line(incident.would_plan)}"
+    if incident.status == "held":
+        return f"no plan yet: {incident.held}"
+    if incident.status == "dismissed":
+        return "no plan: the job moved again in time"
+    return f"no plan was made: {incident.held}" if incident.held else "no plan was needed"
+
+
+def detail(
+    history: History, live: Live | None, number: int, storm: dict[str, int]
+) -> IncidentDetail:
+    incident, course = history.state.incidents[number - 1], history.courses[number - 1]
+    spent_s = incident.spent_s | (live.spent_s.get(number, {}) if live else {})
+    sat_out_ns = course.sat_out_wall_ns
+    return IncidentDetail(
+        incident=row(incident),
+        verdict=incident.verdict,
+        plan=incident.plan,
+        would_plan=incident.would_plan,
+        milestones=_milestones(incident, course),
+        replacing=_replacing(history, live, incident),
+        spent_s={stage: spent_s[stage] for stage in STAGES if stage in spent_s},
+        sat_out_s=None if sat_out_ns is None else max(0, incident.wall_ns - sat_out_ns) / 1e9,
+        storm=storm,
+    )
+
+
+def _milestones(incident: Incident, course: Course) -> tuple[Milestone, ...]:
+    reached: dict[str, int | None] = {"verdict": incident.wall_ns}
+    if incident.plan or (incident.status == "held" and not incident.would_plan):
+        reached["plan"] = course.planned_wall_ns
+        if not incident.plan or incident.plan.scope == "partial":
+            reached["admitted"] = course.admitted_wall_ns
+        reached["recovered"] = incident.recovered_wall_ns
+    # Entries are stamped by different coordinators, so a short gap can come out negative.
+    return tuple(
+        Milestone(name, None if wall_ns is None else max(0, wall_ns - incident.wall_ns) / 1e9)
+        for name, wall_ns in reached.items()
+    )
+
+
+def _replacing(history: History, live: Live | None, incident: Incident) -> dict[str, str]:
+    state = history.state
+    if not (live and incident.plan and incident.status == "healing"):
+        return {}
+    holders = (
+        state.view.holder(state.job, place)
+        for replica in incident.plan.replicas
+        for place in state.topology.places_of(replica)
+    )
+    return {host: live.phases.get(host, "training") for host in holders if host}

@@ -1,0 +1,103 @@
+"""Prometheus metrics. Every label's values are fixed here, so no host or log line adds a series.
+
+All but the live gauges are read from the ledger, and so agree between coordinators.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from typing import get_args
+
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from firstfault.attribution.verdict import Outcome
+from firstfault.coordinator.api.hooks import OUTCOMES
+from firstfault.coordinator.api.hosts import ASIDE
+from firstfault.coordinator.api.incidents import STAGES
+from firstfault.coordinator.api.models import Condition
+from firstfault.coordinator.api.reports import Reports
+from firstfault.evidence.events import Role
+
+MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+
+def render(reports: Reports, event_counts: Mapping[str, int]) -> bytes:
+    return generate_latest(_Collected([*_gauges(reports), *_counters(reports, event_counts)]))
+
+
+class _Collected(Collector):
+    def __init__(self, metrics: list[Metric]) -> None:
+        self._metrics = metrics
+
+    def collect(self) -> Iterable[Metric]:
+        return self._metrics
+
+
+def _gauges(reports: Reports) -> Iterator[Metric]:
+    status, quorum, state = reports.status(), reports.quorum, reports.history.state
+    members, stores = quorum.members if quorum else (), reports.stores
+    for name, about, value in (
+        ("quorum", "1 while this coordinator is in a quorum.", bool(quorum and quorum.has_quorum)),
+        ("coordinators", "Configured coordinators.", len(members)),
+        ("coordinators_voting", "Those that vote.", sum(m.state == "voting" for m in members)),
+        ("ledger_slots", "Ledger entries known here.", status.slot),
+        ("epoch", "The current failure epoch.", status.epoch),
+        ("step", "The highest step that a host has reported.", status.step),
+        ("attention", "Matters that need an operator now.", len(status.attention)),
+        ("paused", "1 while plans are paused.", status.paused),
+        ("incidents_held", "Verdicts whose plan waits.", len(state.held())),
+        ("stores_failing", "Stores here that cannot write.", sum(bool(s.trouble) for s in stores)),
+        ("store_bytes", "Evidence on this disk.", sum(s.size_bytes for s in stores)),
+        ("events_missing", "Held by peers and not yet here; 1 if unknown.", reports.missing),
+        ("spares", "Hosts in the spare pool.", len(status.spares)),
+        ("spares_ready", "Spares that are heard and healthy.", len(status.ready_spares)),
+        ("hosts_stalled", "Hosts with a rank that holds still.", status.stalled_hosts),
+        ("hosts_unheard", "Hosts whose heartbeats are overdue here.", len(status.unheard)),
+    ):
+        yield GaugeMetricFamily(f"firstfault_{name}", about, float(value))
+    replicas = {
+        "training": status.training,
+        "healing": status.replicas - status.training - len(status.parked) if state.running else 0,
+        "parked": len(status.parked),
+    }
+    yield _family("replicas", "Replicas, by state.", "state", replicas, replicas)
+    about = "1 for the job's condition."
+    yield _family("job", about, "condition", get_args(Condition), {status.condition: 1})
+    aside = Counter[str](row.standing for row in status.aside)
+    yield _family("hosts_aside", "Hosts that may hold no place.", "standing", ASIDE, aside)
+    spent_s = state.incidents[-1].spent_s if state.incidents else {}
+    spent_s = spent_s | (reports.live.spent_s.get(status.incidents, {}) if reports.live else {})
+    about = "Where the latest incident's lost time went."
+    yield _family("last_incident_seconds", about, "stage", STAGES, spent_s)
+
+
+def _counters(reports: Reports, event_counts: Mapping[str, int]) -> Iterator[Metric]:
+    history = reports.history
+    outcomes = Counter[str](incident.verdict.outcome for incident in history.state.incidents)
+    yield _family("verdicts_total", "Committed verdicts.", "outcome", get_args(Outcome), outcomes)
+    closed = Counter[str](each.closing.how for each in history.state.incidents if each.closing)
+    ways = ("resumed", "replaced", "confirmed")
+    yield _family("verdicts_closed", "Verdicts, by how they last closed.", "how", ways, closed)
+    scopes = Counter[str](plan.scope for plan in history.state.plans)
+    yield _family("plans_total", "Committed plans.", "scope", ("partial", "full"), scopes)
+    yield _family("hooks_total", "Finished hooks.", "outcome", OUTCOMES, history.hook_outcomes)
+    roles = Counter[str]()
+    for kind, count in event_counts.items():
+        roles[kind.partition("/")[0]] += count
+    # A gauge, because retention lowers it.
+    yield _family("events_stored", "Events on this disk.", "role", get_args(Role), roles)
+    stored = sum(store.stored_events for store in reports.stores)
+    yield CounterMetricFamily("firstfault_events_synced", "Since this process started.", stored)
+    refused = reports.live.refused if reports.live else 0
+    yield CounterMetricFamily("firstfault_fenced_acts", "Refused acts of fenced ranks.", refused)
+
+
+def _family(
+    name: str, about: str, label: str, values: Iterable[str], found: Mapping[str, float]
+) -> Metric:
+    kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+    family = kind(f"firstfault_{name}", about, labels=[label])
+    for value in values:
+        family.add_metric([value], found.get(value, 0))
+    return family

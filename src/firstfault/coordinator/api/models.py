@@ -1,0 +1,227 @@
+"""The API's requests and answers. `--json` on the command line prints the same objects."""
+
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct
+
+from firstfault.attribution.verdict import Outcome, Verdict
+from firstfault.coordinator.decider.live import Suspect
+from firstfault.evidence.events import Lane
+from firstfault.ledger.status import Quorum
+from firstfault.recovery.records import Plan
+
+MAX_POSTED_EVENTS = 1000
+MAX_PAGE_EVENTS = 5000
+
+STALE_HEADER = "Firstfault-Stale"  # set when no majority confirmed that an answer is current
+
+Standing = Literal[
+    "holding", "spare", "quarantined", "suspect", "evicted", "absent", "held", "retired"
+]
+# later: its error was stored after the verdict, which therefore says nothing of it.
+Relation = Literal["root", "candidate", "chain", "waits", "unrelated", "later"]
+# quiet: no rank moves, as the script declared or usually does. unheard: no host is heard.
+# held: no rank can make progress, and no plan is allowed.
+Condition = Literal[
+    "waiting",
+    "starting",
+    "training",
+    "stalled",
+    "degraded",
+    "stopping",
+    "ended",
+    "quiet",
+    "unheard",
+    "held",
+]
+
+
+class IncidentRow(Struct, frozen=True):
+    number: int
+    wall_ns: int
+    epoch: int
+    outcome: Outcome
+    hosts: tuple[str, ...]
+    summary: str
+    status: str
+    action: str  # what was done about it, or why nothing was
+    closed: Literal["", "resumed", "replaced", "confirmed"] = ""  # "" while it is open
+    closing: str = ""  # the same in words, with its reason
+    cleared_by: int | None = None  # the incident that showed its hosts to be sound
+
+
+class HostRow(Struct, frozen=True):
+    host: str
+    standing: Standing
+    place: int | None
+    replicas: tuple[int, ...]
+    doing: str  # as the answering coordinator sees it now; "" from a data directory
+    strikes: int
+    reason: str  # why it is set aside
+
+
+class Status(Struct, frozen=True, kw_only=True):
+    coordinator: str  # that answered; "" for a data directory
+    job: str
+    condition: Condition
+    headline: str
+    attention: tuple[str, ...]  # what needs an operator now
+    notes: tuple[str, ...]  # what can wait
+    held: str = ""  # why, if the condition is "held"
+    slot: int
+    epoch: int
+    view: int
+    step: int
+    checkpoint_step: int | None  # of the checkpoint that a full restart would load
+    ranks: int
+    hosts: int
+    replicas: int
+    training: int
+    healing: tuple[int, ...]
+    parked: tuple[int, ...]
+    paused: bool
+    observe_only: bool
+    elastic: bool = False  # otherwise it cannot be asked for a checkpoint
+    suspects: tuple[Suspect, ...]
+    stalled_hosts: int
+    unheard: tuple[str, ...]
+    spares: tuple[str, ...]
+    ready_spares: tuple[str, ...]
+    aside: tuple[HostRow, ...]
+    incidents: int
+    last_incident: IncidentRow | None
+    quorum: Quorum | None
+
+
+class Milestone(Struct, frozen=True):
+    name: str
+    after_s: float | None  # since the verdict, by coordinators' wall clocks; None until reached
+
+
+class Sighting(Struct, frozen=True):
+    """A host's first alarming record in an incident, placed by its clock and by cause."""
+
+    host: str
+    text: str
+    clock_order: int | None  # from 1; None for a host that logged nothing
+    after_ms: float | None  # since the earliest stamp
+    relation: Relation
+
+
+class Ordering(Struct, frozen=True):
+    hosts: int  # that logged an alarming record
+    sightings: tuple[Sighting, ...]  # the earliest few and the chain's, in causal order
+    more: bool  # the store is not searched to its end yet; asking again goes on with that
+
+
+class IncidentDetail(Struct, frozen=True, kw_only=True):
+    incident: IncidentRow
+    verdict: Verdict
+    plan: Plan | None
+    would_plan: Plan | None
+    milestones: tuple[Milestone, ...]
+    replacing: dict[str, str]  # each host that is still healing -> its phase
+    spent_s: dict[str, float]  # from the fault to the survivors' regrouping, stage by stage
+    sat_out_s: float | None  # how long the others had trained on without it, at the verdict
+    storm: dict[str, int]  # stored events of the epoch in which it arose, by "role/kind"
+
+
+class Mention(Struct, frozen=True):
+    incident: int
+    part: Literal["root", "candidate", "cleared", "victim", "restarted", "replacement", "bystander"]
+    because: str
+
+
+class Why(Struct, frozen=True):
+    host: HostRow
+    answer: str
+    mentions: tuple[Mention, ...]  # newest first
+
+
+class HistoryRow(Struct, frozen=True):
+    slot: int
+    wall_ns: int
+    kind: str
+    text: str
+    by: str
+    actor: str
+
+
+class Layout(Struct, frozen=True):
+    """Where the grid's cells are. It changes only when a job begins."""
+
+    begun: int
+    stages: tuple[str, ...]  # the label of each of a replica's cells
+    places: tuple[tuple[int, ...], ...]  # for each replica
+    hosts: tuple[str, ...]  # the first holder of each place
+
+
+class Grid(Struct, frozen=True):
+    begun: int
+    moved: dict[int, str]
+    marks: dict[str, list[str]]  # what hosts are doing -> those hosts, unless they train
+
+
+class EventQuery(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    hosts: str = ""  # a hostlist
+    epoch: int | None = None
+    lane: Lane | None = None
+    role: str = ""
+    kind: str = ""
+    text: str = ""  # a part of the line, in any case
+    cursor: str = ""  # a page's `cursor`, or "end" to skip what is stored so far
+    limit: Annotated[int, Meta(ge=1, le=MAX_PAGE_EVENTS)] = 100
+
+
+class EventRow(Struct, frozen=True):
+    id: str
+    host: str
+    wall_ns: int
+    hlc: int
+    epoch: int
+    rank: int | None
+    role: str
+    kind: str
+    text: str
+
+
+class EventPage(Struct, frozen=True):
+    events: tuple[EventRow, ...]
+    cursor: str  # only the coordinator that gave it takes it
+    more: bool  # a page may be short, even empty, while there is more to search
+    missing: int = 0  # events that peers hold and this coordinator is still fetching; 1 if unknown
+
+
+class Posted(Struct, frozen=True, forbid_unknown_fields=True):
+    """Log lines about one host, from another monitor. They are read as its agent reads them."""
+
+    id: Annotated[str, Meta(min_length=1, max_length=200)]  # posting it again counts once
+    host: str
+    lines: Annotated[
+        tuple[Annotated[str, Meta(max_length=4096)], ...],
+        Meta(min_length=1, max_length=MAX_POSTED_EVENTS),
+    ]
+
+
+class Acknowledged(Struct, frozen=True):
+    events: tuple[str, ...]  # their ids
+
+
+class Action(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    request_id: Annotated[str, Meta(max_length=200)] = ""  # a retry with the same id counts once
+    actor: Annotated[str, Meta(max_length=200)] = ""  # as the caller states it, for the history
+    reason: Annotated[str, Meta(max_length=2000)] = ""
+    hosts: tuple[str, ...] = ()  # names or hostlists
+    # For `start`: a job file's [job] table, with `timing` and `policy` in it. Else the last job.
+    job: dict[str, Any] | None = None
+    now: bool = False  # for `stop`: with no new checkpoint
+    fresh: bool = False  # for `start`: from step 0 instead of the latest checkpoint
+
+
+class Done(Struct, frozen=True):
+    entry: HistoryRow
+    plan: Plan | None = None
+
+
+class Problem(Struct, frozen=True):
+    detail: str

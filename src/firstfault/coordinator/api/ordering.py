@@ -1,0 +1,83 @@
+"""An incident's evidence in two orders: by hosts' wall clocks, and by cause.
+
+A fatal record gets its verdict before most hosts have logged anything, so the bundle alone would
+show one host. Errors that were stored later are set beside it, and marked as such.
+"""
+
+from firstfault.attribution.bundle import Bundle
+from firstfault.attribution.verdict import Verdict
+from firstfault.coordinator.api.models import Ordering, Relation, Sighting
+from firstfault.coordinator.api.trace import events_of
+from firstfault.evidence.events import ERROR_ROLES, SYMPTOM_ROLES, Event
+from firstfault.store.reader import EvidenceReader, Query
+
+EARLIEST_SHOWN = 5
+MAX_SHOWN = 14
+PAGE_EVENTS = 20_000
+CLOCK_MARGIN_S = 5.0  # errors from before the stall limit and this are some other incident's
+
+
+class Search:
+    """Collects each host's first error from the store, one bounded page for each request."""
+
+    def __init__(self, verdict: Verdict, bundle: Bundle, verdict_ns: int) -> None:
+        self._verdict, self._epoch = verdict, bundle.views[-1].epoch
+        events = events_of(bundle)
+        # Either the coordinator's clock or some host's may be far ahead.
+        decided_ns = min(verdict_ns, events[-1].wall_ns) if events else verdict_ns
+        self._since_ns = decided_ns - (bundle.job.timing.stall_limit_s + CLOCK_MARGIN_S) * 1e9
+        self._errors = [
+            event
+            for event in events
+            if event.fault or (event.role in ERROR_ROLES and event.wall_ns >= self._since_ns)
+        ]
+        self._pinned = {event.host for event in self._errors}
+        self._unseen = bundle.views[-1].places(bundle.job).keys() - self._pinned
+        self._cursor = ""
+
+    def advance(self, reader: EvidenceReader) -> Ordering:
+        more = False
+        if self._unseen:
+            query = Query(hosts=tuple(self._unseen), roles=SYMPTOM_ROLES, epoch=self._epoch)
+            page = reader.page(query, self._cursor, PAGE_EVENTS)
+            self._cursor, more = page.cursor, page.more
+            for event in page.events:
+                if event.wall_ns >= self._since_ns and event.host in self._unseen:
+                    self._unseen.remove(event.host)
+                    self._errors.append(event)
+        return _ordering(self._verdict, self._errors, self._pinned, more and bool(self._unseen))
+
+
+def _ordering(verdict: Verdict, errors: list[Event], pinned: set[str], more: bool) -> Ordering:
+    firsts: dict[str, Event] = {}
+    for event in sorted(errors, key=lambda event: event.wall_ns):
+        firsts.setdefault(event.host, event)
+    places = {host: place for place, host in enumerate(firsts, 1)}
+    start_ns = min((event.wall_ns for event in firsts.values()), default=0)
+
+    named = _relations(verdict)
+    shown = dict(list(named.items())[: MAX_SHOWN - EARLIEST_SHOWN])
+    explained = {event.partition("/")[0] for f in verdict.findings for event in f.explains}
+    for host in list(firsts)[:EARLIEST_SHOWN]:
+        unexplained: Relation = "unrelated" if host in pinned else "later"
+        shown.setdefault(host, named.get(host, "waits" if host in explained else unexplained))
+    sightings = tuple(
+        Sighting(host, first.text, places[host], (first.wall_ns - start_ns) / 1e6, relation)
+        if (first := firsts.get(host))
+        else Sighting(host, "", None, None, relation)
+        for host, relation in shown.items()
+    )
+    return Ordering(len(firsts), sightings, more)
+
+
+def _relations(verdict: Verdict) -> dict[str, Relation]:
+    """The hosts that the verdict names, then those on its chains, in causal order."""
+    found: dict[str, Relation] = {}
+    for finding in verdict.findings:
+        for host in finding.hosts:
+            found[host] = "candidate" if finding.outcome == "ambiguous" else "root"
+    for finding in verdict.findings:
+        for link in finding.chain:
+            if link.kind == "waits":
+                found.setdefault(link.host, "chain")
+    return found

@@ -1,0 +1,140 @@
+"""Every read that an operator can make, from a live coordinator or a stopped data directory."""
+
+import math
+import time
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from firstfault.coordinator import calls
+from firstfault.coordinator.api import hosts, incidents, status
+from firstfault.coordinator.api.errors import NotFound
+from firstfault.coordinator.api.history import History
+from firstfault.coordinator.api.models import (
+    EventPage,
+    EventQuery,
+    EventRow,
+    HistoryRow,
+    HostRow,
+    IncidentDetail,
+    IncidentRow,
+    Status,
+    Why,
+)
+from firstfault.coordinator.decider.live import Live
+from firstfault.evidence.events import Event
+from firstfault.job import hostlist
+from firstfault.ledger.status import Quorum
+from firstfault.recovery import records
+from firstfault.recovery.state import Incident
+from firstfault.store.reader import EvidenceReader, Query
+
+MAX_LIVE_AGE_S = 5.0
+
+
+class Reports:
+    """`live` and `quorum` stay None for a data directory."""
+
+    def __init__(self, reader: EvidenceReader) -> None:
+        self.reader = reader
+        self.history = History()
+        self.live: Live | None = None
+        self.quorum: Quorum | None = None
+        self.stores: tuple[calls.StoreStatus, ...] = ()
+        self.seen_at_s = -math.inf  # on the monotonic clock
+
+    def see(self, seen: calls.Status, now_s: float) -> None:
+        self.live, self.quorum, self.stores = seen.live, seen.quorum, seen.stores
+        self.seen_at_s = now_s
+
+    @property
+    def repaired(self) -> bool:
+        """Whether this disk is sure to hold every acknowledged event. A stopped one is as it is."""
+        return self.quorum is None or self.quorum.name not in status.unrepaired(
+            self.quorum, self.stores
+        )
+
+    @property
+    def missing(self) -> int:
+        """How many events peers hold and this disk lacks. At least 1 while that is unknown."""
+        return max(sum(store.missing_events for store in self.stores), int(not self.repaired))
+
+    def status(self) -> Status:
+        found = status.status(self.history, self.live, self.quorum, self.stores)
+        if self.live and (age_s := time.monotonic() - self.seen_at_s) > MAX_LIVE_AGE_S:
+            old = f"This view is {age_s:.0f} s old: the coordinator is frozen or overloaded."
+            return replace(found, attention=(old, *found.attention))
+        return found
+
+    def incidents(self, last: int = 0) -> list[IncidentRow]:
+        return [incidents.row(incident) for incident in self.history.state.incidents[-last:]]
+
+    def find(self, number: int) -> Incident:
+        found = self.history.state.incidents
+        if not 1 <= number <= len(found):
+            latest = f"the latest is {len(found)}" if found else "there has been none"
+            raise NotFound(f"there is no incident {number}: {latest}")
+        return found[number - 1]
+
+    def storm(self, number: int) -> dict[str, int]:
+        """Reads the disk."""
+        counts = self.reader.counts(self.history.courses[self.find(number).number - 1].arose_in)
+        return {kind: count for kind, count in counts.items() if not kind.startswith("metric/")}
+
+    def detail(self, number: int, storm: dict[str, int]) -> IncidentDetail:
+        return incidents.detail(self.history, self.live, number, storm)
+
+    def hosts(self, listed: str = "") -> list[HostRow]:
+        state = self.history.state
+        names = self.known(hostlist.expand(listed)) if listed else {**state.known, **state.aside}
+        return list(hosts.rows(self.history, self.live, names))
+
+    def why(self, host: str) -> Why:
+        return hosts.why(self.history, self.live, self.known([host])[0])
+
+    def known(self, names: Iterable[str]) -> list[str]:
+        unique = list(dict.fromkeys(names))
+        if unknown := [name for name in unique if name not in self.history.hosts]:
+            raise NotFound(f"no job has had the host {hostlist.brief(unknown[:100])}")
+        return unique
+
+    def entries_in_words(self, last: int) -> list[HistoryRow]:
+        return self.history.rows[-last:]
+
+    def events(self, query: EventQuery) -> EventPage:
+        """Reads the disk."""
+        missing = self.missing  # first, since what arrives during the search may be passed over
+        if query.cursor == "end":
+            return EventPage((), self.reader.end(), more=False, missing=missing)
+        wanted = Query(
+            hosts=tuple(hostlist.expand(query.hosts)),
+            kinds=(query.kind,) if query.kind else (),
+            roles=(query.role,) if query.role else (),
+            epoch=query.epoch,
+            lane=query.lane,
+            text=query.text,
+        )
+        page = self.reader.page(wanted, query.cursor, query.limit)
+        return EventPage(tuple(map(_event_row, page.events)), page.cursor, page.more, missing)
+
+
+def bundle_in(value: bytes) -> bytes:
+    """The encoded bundle in an incident's ledger value."""
+    record = records.decode(value).record
+    if not isinstance(record, records.Ruling):
+        raise NotFound("that ledger entry holds no verdict")
+    return record.bundle
+
+
+def _event_row(event: Event) -> EventRow:
+    return EventRow(
+        id=event.id,
+        host=event.host,
+        wall_ns=event.wall_ns,
+        hlc=event.hlc,
+        epoch=event.epoch,
+        rank=event.rank if event.rank >= 0 else None,
+        role=event.role,
+        kind=event.kind,
+        text=event.text,
+    )

@@ -1,0 +1,225 @@
+"""The API process's link to its coordinator: follows the ledger, and passes on requests.
+
+The coordinator's own process decides, so it is spared: however many clients ask at once, one
+request for its live view is in flight, and the answer serves them all for a moment. When it is
+too busy to answer, which is when operators look, reads go on from the last view and say so.
+"""
+
+import asyncio
+import time
+import uuid
+from collections import deque
+from contextlib import suppress
+from typing import Any
+
+from msgspec.structs import replace
+
+from firstfault.attribution import bundle
+from firstfault.config.job import JobFile
+from firstfault.config.loading import validate
+from firstfault.coordinator.api import posting
+from firstfault.coordinator.api.errors import Misdirected
+from firstfault.coordinator.api.indexing import Indexer
+from firstfault.coordinator.api.models import (
+    Action,
+    Done,
+    EventPage,
+    EventQuery,
+    IncidentDetail,
+    Ordering,
+    Posted,
+    Status,
+)
+from firstfault.coordinator.api.ordering import Search
+from firstfault.coordinator.api.reports import Reports, bundle_in
+from firstfault.coordinator.local import LocalClient, NoQuorum
+from firstfault.job import hostlist
+from firstfault.job.spec import Job
+from firstfault.recovery import records
+from firstfault.recovery.state import JobState
+
+LIVE_FOR_S = 0.1
+READ_PATIENCE_S = 0.12  # past this a read is answered anyway, and marked as possibly stale
+REQUEST_TIMEOUT_S = 10.0
+LOOK_EVERY_S = 2.0
+COUNT_EVERY_S = 0.5
+FOLLOW_WAIT_S = 20.0
+KEPT_RULINGS = 4
+
+
+class Service:
+    def __init__(self, name: str, local: LocalClient, reports: Reports) -> None:
+        self._name = name
+        self.local = local
+        self.reports = reports
+        self.indexer = Indexer(reports.reader)
+        self._looking: asyncio.Task[bool] | None = None
+        self._rulings: deque[tuple[int, bytes]] = deque(maxlen=KEPT_RULINGS)  # slot, value
+        self._searching = asyncio.Lock()
+        self._searches: deque[tuple[int, Search]] = deque(maxlen=KEPT_RULINGS)
+
+    @property
+    def state(self) -> JobState:
+        return self.reports.history.state
+
+    async def follow(self) -> None:
+        while True:
+            with suppress(NoQuorum):  # the deciding process was frozen
+                await self._fold(FOLLOW_WAIT_S)
+
+    async def keep_up(self) -> None:
+        """Keeps a recent view, and counts events, so that no query pays for a storm."""
+        while True:
+            if time.monotonic() - self.reports.seen_at_s > LOOK_EVERY_S:
+                with suppress(NoQuorum):
+                    await self.look()
+            counts = await asyncio.to_thread(self.reports.reader.counts_by_epoch)
+            self.indexer.see(counts, time.monotonic())
+            await asyncio.sleep(COUNT_EVERY_S)
+
+    async def _fold(self, wait_s: float = 0.0) -> bool:
+        since = self.state.slot
+        values = await self.local.entries(since, wait_s)
+        for value in values[self.state.slot - since :]:  # another caller may have got there first
+            self.reports.history.apply(value)
+            if (last := self.reports.history.rows[-1]).kind == "ruling":
+                self._rulings.append((last.slot, value))
+        return bool(values)
+
+    async def _reach(self, slots: int) -> None:
+        while self.state.slot < slots and await self._fold():
+            pass
+
+    async def look(self) -> bool:
+        """Brings the reports up to what this coordinator knows, or returns False if it is slow."""
+        if time.monotonic() - self.reports.seen_at_s < LIVE_FOR_S:
+            return True
+        if self._looking is None or self._looking.done():
+            self._looking = asyncio.create_task(self._look())
+        await asyncio.wait([self._looking], timeout=READ_PATIENCE_S if self.reports.live else None)
+        if self.reports.live is None:
+            raise NoQuorum("This coordinator's deciding process does not answer.")
+        return self._looking.done() and self._looking.result()
+
+    async def _look(self) -> bool:
+        try:
+            seen = await self.local.status()
+            await self._reach(seen.live.slot)
+        except NoQuorum:
+            return False
+        self.reports.see(seen, time.monotonic())
+        return True
+
+    async def confirm(self) -> bool:
+        """Looks, and returns whether the reports hold all that any client has been told."""
+        began_s = time.monotonic()
+        if await self.look() and self.reports.quorum and self.reports.quorum.has_quorum:
+            with suppress(NoQuorum, TimeoutError):
+                async with asyncio.timeout(READ_PATIENCE_S - (time.monotonic() - began_s)):
+                    await self._reach(await self.local.barrier(READ_PATIENCE_S))
+                return True
+        return False
+
+    async def events(self, query: EventQuery) -> EventPage:
+        """The search does not wait for a busy deciding process, which only `missing` needs."""
+        giver, _, place = query.cursor.rpartition(":")
+        if giver not in ("", self._name):  # it is a position on another disk
+            raise Misdirected(f"this cursor is from coordinator {giver[:80]}, and works only there")
+        search = asyncio.to_thread(self.reports.events, replace(query, cursor=place))
+        _, page = await asyncio.gather(self.look(), search)
+        missing = max(page.missing, self.reports.missing)
+        return replace(page, cursor=f"{self._name}:{page.cursor}", missing=missing)
+
+    async def bundle(self, number: int) -> bytes:
+        slot = self.reports.find(number).slot
+        value = dict(self._rulings).get(slot) or (await self.local.entries(slot))[0]
+        return bundle_in(value)
+
+    async def detail(self, number: int) -> IncidentDetail:
+        return self.reports.detail(number, await asyncio.to_thread(self.reports.storm, number))
+
+    async def ordering(self, number: int) -> Ordering:
+        incident = self.reports.find(number)
+        async with self._searching:
+            if not (search := dict(self._searches).get(number)):
+                evidence = await asyncio.to_thread(bundle.decode, await self.bundle(number))
+                search = Search(incident.verdict, evidence, incident.wall_ns)
+                self._searches.append((number, search))
+            return await asyncio.to_thread(search.advance, self.reports.reader)
+
+    async def act(self, verb: str, action: Action) -> Done:
+        """Raises ValueError for a malformed action, and Refused or NoQuorum."""
+        if verb in ("start", "stop"):  # these are worded from the state
+            await self._reach(await self.local.barrier(REQUEST_TIMEOUT_S))
+        request_id = f"{verb}/{action.request_id or uuid.uuid4().hex}"
+        request, actor = _request(verb, action, self.state), action.actor or "api"
+        if verb == "stop":
+            # A second Stop ends a job with no checkpoint. So all who ask to stop one job share an
+            # id, and only `now` sends the second.
+            slot = await self._submit(request, f"stopping/{self.state.begun}", actor)
+        if verb != "stop" or (action.now and self.state.running):
+            slot = await self._submit(request, request_id, actor)
+        return Done(self.reports.history.rows[slot], self.reports.history.plans.get(slot))
+
+    async def _submit(self, request: records.Request, request_id: str, actor: str) -> int:
+        slot = self.state.requests.get(request_id)
+        if slot is None:
+            slot = await self.local.request(request, request_id, actor, REQUEST_TIMEOUT_S)
+        await self._reach(slot + 1)
+        await self._look()  # so that the caller's next read shows what it did
+        return slot
+
+    async def recover(self, actor: str) -> Status:
+        """Returns once the coordinators decide again."""
+        await self.local.recover(actor)
+        await self._reach(await self.local.barrier(REQUEST_TIMEOUT_S))
+        await self._look()
+        return self.reports.status()
+
+    async def post(self, posted: Posted) -> tuple[str, ...]:
+        """Returns the events' ids once a majority has synced them."""
+        await self.look()
+        self.reports.known([posted.host])
+        events = await asyncio.to_thread(
+            posting.events, posted, self.state.view.epoch, self.state.slot, time.time_ns()
+        )
+        for batch in posting.batches(events):
+            await self.local.post(batch, REQUEST_TIMEOUT_S)
+        return tuple(event.id for event in events)
+
+
+def _request(verb: str, action: Action, state: JobState) -> records.Request:
+    hosts = tuple(dict.fromkeys(hostlist.expand(action.hosts)))
+    if bool(hosts) != (verb in ("evict", "release", "spares")):
+        raise ValueError(f"`{verb}` {'takes no' if hosts else 'needs'} hosts")
+    if verb == "restart" and not action.reason.strip():
+        raise ValueError("a full restart needs a reason")
+    if verb == "start":
+        if action.job is None and not state.begun:
+            raise ValueError("no job has run here yet, so `start` needs one")
+        last = replace(state.job, spares=_pool_of(state))
+        job = last if action.job is None else _checked(action.job)
+        return records.Begin(job, None if action.fresh else state.checkpoint, fresh=action.fresh)
+    requests: dict[str, records.Request] = {
+        "stop": records.Stop(),
+        "pause": records.Pause(action.reason),
+        "resume": records.Resume(),
+        "evict": records.Evict(hosts, action.reason),
+        "release": records.Release(hosts),
+        "spares": records.AddSpares(hosts),
+        "restart": records.FullRestart(action.reason),
+    }
+    return requests[verb]
+
+
+def _pool_of(state: JobState) -> tuple[str, ...]:
+    """The last job's spares, with those that were added while it ran."""
+    placed = set(state.job.hosts)
+    return tuple(host for host in state.known if host not in placed)
+
+
+def _checked(job: dict[str, Any]) -> Job:
+    """It gets a job file's checks and cautious defaults: the ledger keeps a bad job for good."""
+    table = dict(job)
+    tables: dict[str, Any] = {key: table.pop(key) for key in ("timing", "policy") if key in table}
+    return validate({"job": table, **tables}, JobFile, "the job").spec()

@@ -1,0 +1,230 @@
+"""The job at a glance: how it is doing, and whether anyone needs to act."""
+
+from collections.abc import Iterator, Sequence
+
+from firstfault.coordinator.api import hosts, incidents, words
+from firstfault.coordinator.api.history import History
+from firstfault.coordinator.api.models import Condition, Status
+from firstfault.coordinator.calls import StoreStatus
+from firstfault.coordinator.decider.live import Live
+from firstfault.job import hostlist
+from firstfault.ledger.status import Quorum
+from firstfault.recovery.sanctions import breaker_limit, has_record
+from firstfault.recovery.state import JobState
+
+MAX_SUSPECTS = 20
+UNHEARD_ALARM_S = 10.0  # agents take a few seconds to reach a coordinator that has restarted
+
+
+def status(
+    history: History, live: Live | None, quorum: Quorum | None, stores: Sequence[StoreStatus]
+) -> Status:
+    """`live` and `quorum` are None for a data directory, which shows only the ledger."""
+    state = history.state
+    job, view = state.job, state.view
+    condition = _condition(state, live)
+    training = len(state.holders_of_state()) if state.running else 0
+    return Status(
+        coordinator=quorum.name if quorum else "",
+        job=job.name if state.begun else "",
+        condition=condition,
+        headline=_headline(state, live, condition, training),
+        attention=tuple(_attention(state, live, quorum, stores)),
+        held=live.blocked.reason if live and live.blocked and condition == "held" else "",
+        notes=tuple(_notes(state, live, quorum, stores)),
+        slot=state.slot,
+        epoch=view.epoch,
+        view=view.number,
+        step=live.step if live else 0,
+        checkpoint_step=state.checkpoint.step if state.checkpoint else None,
+        ranks=job.ranks if state.begun else 0,
+        hosts=len(job.hosts),
+        replicas=job.dp if state.begun else 0,
+        training=training,
+        healing=view.healing,
+        parked=view.parked,
+        paused=state.paused,
+        observe_only=job.policy.observe_only,
+        elastic=job.elastic,
+        suspects=live.suspects[:MAX_SUSPECTS] if live else (),
+        stalled_hosts=len(live.stalled) if live else 0,
+        unheard=tuple(live.unheard_s) if live else (),
+        spares=tuple(state.pool()),
+        ready_spares=live.ready_spares if live else (),
+        aside=tuple(hosts.rows(history, live, state.aside)),
+        incidents=len(state.incidents),
+        last_incident=incidents.row(state.incidents[-1]) if state.incidents else None,
+        quorum=quorum,
+    )
+
+
+def unrepaired(quorum: Quorum, stores: Sequence[StoreStatus]) -> list[str]:
+    """The coordinators that are not known to have held every acknowledged event since starting."""
+    names = {name for store in stores for name in store.unrepaired}
+    return [m.name for m in quorum.members if m.name in names or m.state == "catching_up"]
+
+
+def _condition(state: JobState, live: Live | None) -> Condition:
+    if not state.running:
+        return "ended" if state.begun else "waiting"
+    if live and _unheard_s(state, live):
+        return "unheard"
+    blocked = live and live.blocked and state.held() and not state.paused
+    if live and blocked and not (live.moving and state.job.elastic):
+        return "held"
+    if state.view.stopping:
+        return "stopping"
+    starting = state.unproven.issuperset(state.view.members(state.job))
+    if not (live.moving or (starting and not live.stalled) if live else not state.held()):
+        return "stalled"
+    if starting:
+        return "starting"
+    if live and live.quiet_s:
+        return "quiet"
+    return "degraded" if state.view.healing or state.view.parked or _joining(state) else "training"
+
+
+def _joining(state: JobState) -> list[int]:
+    """Replicas that were admitted, and have yet to take a step with the others."""
+    return sorted(set(state.view.members(state.job)) - state.holders_of_state())
+
+
+def _unheard_s(state: JobState, live: Live) -> float:
+    """For how long no host of the job has been heard; 0 if one is."""
+    return min((live.unheard_s.get(host, 0.0) for host in state.places), default=0.0)
+
+
+def _headline(state: JobState, live: Live | None, condition: Condition, training: int) -> str:
+    job, view = state.job, state.view
+    match condition:
+        case "waiting":
+            return "No job has begun."
+        case "ended":
+            why = f": {state.failure}" if state.failure else "."
+            return f"The job has ended ({state.ended}){why}"
+        case "quiet":
+            quiet = words.seconds(live.quiet_s if live else 0.0)
+            return f"No rank has moved for {quiet}, in a pause that is declared or usual."
+        case "unheard":
+            return "No host of the job is heard."
+        case "held":
+            return "The job is held, and cannot go on."
+        case "stopping":
+            return "The job is saving a checkpoint, and will then stop."
+        case "starting":
+            start = f" from step {view.restore.step:,}" if view.restore else ""
+            return f"The job is starting{start}."
+        case "stalled":
+            if live and not live.stalled and not live.suspects and not state.held():
+                return "No rank is seen to move."
+            named = [incident.verdict.hosts for incident in state.held()]
+            named += [suspect.hosts for suspect in live.suspects] if live else []
+            waited_on = hostlist.brief(host for some in named for host in some)
+            return f"The job is waiting on {waited_on}." if waited_on else "The job is stalled."
+        case "training":
+            return f"All {job.dp} replicas are training." if job.dp > 1 else "The job is training."
+        case "degraded":
+            absent = {
+                "sitting out": [r for r in view.healing if r in state.sitting],
+                "healing": [r for r in view.healing if r not in state.sitting],
+                "joining": _joining(state),
+                "parked": [r for r in view.parked if r not in state.stopped],
+                "stopped": sorted(state.stopped),
+            }
+            out = [f"{words.replicas(some)} {how}" for how, some in absent.items() if some]
+            return f"{training} of {job.dp} replicas are training; {', '.join(out)}."
+
+
+def _attention(
+    state: JobState, live: Live | None, quorum: Quorum | None, stores: Sequence[StoreStatus]
+) -> list[str]:
+    found = []
+    if quorum and not quorum.has_quorum:
+        found.append(quorum.waiting_for)
+        if quorum.needs_recover:
+            found.append(f"The risk of `firstfault recover`: {quorum.risk}")
+    for trouble in dict.fromkeys(store.trouble for store in stores if store.trouble):
+        found.append(f"This coordinator cannot store evidence: {trouble}.")
+    found += _job_attention(state, live) if state.running else []
+    if held := [host for host, why in state.aside.items() if why.standing == "held"]:
+        found.append(
+            f"The breaker has tripped: {breaker_limit(state)} hosts were set aside within an hour, "
+            f"so it did not quarantine or drain {hostlist.brief(held)}. Look for a shared cause, "
+            "then run `firstfault release` or `firstfault evict`."
+        )
+    if state.paused and not any("paused" in text for text in found):
+        found.append("Plans are paused, so no fault is repaired. Run `firstfault resume`.")
+    return found
+
+
+def _job_attention(state: JobState, live: Live | None) -> Iterator[str]:
+    held = state.held()
+    if live and live.blocked and held:
+        yield f"Incident {held[-1].number} has no plan: {live.blocked}."
+    elif stuck := [each for each in held if any(map(has_record, each.verdict.findings))]:
+        yield from (f"Incident {each.number} has no plan: {each.held}." for each in stuck)
+    elif live and not live.moving and any(not each.verdict.hosts for each in held):
+        yield (
+            "No rank moves, and no host stands out. Unless the job is saving or evaluating, "
+            "check what its hosts share, such as storage."
+        )
+    if live and (unheard_s := _unheard_s(state, live)) >= UNHEARD_ALARM_S:
+        yield (
+            f"No host of the job has been heard for {words.seconds(unheard_s)}. "
+            "Check its hosts, its agents and the management network."
+        )
+    elif live and (unheard := _unheard_replacements(state, live)):
+        yield (
+            f"The agent on {hostlist.brief(unheard)} is not heard, so its replica cannot rejoin. "
+            "Start it, or run `firstfault evict`."
+        )
+    if live and live.checkpoint_trouble:
+        yield f"Checkpoints are failing: {live.checkpoint_trouble}."
+    for incident in state.incidents[-1:] if not held else ():
+        recurring = any(each.trouble == "recurring" for each in incident.verdict.findings)
+        if recurring and not state.stopped and incident.status == "healing":
+            yield f"Incident {incident.number}: {incident.verdict.summary}."
+    if state.stopped:
+        cause = next(plan.reason for plan in reversed(state.plans) if plan.stopped)
+        yield (
+            f"{words.replicas(sorted(state.stopped)).capitalize()} stopped: {cause}. "
+            "Fix that, then run `firstfault resume`."
+        )
+    if vacant := [replica for replica in state.view.parked if replica not in state.stopped]:
+        yield (
+            f"No host is free for {words.replicas(vacant)}. "
+            "Run `firstfault spares add`, or `firstfault release` a repaired host."
+        )
+
+
+def _unheard_replacements(state: JobState, live: Live) -> list[str]:
+    restarting = set(state.view.healing) - state.sitting.keys()
+    long_s = state.job.timing.stall_limit_s + UNHEARD_ALARM_S  # a dead host has its verdict by then
+    unheard = (host for host, silent_s in live.unheard_s.items() if silent_s >= long_s)
+    return [host for host in unheard if not restarting.isdisjoint(state.replicas_on([host]))]
+
+
+def _notes(
+    state: JobState, live: Live | None, quorum: Quorum | None, stores: Sequence[StoreStatus]
+) -> list[str]:
+    found = []
+    if live and live.waiting_for and not state.paused and not live.blocked:
+        found.append(f"{live.waiting_for[0].upper()}{live.waiting_for[1:].rstrip('.')}.")
+    if state.job.policy.observe_only:
+        found.append("Observe-only: plans are shown, and not carried out.")
+    for member in quorum.members if quorum else ():
+        if member.state != "voting":
+            cause = member.trouble or member.state.replace("_", " ")
+            found.append(f"Coordinator {member.name} is not voting: {cause}.")
+    if quorum and (names := unrepaired(quorum, stores)):
+        found.append(
+            f"Do not take down another coordinator: {', '.join(names)} may still lack"
+            " acknowledged events."
+        )
+    if live and state.running and state.job.spares and not live.ready_spares:
+        found.append("No spare is ready: the next broken host cannot be replaced.")
+    if lasting := [host for host, why in state.aside.items() if not why.returns]:
+        found.append(f"Set aside: {hostlist.brief(lasting)}. Release each once it is sound.")
+    if absent := [host for host, why in state.aside.items() if why.returns]:
+        found.append(f"Out of the pool until healthy and reachable: {hostlist.brief(absent)}.")
+    return found

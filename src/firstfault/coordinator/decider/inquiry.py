@@ -1,0 +1,119 @@
+"""Asks agents for the evidence that is missing: probes, relayed reports and fresh positions."""
+
+from collections.abc import Collection, Sequence
+from functools import cache
+from itertools import islice
+from zlib import crc32
+
+from firstfault.attribution.case import Case
+from firstfault.coordinator.decider.docket import Docket
+from firstfault.effects import Send
+from firstfault.recovery.state import JobState
+from firstfault.wire.messages import Ask
+
+WITNESSES = 3  # one more than the rules need
+MAX_TARGETS = 128  # at a time; more would bury a coordinator that is merely behind
+MAX_TRIES = 64  # hosts looked at for each witness
+FEW_HOSTS = 32  # so few may be asked for their positions every REPORT_EVERY_S
+REPORT_EVERY_S = 0.05
+PRIME_SUSPECTS = 2  # so few are worth special attention
+MIN_WATCHED_JOB = 128  # hosts; in a smaller job no report waits for long
+
+
+class Inquiry:
+    def __init__(self, state: JobState, docket: Docket) -> None:
+        self._state, self._docket = state, docket
+        self._asked: dict[str, tuple[Ask, float]] = {}
+
+    def ask(
+        self, case: Case | None, unseen: list[str], returning: list[str], now_s: float
+    ) -> list[Send]:
+        """`unseen` hosts run ranks, and their own reports are not getting here.
+
+        `returning` hosts were away, and need only answer a probe to be back in the pool.
+        """
+        relay = self._assign(unseen[:MAX_TARGETS], (), now_s)
+        tested = [*returning, *self._replacements()][:MAX_TARGETS]
+        tested += sorted(case.want_witnesses.difference(tested)) if case else []
+        probe = self._assign(tested, case.want_witnesses if case else (), now_s)
+        refresh: Collection[str] = ()
+        report: Collection[str] = ()
+        watch: Collection[str] = ()
+        if case:
+            refresh = case.want_ages if len(case.want_ages) <= FEW_HOSTS else ()
+            for prober, targets in case.want_probe.items():
+                probe.setdefault(prober, set()).update(targets)
+            report, watch = case.want_report, self._worth_watching(case)
+        settle_s = self._state.job.timing.settle_s
+        report_every_s = REPORT_EVERY_S if len(report) <= FEW_HOSTS else settle_s
+        sends, asked = [], {}
+        for host in sorted({*relay, *probe, *report, *watch, *refresh} - {""}):
+            ask = Ask(
+                tuple(sorted(probe.get(host, ()))),
+                tuple(sorted(relay.get(host, ()))),
+                host in report,
+                host in watch,
+                host in refresh,
+            )
+            last, at_s = self._asked.get(host, (None, now_s))
+            every_s = report_every_s if ask.report else settle_s / (4 if ask.refresh else 2)
+            if ask != last or now_s - at_s >= every_s:
+                sends.append(Send(host, ask))
+                at_s = now_s
+            asked[host] = ask, at_s
+        self._asked = asked
+        return sends
+
+    def ask_neighbours(self, host: str) -> list[Send]:
+        """Asks the rest of a failed host's replica where it is, before any of it has stalled."""
+        return [Send(neighbour, Ask(report=True)) for neighbour in self._neighbours(host)]
+
+    def _replacements(self) -> list[str]:
+        """Hosts whose ranks have yet to get their state. A spare's network may be broken."""
+        state = self._state
+        healing = (r for r in state.view.healing if r not in state.sitting and state.running)
+        places = (place for replica in healing for place in state.topology.places_of(replica))
+        return [state.view.holder(state.job, place) for place in islice(places, MAX_TARGETS)]
+
+    def _worth_watching(self, case: Case) -> set[str]:
+        """A suspect's replica is the first to wait on it."""
+        suspects = {host for lead in case.leads for host in lead.hosts}
+        if len(suspects) > PRIME_SUSPECTS or len(self._state.places) < MIN_WATCHED_JOB:
+            return set()
+        return {neighbour for host in suspects for neighbour in self._neighbours(host)}
+
+    def _neighbours(self, host: str) -> list[str]:
+        state, place = self._state, self._state.places.get(host)
+        if place is None:
+            return []
+        replica = min(state.topology.replicas_at(place))
+        nearest = sorted(state.topology.places_of(replica), key=lambda other: abs(other - place))
+        holders = (state.view.holder(state.job, other) for other in nearest[:FEW_HOSTS])
+        return [holder for holder in holders if holder]
+
+    def _assign(
+        self, targets: Sequence[str], involved: Collection[str], now_s: float
+    ) -> dict[str, set[str]]:
+        """Witnesses are spread over the job. Every coordinator picks the same ones."""
+        if not targets:
+            return {}
+        state, docket, hosts = self._state, self._docket, list(self._state.known)
+
+        @cache
+        def is_fit(host: str) -> bool:
+            unfit = host in involved or host in state.aside or docket.has_port_down(host)
+            return not unfit and docket.is_current(host, now_s)
+
+        assigned: dict[str, set[str]] = {}
+        stride = len(hosts) // WITNESSES
+        tries = [leg * stride + n for n in range(MAX_TRIES) for leg in range(WITNESSES)]
+        for target in targets:
+            start, chosen = crc32(target.encode()), set[str]()
+            for offset in tries:
+                host = hosts[(start + offset) % len(hosts)]
+                if host != target and is_fit(host):
+                    chosen.add(host)
+                    assigned.setdefault(host, set()).add(target)
+                    if len(chosen) == WITNESSES:
+                        break
+        return assigned

@@ -1,0 +1,195 @@
+"""From one log line to its role, kind and fields.
+
+The first pattern that matches decides, a site's own before the built-in ones, and a line that
+none matches is benign. A line's *shape* is its words without their digits. It selects the few
+patterns worth trying, and a storm has few shapes, so that selection is cached. So is the one
+for each set of keywords, since hexadecimal addresses make new shapes without end.
+"""
+
+import re
+import string
+from collections.abc import Callable, Iterable
+from functools import cache, lru_cache
+
+from msgspec import Struct
+
+from firstfault.evidence.logs import patterns
+from firstfault.evidence.logs.patterns import LineRole, Meaning, Pattern
+from firstfault.evidence.logs.prefixes import message_start, strip_colour
+
+MAX_LINE_CHARS = 4096  # of a longer line, only the two ends are read
+MAX_CACHED_SELECTIONS = 1024
+MAX_SIGNATURE_CHARS = 200
+
+# Kinds of line that show why a host ended a process. A bare "killed" may also be teardown.
+KILLS = frozenset(("oom_kill", "segfault"))
+
+Fields = dict[str, int | str | list[int]]
+
+_NUMBERS = frozenset(
+    {"missing_ranks"}
+    | {"rank", "local_rank", "group_rank", "group_size", "step", "pid", "seq", "status"}
+    | {"xid", "sxid", "timeout_ms", "last_enqueued", "last_completed", "exit_code", "signal"}
+)
+# Linux's numbers, whatever machine reads the logs. Shells and Slurm print the descriptions.
+_SIGNALS = {
+    name: number
+    for number, names in {
+        1: ("SIGHUP", "Hangup"),
+        2: ("SIGINT", "Interrupt"),
+        3: ("SIGQUIT", "Quit"),
+        4: ("SIGILL", "Illegal instruction"),
+        6: ("SIGABRT", "Aborted"),
+        7: ("SIGBUS", "Bus error"),
+        8: ("SIGFPE", "Floating point exception", "Floating-point exception"),
+        9: ("SIGKILL", "Killed"),
+        11: ("SIGSEGV", "Segmentation fault"),
+        13: ("SIGPIPE", "Broken pipe"),
+        15: ("SIGTERM", "Terminated"),
+    }.items()
+    for name in names
+}
+_DIGITS = string.digits.encode()
+_TO_WORDS = bytes(byte | 32 if chr(byte) in string.ascii_letters else 32 for byte in range(256))
+_MIXED_KINDS = ("exception", "cuda_error")  # each holds many different errors
+_PATH = re.compile(r"""(?<!\w)(?:'[^'/]*/[^']*'|"[^"/]*/[^"]*")|(?<!\S)[^\s/]*/\S+""")
+_QUOTED = re.compile(r"""(?<!\w)(?:'[^']*'|"[^"]*")""")
+_WORD = re.compile(r"\w+(?:[.-]\w+)*")
+_VARIES = re.compile(r"\d|^(?:nan|inf)$")
+_LISTED_NUMBER = re.compile(r"[0-9]{1,9}")
+
+
+class Reading(Struct, frozen=True, gc=False):
+    role: LineRole
+    kind: str
+    fields: Fields
+
+
+# A pattern, laid out for the loop that runs on every line: how to find it; each group's name,
+# number and whether it stays text; the pattern if it decides the meaning; its constant fields.
+_Groups = tuple[tuple[str, int, bool], ...]
+_Step = tuple[Callable[[str], re.Match[str] | None], _Groups, Pattern | None, dict[str, int | str]]
+
+
+class Classifier:
+    def __init__(self, extra: Iterable[str] = ()) -> None:
+        """`extra` holds the text of a site's pattern files. Raises PatternError for a bad one."""
+        sources = [*map(patterns.parse, extra), *_built_in()]
+        self._lines = [pattern for source in sources for pattern in source.line]
+        # A later field overwrites an earlier one, so the one with precedence runs last.
+        self._fields = [pattern for source in sources for pattern in source.field][::-1]
+        self._tables: dict[tuple[str, int], Meaning] = {
+            (field, value): patterns.parse_meaning(meaning)
+            for source in reversed(sources)
+            for field, table in source.table.items()
+            for meaning, values in table.items()
+            for value in values
+        }
+        keys = {key for pattern in (*self._lines, *self._fields) for key in pattern.keys}
+        self._words = frozenset(key for key in keys if " " not in key)
+        self._phrases = sorted(keys - self._words)
+        self._for_shape = lru_cache(MAX_CACHED_SELECTIONS)(self._select_by_shape)
+        self._for_keys = lru_cache(MAX_CACHED_SELECTIONS)(self._select_by_keys)
+
+    def classify(self, line: str) -> Reading:
+        if len(line) > MAX_LINE_CHARS:
+            line = f"{line[: MAX_LINE_CHARS // 2]} {line[-MAX_LINE_CHARS // 2 :]}"
+        if "\x1b" in line:
+            line = strip_colour(line)
+        shape = line.encode("ascii", "replace").translate(_TO_WORDS, _DIGITS)
+        fields: Fields = {}
+        for find, groups, pattern, constants in self._for_shape(shape):
+            if (found := find(line)) is None:
+                continue
+            if constants:
+                fields.update(constants)
+            for name, group, plain in groups:
+                if (text := found[group]) is None:
+                    continue
+                if plain:
+                    fields[name] = text
+                elif text.isdecimal() and name != "missing_ranks":
+                    fields[name] = int(text)
+                else:
+                    fields.update(_converted(name, text))
+            if pattern is not None:
+                role, kind = pattern.meaning
+                if pattern.by and isinstance(value := fields.get(pattern.by), int):
+                    role, kind = self._tables.get((pattern.by, value), pattern.meaning)
+                return Reading(role, kind, fields)
+        return Reading("benign", "unknown", fields)
+
+    def _select_by_shape(self, shape: bytes) -> list[_Step]:
+        text = shape.decode() + " "
+        keys = self._words.intersection(text.split())
+        phrases = [each for each in self._phrases if each in text]
+        return self._for_keys(keys.union(phrases) if phrases else keys)
+
+    def _select_by_keys(self, keys: frozenset[str]) -> list[_Step]:
+        return [
+            (pattern.find, _groups(pattern), pattern if decides else None, pattern.fields)
+            for decides, listed in ((False, self._fields), (True, self._lines))
+            for pattern in listed
+            if not keys.isdisjoint(pattern.keys)
+        ]
+
+
+def _groups(pattern: Pattern) -> _Groups:
+    named = pattern.compiled.groupindex.items()
+    return tuple((name, group, name not in _NUMBERS) for name, group in named)
+
+
+def _converted(name: str, text: str) -> Fields:
+    """A numeric field that is more than digits."""
+    if name == "missing_ranks":
+        return {name: [int(rank) for rank in _LISTED_NUMBER.findall(text)]}
+    try:
+        number = int(text)
+    except ValueError:
+        return {name: _SIGNALS.get(text, text)}
+    if number < 0 and name == "exit_code":
+        return {name: number, "signal": -number}
+    return {name: number}
+
+
+def classify(line: str) -> Reading:
+    """Reads a line by the built-in patterns."""
+    return _default().classify(line)
+
+
+def warm() -> None:
+    """Compiles the built-in patterns now, so that a fault's first line does not wait for it."""
+    _default()
+    for source in _built_in():
+        for pattern in (*source.line, *source.field):
+            _ = pattern.compiled
+
+
+def signature(reading: Reading, line: str, host: str = "", site: str = "") -> str:
+    """Equal for the same error on any host, rank or batch, and different for different errors.
+
+    It is the message less whatever varies: prefixes, paths, the host's name and every word with
+    a digit. A quoted value may come from the batch, or be all that tells two errors apart. So
+    `site`, where a traceback says that the error was raised, takes its place if it is known.
+    """
+    if reading.kind not in _MIXED_KINDS:
+        return reading.kind
+    message = strip_colour(line[:MAX_LINE_CHARS])
+    name, _, message = message[message_start(message) :].partition(":")
+    message = _PATH.sub("", message)
+    if host:
+        message = re.sub(rf"\b{re.escape(host)}\b[\w.-]*", "", message)
+    message, quoted = _QUOTED.subn("", message) if site else (message, 0)
+    words = [word for word in _WORD.findall(message) if not _VARIES.search(word)]
+    where = f" at {site}" if site and (quoted or not words) else ""
+    return f"{name}: {' '.join(words)}"[:MAX_SIGNATURE_CHARS].rstrip(": ") + where
+
+
+@cache
+def _built_in() -> list[patterns.PatternFile]:
+    return patterns.built_in()
+
+
+@cache
+def _default() -> Classifier:
+    return Classifier()

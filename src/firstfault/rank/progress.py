@@ -1,0 +1,32 @@
+"""What a rank tells its agent."""
+
+from msgspec import Struct
+
+from firstfault.evidence.positions import Op, RankState
+from firstfault.job.view import Checkpoint
+
+START_ALLOWANCE_S = 10.0  # beyond twice the job's `resync_s`, until a rank first publishes
+
+
+class Progress(Struct, frozen=True, array_like=True, gc=False):
+    """What a rank publishes. The first six fields, and any namesake, are as in `Position`."""
+
+    view: int
+    step: int
+    enqueued: int
+    state: RankState  # loading, ready, running or failed; finished just before a clean exit
+    pending: tuple[Op, ...]
+    done: dict[str, int]
+    moved_at_s: float  # on the host's monotonic clock. Giving up on an operation is not a move
+    allowed_s: float = 0.0
+    noticed: bool = False
+    epoch: int = 0  # of the view that it acts in
+    regroup: int = 0  # likewise
+    trained: bool = False  # it has applied a step with the others since it was last admitted
+    checkpoint: Checkpoint | None = None  # the latest that it knows to be complete
+    refused: int = 0  # acts of fenced ranks that it has refused
+    awaits: tuple[int, ...] = ()
+    familiar: bool = False
+    timeout_s: float = 0.0
+    checkpoint_trouble: str = ""  # why its latest checkpoint could not be saved
+    refusal: str = ""  # why it is about to exit, where no restart could help

@@ -1,0 +1,232 @@
+"""Hooks into torch.distributed, on any backend, without changing what it does.
+
+Each operation passes through a `c10d::` operator in PyTorch's dispatcher, also when C++ issues
+it, as DistributedDataParallel does. A kernel of ours hands it to the observer. What passes
+through no operator is wrapped in Python: waits, new groups, time-outs, coalescing, aborts and
+CUDA graphs.
+"""
+
+import inspect
+import os
+import time
+from collections.abc import Callable
+from functools import cache, partial, wraps
+from typing import Any
+
+import torch
+import torch.distributed as dist
+
+from firstfault.job.channels import group_channel
+from firstfault.rank.seat import VARIABLE
+from firstfault.rank.watch import cuda, groups, overwrite
+from firstfault.rank.watch.cpu import blocked
+from firstfault.rank.watch.observer import Observer
+from firstfault.rank.watch.publisher import publisher
+from firstfault.rank.watch.tracker import Part
+
+# In a rendezvous, a rank's own error, such as a port in use, comes at once. A time-out does not.
+OWN_ERROR_S = 2.0
+
+_Key = torch._C.DispatchKey
+_BACKEND_SELECT, _CUDA, _META = _Key.BackendSelect, _Key.CUDA, _Key.Meta
+_unbox_group = dist.ProcessGroup.unbox
+
+_observer = cache(Observer)
+
+
+def _has_communicated() -> bool:
+    return bool(_observer.cache_info().currsize)
+
+
+@cache
+def install() -> Any:
+    """Returns the library that holds the kernels. They last as long as it does."""
+    if VARIABLE not in os.environ:
+        return None
+    library = torch.library.Library("c10d", "IMPL")
+    for qualified in torch._C._dispatch_get_all_op_names():
+        space, _, name = qualified.partition("::")
+        if space == "c10d" and "." not in name:
+            operator = getattr(torch.ops.c10d, name).default
+            names = [argument.name for argument in operator._schema.arguments]
+            if "process_group" in names:
+                kernel = _kernel(operator, name.strip("_"), names)
+                library.impl(name, _hide_from_compiler(kernel), "BackendSelect", with_keyset=True)
+    for owner, name, around in (
+        (dist.Work, "wait", _wait),
+        (dist.distributed_c10d, "_new_process_group_helper", _new_group),
+        (dist.ProcessGroup, "split_group", _split_group),
+        (dist.distributed_c10d, "_set_pg_timeout", _set_timeout),
+        (dist.ProcessGroup, "set_timeout", _set_own_timeout),
+        (dist.ProcessGroup, "_start_coalescing", _start_coalescing),
+        (dist.ProcessGroup, "_end_coalescing", _end_coalescing),
+        (dist.ProcessGroup, "abort", _abort),
+        (cuda.NCCL, "abort", _abort_backend),
+        (torch.cuda.CUDAGraph, "capture_begin", _capture_begin),
+        (torch.cuda.CUDAGraph, "capture_end", _capture_end),
+        (torch.cuda.CUDAGraph, "replay", _replay),
+    ):
+        if hasattr(owner, name):  # several are newer than PyTorch 2.6
+            _wrap(owner, name, around)
+    _wrap(dist, "init_process_group", _init)
+    for module in (dist.distributed_c10d, dist.device_mesh):  # each has its own name for it
+        module.init_process_group = dist.init_process_group
+    os.register_at_fork(after_in_child=_observer.cache_clear)  # a child has no sweeping thread
+    if int(os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")):
+        _wrap(torch, "save", overwrite.install(_hide_from_compiler).save)
+        torch.serialization.save = torch.save
+    return library
+
+
+def _wrap(owner: Any, name: str, around: Callable[..., Any]) -> None:
+    """`around` is given the plain function, and then the caller's arguments."""
+    plain = getattr(owner, name)
+
+    @wraps(plain)
+    def wrapped(*arguments: Any, **options: Any) -> Any:
+        return around(plain, *arguments, **options)
+
+    setattr(owner, name, _hide_from_compiler(wrapped))
+
+
+def _hide_from_compiler(function: Any) -> Any:
+    """`torch.compile` would compile this, and all that it calls, wherever its graph breaks.
+
+    `torch.compiler.disable` does the same, but imports the compiler, which takes seconds.
+    """
+    frames = torch._C._dynamo.eval_frame
+    if hasattr(frames, "set_code_exec_strategy"):  # since PyTorch 2.7
+        skip = frames._FrameAction.SKIP
+        frames.set_code_exec_strategy(function.__code__, frames._FrameExecStrategy(skip, skip))
+    function._torchdynamo_disable = True
+    return function
+
+
+def _kernel(operator: Any, name: str, names: list[str]) -> Callable[..., Any]:
+    group_at = names.index("process_group")
+    # The dispatcher leaves out trailing arguments that have their default values.
+    timeout_at = names.index("timeout") if "timeout" in names else len(names)
+    has_peer = name in ("send", "recv")
+
+    def kernel(keys: Any, *arguments: Any, **options: Any) -> Any:
+        run = partial(operator.redispatch, keys.remove(_BACKEND_SELECT), *arguments, **options)
+        if keys.has(_META):  # tracing calls the operator without communicating
+            return run()
+        return _observer().operate(
+            _unbox_group(arguments[group_at]),
+            name,
+            arguments[group_at + 1] if has_peer else -1,
+            arguments[timeout_at] if timeout_at < len(arguments) else -1,
+            cuda.device_of(arguments[0]) if keys.has(_CUDA) else -1,
+            run,
+        )
+
+    return kernel
+
+
+def _wait(plain: Any, work: Any, *arguments: Any, **options: Any) -> Any:
+    wait = _observer().works.wait if _has_communicated() else plain
+    return wait(work, *arguments, **options)
+
+
+def _init(plain: Any, *arguments: Any, **options: Any) -> Any:
+    """Unless this wait shows, a rank that hangs at the start looks like those that it holds up."""
+    given = inspect.signature(plain).bind(*arguments, **options).arguments
+    rank = publisher()
+    if (
+        _has_communicated()
+        or dist.is_initialized()
+        or given.get("world_size", -1) not in (-1, rank.ranks)
+    ):
+        return plain(*arguments, **options)
+    rank.claim()
+    part = Part(group_channel("join", range(rank.ranks)), "init_process_group")
+    call = rank.tracker.begin((part,), groups.passed_s(given.get("timeout")), state="loading")
+    try:
+        result = plain(*arguments, **options)
+    except BaseException as error:
+        waited = time.monotonic() - call.began_s > OWN_ERROR_S
+        give_up = (
+            rank.tracker.fail
+            if waited and isinstance(error, dist.DistError)
+            else rank.tracker.withdraw
+        )
+        give_up(call)
+        raise
+    rank.tracker.complete(call)
+    return result
+
+
+def _new_group(plain: Any, *arguments: Any, **options: Any) -> Any:
+    given = inspect.signature(plain).bind(*arguments, **options).arguments
+    ranks, timeout = given.get("global_ranks_in_group", ()), given.get("timeout")
+    made = _join(ranks, timeout, partial(plain, *arguments, **options))
+    groups.note_timeout(made[0], timeout)
+    return made
+
+
+def _split_group(plain: Any, parent: Any, *arguments: Any, **options: Any) -> Any:
+    group = plain(parent, *arguments, **options)
+    groups.note_timeout(group, options.get("timeout"))
+    return group
+
+
+def _join(ranks: list[int], timeout: Any, join: Callable[[], Any]) -> Any:
+    """A new group's members wait for each other outside any operator, which looks like a hang."""
+    if not _has_communicated() or publisher().rank not in ranks:
+        return join()
+    tracker = _observer().tracker
+    part = Part(group_channel("join", sorted(ranks)), "new_group")
+    return blocked(tracker, tracker.begin((part,), groups.passed_s(timeout)), join)
+
+
+def _set_timeout(plain: Any, timeout: Any, group: Any = None) -> None:
+    plain(timeout, group)
+    groups.note_timeout(group or dist.group.WORLD, timeout)
+
+
+def _set_own_timeout(plain: Any, group: Any, timeout: Any) -> None:
+    plain(group, timeout)
+    groups.note_timeout(group, timeout)
+
+
+def _start_coalescing(plain: Any, group: Any, *arguments: Any, **options: Any) -> None:
+    plain(group, *arguments, **options)
+    _observer().start_coalescing(group)
+
+
+def _end_coalescing(plain: Any, group: Any, *arguments: Any, **options: Any) -> Any:
+    return _observer().end_coalescing(group, partial(plain, group, *arguments, **options))
+
+
+def _abort(plain: Any, group: Any) -> None:
+    if _has_communicated():
+        _observer().abort(group)
+    plain(group)
+
+
+def _abort_backend(plain: Any, backend: Any) -> None:
+    if _has_communicated():
+        for group in groups.all_known():
+            if cuda.serves(backend, group):
+                _observer().abort(group)
+    plain(backend)
+
+
+def _capture_begin(plain: Any, graph: Any, *arguments: Any, **options: Any) -> None:
+    if _has_communicated():
+        _observer().start_capture()
+    plain(graph, *arguments, **options)
+
+
+def _capture_end(plain: Any, graph: Any) -> None:
+    plain(graph)
+    if _has_communicated():
+        _observer().end_capture(graph)
+
+
+def _replay(plain: Any, graph: Any) -> None:
+    if _has_communicated():
+        _observer().replay(graph, partial(plain, graph))
+    else:
+        plain(graph)

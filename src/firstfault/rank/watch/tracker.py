@@ -1,0 +1,264 @@
+"""Turns a script's operations and hints into its rank's position. It knows nothing of torch.
+
+An operation is pending from the call that enqueues it until it completes, with one exception.
+Gloo finishes a send or receive only inside `wait`, and until then the script is free to do
+anything else, so such a *lazy* operation is pending only while it is waited for. The operation
+that the script is blocked in comes first, since that is what the rank waits on.
+
+`enqueued` counts from the start of the process, and a step hint does not reset it. A script may
+give hints on one rank only, and its twins must still be comparable.
+"""
+
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from itertools import chain
+from typing import NamedTuple
+
+from firstfault.evidence.positions import Op, RankState
+from firstfault.job.view import Checkpoint
+from firstfault.rank.board import SLOT_BYTES
+from firstfault.rank.progress import Progress
+
+MAX_OPEN = 4096  # operations that never complete are forgotten, oldest first
+MAX_PUBLISHED = 16
+# A position must fit its slot however many channels a script uses, so the oldest are left out.
+MAX_DONE_BYTES = SLOT_BYTES // 2
+DONE_ENTRY_BYTES = 12  # beside the channel's name: MessagePack's longest string header and integer
+# A rank that has left its process group blocks nobody, however long it then takes.
+UNWATCHED_S = 365 * 86_400.0
+
+
+class Part(NamedTuple):
+    """So many consecutive operations of one channel. The name is that of the first."""
+
+    channel: str
+    name: str
+    length: int = 1
+
+
+@dataclass(eq=False, slots=True)
+class Call:
+    """One or more operations that are only seen to end together."""
+
+    parts: Sequence[Part]
+    ops: Sequence[Op]  # the first of each part
+    timeout_s: float  # that the script gave; 0 if it gave none
+    began_s: float
+    # Whether it has completed; raises RuntimeError if it has failed. None if only `wait` tells.
+    poll: Callable[[], bool] | None = None
+    failed: bool = False
+
+
+class Tracker:
+    """Safe from any thread."""
+
+    def __init__(
+        self, publish: Callable[[Progress], None], clock: Callable[[], float], start: Progress
+    ) -> None:
+        self._publish, self._clock, self._start = publish, clock, start
+        self._lock = threading.RLock()  # a signal handler may communicate too
+        self._counts: dict[str, int] = {}
+        self._done: dict[str, int] = {}
+        self._done_bytes = 0
+        self._completed: set[tuple[str, str]] = set()  # channels and names
+        self._blocking: dict[Call, None] = {}  # the script waits for these, or gave up on them
+        self._open: dict[Call, None] = {}  # the other pending calls, oldest first
+        self._enqueued = 0
+        self._state: RankState = start.state
+        self._allowed_s = start.allowed_s
+        self._moved_at_s = start.moved_at_s
+        self._section_ends_s: list[float] = []
+        self._step: int | None = None
+        self._trained = False
+        self._checkpoint: Checkpoint | None = None
+
+    def begin(
+        self,
+        parts: Sequence[Part],
+        timeout_s: float = 0.0,
+        lazy: bool = False,
+        state: RankState = "running",
+    ) -> Call:
+        with self._lock:
+            if self._state == "failed":  # the script caught the error, and goes on
+                self._blocking = {call: None for call in self._blocking if not call.failed}
+            self._state, self._allowed_s = state, 0.0
+            ops = []
+            for channel, name, length in parts:
+                before = self._counts.get(channel, 0)
+                self._counts[channel] = before + length
+                self._enqueued += length
+                ops.append(Op(channel, before + 1, name))
+            self._moved_at_s = self._clock()
+            call = Call(parts, ops, timeout_s, self._moved_at_s)
+            if not lazy:
+                self._open[call] = None
+                if len(self._open) > MAX_OPEN:
+                    del self._open[next(iter(self._open))]
+            self._report()
+            return call
+
+    def withdraw(self, call: Call) -> None:
+        """The call was refused on this rank, so it takes no sequence number."""
+        with self._lock:
+            for op, part in zip(call.ops, call.parts, strict=True):
+                if self._counts[op.channel] == op.seq + part.length - 1:
+                    self._counts[op.channel] -= part.length
+                    self._enqueued -= part.length
+            self.forget(call)
+
+    def forget(self, call: Call) -> None:
+        """The script no longer waits for it, and how it ended is not known."""
+        with self._lock:
+            self._close(call)
+            self.move()
+
+    def block(self, call: Call) -> None:
+        with self._lock:
+            self._open.pop(call, None)
+            self._blocking[call] = None
+            self.move()
+
+    def complete(self, *calls: Call) -> None:
+        with self._lock:
+            for call in calls:
+                if not call.failed:
+                    self._close(call)
+                    for op, part in zip(call.ops, call.parts, strict=True):
+                        self._count_done(op, op.seq + part.length - 1)
+            self.move()
+
+    def fail(self, call: Call) -> None:
+        """It stays pending, and this is no move: the rules need to see what the rank waited on."""
+        with self._lock:
+            self._open.pop(call, None)
+            self._blocking[call] = None
+            call.failed, call.poll = True, None
+            self._state, self._allowed_s = "failed", 0.0
+            self._report()
+
+    def pending(self) -> list[Call]:
+        with self._lock:
+            return [call for call in chain(self._blocking, self._open) if not call.failed]
+
+    def has_passed(self, op: Op) -> bool:
+        """Whether this operation or a later one of its channel has completed."""
+        return self._done.get(op.channel, 0) >= op.seq
+
+    def sweep(self, calls: Sequence[Call]) -> None:
+        """Finds those of them that have ended without the script's waiting for them."""
+        ended, failed = [], []
+        for call in calls:
+            try:
+                if (poll := call.poll) and poll():
+                    ended.append(call)
+            except RuntimeError:
+                failed.append(call)
+        if ended:
+            self.complete(*ended)
+        for call in failed:
+            self.fail(call)
+
+    def move(self) -> None:
+        with self._lock:
+            if self._state != "failed":
+                self._moved_at_s = self._clock()
+            self._report()
+
+    @contextmanager
+    def long_section(self, seconds: float) -> Iterator[None]:
+        """The allowance runs from the section's start, whatever moves are made inside it."""
+        with self._lock:
+            ends_s = self._clock() + min(seconds, UNWATCHED_S)
+            self._section_ends_s.append(ends_s)
+            self.move()
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._section_ends_s.remove(ends_s)
+                self.move()
+
+    def step(self, number: int) -> None:
+        with self._lock:
+            if self._step is not None and number == self._step + 1:
+                self._trained = True  # which only this shows, in a script with no operations
+                if self._state == "loading":
+                    self._state, self._allowed_s = "running", 0.0
+            self._step = number
+            self.move()
+
+    def checkpointed(self, lineage: int) -> None:
+        with self._lock:
+            self._checkpoint = Checkpoint(lineage, self._step or 0)
+            self.move()
+
+    def leave(self, state: RankState = "running") -> None:
+        """The script has destroyed its process group, or is about to exit with no error."""
+        with self._lock:
+            if self._state != "failed" and (self._state, self._allowed_s) != (state, UNWATCHED_S):
+                for call in self.pending():
+                    self._close(call)
+                self._state, self._allowed_s = state, UNWATCHED_S
+                self.move()
+
+    def crash(self) -> None:
+        """The script has raised. If its exit then hangs, that must show."""
+        with self._lock:
+            self._allowed_s = 0.0
+            self._report()
+
+    def _close(self, call: Call) -> None:
+        self._open.pop(call, None)
+        self._blocking.pop(call, None)
+        call.poll = None  # it may hold the operation's tensors
+        if self._state == "loading":  # the rendezvous is over, and the rest of start-up follows
+            self._allowed_s = self._start.allowed_s
+
+    def _count_done(self, op: Op, seq: int) -> None:
+        before = self._done.get(op.channel, 0)
+        self._done[op.channel] = max(seq, before)
+        self._completed.add((op.channel, op.name))
+        self._trained |= self._state != "loading"
+        if not before:
+            self._done_bytes += len(op.channel) + DONE_ENTRY_BYTES
+            while self._done_bytes > MAX_DONE_BYTES:
+                oldest = next(iter(self._done))
+                del self._done[oldest]
+                self._done_bytes -= len(oldest) + DONE_ENTRY_BYTES
+
+    def _report(self) -> None:
+        pending: list[Op] = []
+        timeout_s, familiar = 0.0, False
+        for call in chain(self._blocking, self._open):
+            if not pending:
+                timeout_s = call.timeout_s
+                familiar = (call.ops[0].channel, call.ops[0].name) in self._completed
+            pending += call.ops
+            if len(pending) >= MAX_PUBLISHED:
+                break
+        allowed_s = self._allowed_s
+        if self._section_ends_s and self._state != "failed":
+            allowed_s = max(allowed_s, max(self._section_ends_s) - self._moved_at_s)
+        start = self._start
+        self._publish(
+            Progress(
+                view=start.view,
+                step=self._step or 0,
+                enqueued=self._enqueued,
+                state=self._state,
+                pending=tuple(pending[:MAX_PUBLISHED]),
+                done=self._done,
+                moved_at_s=self._moved_at_s,
+                allowed_s=allowed_s,
+                noticed=self._state == "failed",
+                epoch=start.epoch,
+                regroup=start.regroup,
+                trained=self._trained,
+                checkpoint=self._checkpoint,
+                familiar=familiar,
+                timeout_s=timeout_s,
+            )
+        )

@@ -1,0 +1,132 @@
+"""When a verdict gets its plan. Processes are killed only when that beats doing nothing.
+
+| The root | The plan is due |
+|---|---|
+| A process is gone, or there is a fatal record | At once |
+| Others hold the state, and spares suffice | At once |
+| Silent or unplugged, and the plan is costly | After as long as it would cost, or the time-out |
+| Alive, so perhaps saving, and the plan is costly | At its group's time-out |
+
+Waiting as long as the plan would cost never loses more than twice what foresight would. Until then,
+a root that moves again closes its incident as resumed. Waits are timed on this coordinator's own
+clock, so its restart can only lengthen one.
+"""
+
+from dataclasses import dataclass
+from math import inf
+
+from firstfault.attribution.case import Case, Claim
+from firstfault.attribution.verdict import Finding, Verdict
+from firstfault.recovery.planner import Hold, Supply
+from firstfault.recovery.records import Plan
+from firstfault.recovery.roster import Roster
+from firstfault.recovery.sanctions import has_record, is_away
+from firstfault.recovery.state import Incident, JobState
+
+CALM_SETTLES = 2  # a new view hides a standing fault for up to one settle time
+
+
+@dataclass
+class _Watch:
+    since_s: float
+    suspected_at_s: float
+
+
+class Holds:
+    def __init__(self, state: JobState, roster: Roster) -> None:
+        self._state, self._roster = state, roster
+        self._watches: dict[int, _Watch] = {}  # by incident
+
+    def look(self, case: Case | None, now_s: float) -> None:
+        held = self._state.held()
+        self._watches = {i.number: self._watches.get(i.number, _Watch(now_s, now_s)) for i in held}
+        for incident in held:
+            if any(_is_open(finding, case) for finding in incident.verdict.findings):
+                self._watches[incident.number].suspected_at_s = now_s
+
+    def has_resumed(self, incident: Incident, now_s: float) -> bool:
+        """Whether the root itself has moved, and the job with it, and nothing points at it."""
+        state, roster, verdict = self._state, self._roster, incident.verdict
+        watch = self._watches[incident.number]
+        calm = now_s - watch.suspected_at_s >= CALM_SETTLES * roster.timing.settle_s
+        if not calm or any(map(has_record, verdict.findings)):
+            return False
+        moved_at_s = [roster.all_moved_at_s(host, now_s) for host in verdict.hosts]
+        seen = bool(moved_at_s) and inf not in moved_at_s  # otherwise the job speaks for them
+        return (
+            min([roster.motion.moved_at_s, *moved_at_s]) > watch.since_s
+            and (seen or roster.is_moving(now_s))
+            and state.replicas_on(verdict.hosts).isdisjoint(state.sitting)
+        )
+
+    def has_timed_out(self, number: int, verdict: Verdict, case: Case | None, now_s: float) -> bool:
+        """Whether the job can no longer get over it by itself."""
+        timing = self._roster.timing
+        left_s = timing.collective_timeout_s - timing.stall_limit_s - self._held_s(number, now_s)
+        expired = [claim.hosts for claim in case.claims if _has_expired(claim)] if case else []
+
+        def is_over(finding: Finding) -> bool:
+            hidden = self._is_hidden(finding, now_s)
+            if is_away(finding):
+                out = hidden or _is_open(finding, case)
+                return out and (left_s <= 0 or bool(case and case.timed_out))
+            return not finding.may_resume or finding.hosts in expired or (hidden and left_s <= 0)
+
+        return any(map(is_over, verdict.findings))
+
+    def why_wait(
+        self, number: int, verdict: Verdict, plan: Plan | Hold, supply: Supply, now_s: float
+    ) -> str:
+        """For a verdict that has not timed out: why its plan should wait, or "" if it need not."""
+        away = all(map(is_away, verdict.findings))
+        if any(finding.trouble == "starting" for finding in verdict.findings):
+            return "it may yet finish loading, within the time that it is allowed for that"
+        if isinstance(plan, Plan):
+            drains_pool = (
+                away and len(verdict.hosts) > 1 and {*supply.spares} <= {*plan.moves.values()}
+            )
+            if plan.scope == "partial" and not plan.parked and not drains_pool:
+                return ""
+            cost_s = self._cost_s(plan) if away else inf
+            if self._held_s(number, now_s) >= cost_s:
+                return ""
+            timing = self._roster.timing
+            if cost_s < timing.collective_timeout_s - timing.stall_limit_s:
+                return f"a restart would cost {cost_s:.0f} s, so the job gets as long to resume"
+        return "the job may resume until its own time-out"
+
+    def _cost_s(self, plan: Plan) -> float:
+        """The work that it would lose, and the restart. Infinite where that is not known."""
+        roster, timing = self._roster, self._roster.timing
+        view = self._state.view
+        if plan.scope == "partial":  # parking a replica that is out already gains nothing
+            useless = plan.parked and not any(map(view.trains, plan.replicas))
+            return inf if useless else timing.resync_s
+        if len(plan.parked) > len(view.parked):
+            return inf  # it would roll back, and be short of replicas for who knows how long
+        if not self._state.job.elastic and not (plan.restore and roster.step):
+            return inf
+        steps = max(0, roster.step - (plan.restore.step if plan.restore else 0))
+        return steps * roster.motion.step_s(timing) + timing.resync_s
+
+    def _held_s(self, number: int, now_s: float) -> float:
+        return now_s - self._watches[number].since_s if number in self._watches else 0.0
+
+    def _is_hidden(self, finding: Finding, now_s: float) -> bool:
+        """Whether its host is unheard, so that no report will time it, and has not trained on."""
+        state, roster = self._state, self._roster
+        sitting = not state.replicas_on(finding.hosts).isdisjoint(state.sitting)
+        unheard = any(roster.silent_s(host, now_s) > roster.patience_s for host in finding.hosts)
+        return unheard and (sitting or not roster.is_moving(now_s))
+
+
+def _has_expired(claim: Claim) -> bool:
+    return not claim.may_resume and claim.trouble not in ("absent", "cut")
+
+
+def _is_open(finding: Finding, case: Case | None) -> bool:
+    """Whether any claim or lead still points where it did."""
+    ends = [hosts for hosts, _ in case.open_ends()] if case else []
+    if not finding.hosts:
+        return () in ends
+    return any(not set(hosts).isdisjoint(finding.hosts) for hosts in ends)

@@ -1,0 +1,196 @@
+"""What to record about trouble: a verdict and its plan, how it closed, or something gentler."""
+
+import dataclasses
+
+from msgspec.structs import replace
+
+from firstfault.attribution import bundle as bundles
+from firstfault.attribution.case import Case
+from firstfault.attribution.recurrence import HANG
+from firstfault.attribution.rules import conclude
+from firstfault.attribution.verdict import Verdict
+from firstfault.effects import Now
+from firstfault.evidence.events import Event
+from firstfault.recovery import records
+from firstfault.recovery.holds import Holds
+from firstfault.recovery.planner import Hold, Planner, Supply
+from firstfault.recovery.records import Closing, Plan, Record
+from firstfault.recovery.roster import Roster
+from firstfault.recovery.sanctions import has_record, is_away
+from firstfault.recovery.state import JobState
+
+MAX_SITTING_SHARE = 0.25  # of the replicas at once; more than that share a cause
+MAX_PRECEDENTS = 64  # recent incidents that are searched for the same failure
+_PAUSED = Hold("plans are paused", "run `firstfault resume`")
+
+
+@dataclasses.dataclass(frozen=True)
+class _Agenda:
+    """The verdicts that have no plan yet, sorted by what they need now."""
+
+    due: dict[int, Verdict]
+    waits: dict[int, str]  # why each of the others does
+    supply: Supply
+    plan: Plan | Hold | None  # for those that are due
+
+
+class Incidents:
+    def __init__(self, state: JobState, roster: Roster) -> None:
+        self._state, self._roster = state, roster
+        self._holds = Holds(state, roster)
+        self.regrouped_at_step: int | None = None
+        self.waiting_for = ""
+        self.blocked: Hold | None = None  # why a plan that is due cannot be made
+
+    def ruled(self) -> tuple[bundles.Ruled, ...]:
+        return tuple(
+            bundles.Ruled(finding.rule, finding.outcome, finding.hosts, finding.may_resume)
+            for incident in self._state.held()
+            for finding in incident.verdict.findings
+        )
+
+    def precedents(self, events: list[Event]) -> tuple[bundles.Precedent, ...]:
+        """Earlier process failures that were like one of these."""
+        state = self._state
+        signatures = {HANG, *(event.fault.signature for event in events if event.fault)}
+        return tuple(
+            bundles.Precedent(each.number, failure, each.slot >= state.begun, each.has_recovered)
+            for each in state.incidents[-MAX_PRECEDENTS:]
+            for failure in each.failures()
+            if failure.signature in signatures and each.closing and each.closing.how != "resumed"
+        )
+
+    def planner(self, case: Case | None, now: Now) -> Planner:
+        """For an operator's plan, which also answers the held verdicts that are due."""
+        agenda = self._agenda({}, case, now)
+        return Planner(self._state, agenda.supply, agenda.due)
+
+    def last_closings(self, case: Case | None, now: Now) -> tuple[Closing, ...]:
+        """For the job's end. A root that might still have resumed is left unjudged."""
+        agenda = self._agenda({}, case, now)
+        over = {n: each for n, each in agenda.due.items() if n in agenda.supply.timed_out}
+        return Planner(self._state, agenda.supply, over).closings()
+
+    def next_record(self, case: Case | None, now: Now) -> Record | None:
+        self.waiting_for, self.blocked = "", None
+        self._holds.look(case, now.mono_s)
+        if case and (verdict := conclude(case)):
+            return self._rule(case, verdict, now)
+        return self._settle_held(case, now) or (self._sit_out(case) if case else None)
+
+    def _rule(self, case: Case, verdict: Verdict, now: Now) -> Record:
+        state, number = self._state, len(self._state.incidents) + 1
+        evidence = bundles.encode(case.facts.bundle)
+        # Redoing the step costs less than any plan, and may be all that is needed.
+        gentle = all(finding.trouble == "passed" for finding in verdict.findings)
+        acting = not (state.paused or state.job.policy.observe_only)
+        if gentle and acting and state.job.elastic and self.regrouped_at_step != self._roster.step:
+            return records.Regroup(verdict.summary, evidence)
+        agenda = self._agenda({number: verdict}, case, now)
+        if state.job.policy.observe_only:
+            would = Planner(state, agenda.supply, agenda.due | {number: verdict}).for_failure()
+            would = would if isinstance(would, Plan) else None
+            return records.Ruling(verdict, evidence, held="observe-only mode", would_plan=would)
+        if number in agenda.waits:
+            return records.Ruling(verdict, evidence, held=agenda.waits[number])
+        planner = Planner(state, agenda.supply, {number: verdict})
+        if planner.for_failure() is None:  # nothing that runs depends on it
+            return records.Ruling(verdict, evidence, closings=planner.closings())
+        plan = _PAUSED if state.paused else agenda.plan
+        if isinstance(plan, Hold):
+            return records.Ruling(verdict, evidence, held=plan.reason)
+        return records.Ruling(verdict, evidence, plan)
+
+    def _settle_held(self, case: Case | None, now: Now) -> Record | None:
+        state, held = self._state, self._state.held()
+        if not held:
+            return None
+        if over := tuple(each.number for each in held if self._holds.has_resumed(each, now.mono_s)):
+            return records.Dismiss(over)
+        agenda = self._agenda({}, case, now)
+        if not agenda.due or state.job.policy.observe_only:
+            self.waiting_for = held[-1].held
+            return None
+        if agenda.plan is None:
+            return records.Close(Planner(state, agenda.supply, agenda.due).closings())
+        plan = _PAUSED if state.paused else agenda.plan
+        if isinstance(plan, Plan):
+            return records.Replan(plan)
+        self.waiting_for, self.blocked = plan.reason, plan
+        return None
+
+    def _agenda(self, new: dict[int, Verdict], case: Case | None, now: Now) -> _Agenda:
+        state, holds, now_s = self._state, self._holds, now.mono_s
+        verdicts = {incident.number: incident.verdict for incident in state.held()} | new
+        timed_out = {n for n, each in verdicts.items() if holds.has_timed_out(n, each, case, now_s)}
+        supply = dataclasses.replace(self._supply(case, now), timed_out=timed_out)
+        waits: dict[int, str] = {}
+        for number, verdict in verdicts.items():
+            if number in timed_out or any(map(has_record, verdict.findings)):
+                continue
+            if (alone := Planner(state, supply, {number: verdict}).for_failure()) is None:
+                continue
+            if why := holds.why_wait(number, verdict, alone, supply, now_s):
+                waits[number] = why
+            elif number not in new and not _stands(verdict, case):
+                waits[number] = "it may have resumed"
+        due = {number: verdict for number, verdict in verdicts.items() if number not in waits}
+        plan = Planner(state, supply, due).for_failure() if due else None
+        if isinstance(plan, Plan) and plan.scope == "full":
+            # The rollback is paid for already, and could not start with a host that is away.
+            for number in list(waits):
+                if _stands(verdicts[number], case) and all(map(is_away, verdicts[number].findings)):
+                    due[number] = verdicts[number]
+                    del waits[number]
+            plan = Planner(state, supply, due).for_failure()
+        return _Agenda(due, waits, supply, plan)
+
+    def _supply(self, case: Case | None, now: Now) -> Supply:
+        supply = self._roster.supply(self._state, now)
+        if case is None:
+            return supply
+        unplugged = {h for h, shot in case.facts.snapshots.items() if shot.port_down_s is not None}
+        away = {
+            h for claim in case.claims if claim.trouble in ("absent", "cut") for h in claim.hosts
+        }
+        suspected = {host for hosts, _ in case.open_ends() for host in hosts}
+        return dataclasses.replace(supply, suspected=suspected | unplugged, away=away | unplugged)
+
+    def _sit_out(self, case: Case) -> Record | None:
+        state, job = self._state, self._state.job
+        allowed = job.policy.sit_out and job.elastic and not job.policy.observe_only
+        if not allowed or state.paused or self._is_held_for_its_data():
+            return None
+        # A doubt about a replica that is out of the view holds nobody up.
+        in_view = [
+            lead
+            for lead in case.leads
+            if not lead.hosts or any(map(state.view.trains, state.replicas_on(lead.hosts)))
+        ]
+        if not all(lead.local for lead in in_view):
+            return None
+        leads = case.open_ends()
+        hit = state.replicas_on(host for hosts, _ in leads for host in hosts)
+        replicas = state.topology.closure(filter(state.view.trains, hit))
+        if (
+            not replicas
+            or len(state.holders_of_state() - replicas) < job.min_replicas
+            or len(replicas) > max(2, MAX_SITTING_SHARE * job.dp)
+        ):
+            return None
+        named = [(hosts, why) for hosts, why in leads if state.replicas_on(hosts) & replicas]
+        reason = "; ".join(list(dict.fromkeys(f"{hosts[0]}: {why}" for hosts, why in named))[:3])
+        evidence = bundles.encode(replace(case.facts.bundle, pinned=()))
+        return records.SitOut(tuple(sorted(replicas)), reason, evidence)
+
+    def _is_held_for_its_data(self) -> bool:
+        """Each replica that left would hand the same batch to the next."""
+        rootless = (incident for incident in self._state.held() if not incident.verdict.hosts)
+        failures = (each for incident in rootless for each in incident.failures())
+        return any(each.repeats and not each.followed_rank for each in failures)
+
+
+def _stands(verdict: Verdict, case: Case | None) -> bool:
+    """Whether the evidence still convicts whom the verdict named."""
+    claimed = {host for claim in case.claims for host in claim.hosts} if case else set()
+    return bool(case and case.claims) and claimed.issuperset(verdict.hosts)

@@ -1,0 +1,84 @@
+"""Checks an operator's request against the job's state, and turns it into a record."""
+
+from collections.abc import Callable, Iterable
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from firstfault.job.hostlist import brief
+from firstfault.recovery import records
+from firstfault.recovery.planner import Hold, Planner
+from firstfault.recovery.records import Record, Request
+from firstfault.recovery.roster import Roster
+from firstfault.recovery.state import JobState
+from firstfault.recovery.upkeep import Upkeep
+
+_T = TypeVar("_T")
+
+
+class Refused(Exception):
+    """A request that changes nothing, with the reason for the operator."""
+
+
+def resolve(
+    request: Request,
+    state: JobState,
+    roster: Roster,
+    upkeep: Upkeep,
+    planner: Callable[[], Planner],
+    now_s: float,
+) -> Record:
+    """`planner` also answers the held verdicts that are due."""
+    match request:
+        case records.Begin():
+            if state.running:
+                raise Refused("a job is running; run `firstfault stop` first")
+            return replace(
+                _unless_held(upkeep.begin(request.job, request.restore, now_s)), fresh=request.fresh
+            )
+        case records.AddSpares():
+            _require_job(state, running=False)
+            _refuse("the job already has", (h for h in request.hosts if h in state.known))
+        case records.Release():
+            named = {host for incident in state.held() for host in incident.verdict.hosts}
+            marked = state.aside.keys() | state.strikes.keys() | named
+            _refuse("neither set aside nor struck:", (h for h in request.hosts if h not in marked))
+        case records.Stop():
+            _require_job(state)
+            # A job that cannot regroup has no vote at which to stop, and a stuck one gets to none.
+            if state.view.stopping or not state.job.elastic or state.job.policy.observe_only:
+                return records.End("stopped", roster.checkpoint)
+        case records.Evict():
+            _refuse("the job does not know", (h for h in request.hosts if h not in state.known))
+            if not state.running:
+                return records.Evict(request.hosts, request.reason)
+            reason = request.reason or "planned maintenance"
+            plan = _acting(state, planner).for_eviction(request.hosts, reason)
+            return records.Evict(request.hosts, reason, _unless_held(plan))
+        case records.FullRestart():
+            plan = _acting(state, planner).for_operator(request.reason)
+            return records.Replan(_unless_held(plan))
+    return request
+
+
+def _acting(state: JobState, planner: Callable[[], Planner]) -> Planner:
+    _require_job(state)
+    if state.job.policy.observe_only:
+        raise Refused("the job is in observe-only mode, so no plan is carried out")
+    return planner()
+
+
+def _require_job(state: JobState, *, running: bool = True) -> None:
+    if not state.begun or (running and not state.running):
+        raise Refused("no job is running")
+
+
+def _refuse(why: str, hosts: Iterable[str]) -> None:
+    if listed := list(hosts):
+        raise Refused(f"{why} {brief(listed)}")
+
+
+def _unless_held(result: _T | Hold) -> _T:
+    if isinstance(result, Hold):
+        raise Refused(str(result))
+    return result

@@ -1,0 +1,34 @@
+"""What becomes of a host that was replaced: it proves broken, or sound and back in the pool."""
+
+from firstfault.recovery import records
+from firstfault.recovery.records import Closing, Record
+from firstfault.recovery.roster import Roster
+from firstfault.recovery.state import JobState
+
+
+def candidates(state: JobState, roster: Roster, now_s: float) -> list[str]:
+    """Hosts that may return as soon as a probe shows them to be on the training network."""
+    return [
+        host
+        for host, why in state.aside.items()
+        if why.returns and roster.is_ready_spare(host, "", now_s)
+    ]
+
+
+def next_record(state: JobState, roster: Roster, now_s: float) -> Record | None:
+    closings = {
+        why.incident: Closing(
+            why.incident, "confirmed", f"{host} has a fatal record, or failed its health check",
+            struck=(host,),
+        )
+        for host, why in state.aside.items()
+        if why.incident
+        and (beat := roster.beats.get(host))
+        and beat.broken
+        and (closing := state.incidents[why.incident - 1].closing)
+        and closing.how == "replaced"
+    }  # fmt: skip
+    if closings:
+        return records.Close(tuple(closings.values()))
+    sound = [host for host in candidates(state, roster, now_s) if roster.answers(host, now_s)]
+    return records.Return(tuple(sound)) if sound else None

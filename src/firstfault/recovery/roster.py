@@ -1,0 +1,195 @@
+"""Who is heard, and what their heartbeats say.
+
+Silence is counted only while this coordinator is itself running and hearing someone, and it
+becomes evidence only when a majority of coordinators agree on it.
+"""
+
+from collections.abc import Iterable
+from math import inf
+
+from firstfault.attribution.bundle import Silence
+from firstfault.effects import Now
+from firstfault.evidence.positions import Probe
+from firstfault.job.spec import Timing
+from firstfault.job.view import Checkpoint
+from firstfault.recovery.motion import Motion
+from firstfault.recovery.planner import Supply
+from firstfault.recovery.state import JobState
+from firstfault.wire.messages import Duty, Heartbeat
+
+MISSED_BEATS = 2.5  # a host is unheard after this many periods
+RECONNECT_S = 2.0  # the longest that an agent waits between tries to connect
+MAX_HOSTS = 1 << 17
+
+
+class Roster:
+    def __init__(self, name: str, coordinators: int, now_s: float) -> None:
+        self.set_timing(Timing())
+        self.beats: dict[str, Heartbeat] = {}
+        self.phases: dict[str, str] = {}  # of the hosts that have a rank that is not training
+        self.refused = 0  # over all hosts
+        self.step = 0  # the highest reported in this lineage
+        self.checkpoint: Checkpoint | None = None
+        self.listening_since_s = now_s
+        self.motion = Motion()
+        self.checkpoint_troubles: dict[str, str] = {}  # by host
+        self._answered_at_s: dict[str, float] = {}  # a probe, while it has failed none since
+        self._name, self._majority = name, coordinators // 2 + 1
+        self._heard_at_s: dict[str, float] = {}  # longest silent first
+        self._heard_any_at_s = now_s
+        self._back_at_s: dict[str, float] = {}  # when each host's latest silence ended
+        self._alive_until_s: dict[str, float] = {}  # by probes, since its last heartbeat
+        self._peers: dict[str, tuple[float, dict[str, float]]] = {}
+
+    def set_timing(self, timing: Timing) -> None:
+        self.timing, self.patience_s = timing, MISSED_BEATS * timing.heartbeat_s
+        self.fresh_s = timing.settle_s - timing.heartbeat_s / 2  # a heartbeat vouches this long
+
+    def begin_lineage(self, timing: Timing) -> None:
+        self.set_timing(timing)
+        self.motion.begin_lineage()
+        self.step, self.checkpoint = 0, None
+
+    def hear(self, host: str, beat: Heartbeat, lineage: int, now_s: float) -> Heartbeat | None:
+        """Returns the host's previous heartbeat."""
+        heard_at_s, previous = self._heard_at_s, self.beats.get(host)
+        if previous is None and len(self.beats) >= MAX_HOSTS:
+            raise ValueError(f"more than {MAX_HOSTS} hosts have sent heartbeats")
+        if (deaf_s := now_s - self._heard_any_at_s) > self.patience_s:
+            self.listening_since_s = now_s
+            for other in heard_at_s:
+                heard_at_s[other] = min(now_s, heard_at_s[other] + deaf_s)
+        self._heard_any_at_s = now_s
+        if now_s - heard_at_s.pop(host, now_s) > self.patience_s:
+            self._back_at_s[host] = now_s
+        heard_at_s[host] = now_s
+        self._alive_until_s.pop(host, None)
+        if (
+            previous is not None
+            and previous.incarnation == beat.incarnation
+            and (beat.slot < previous.slot or beat.reported < previous.reported)
+        ):
+            return beat  # overtaken on the way, so it changes nothing
+        self.beats[host] = beat
+        self.refused += beat.refused - (previous.refused if previous else 0)
+        self.phases.pop(host, None)
+        for duty in beat.duties:
+            if duty.step > self.step and duty.generation >= lineage:
+                self.step = duty.step
+            if duty.phase != "training":
+                self.phases[host] = duty.phase
+        if beat.checkpoint_trouble:
+            self.checkpoint_troubles[host] = beat.checkpoint_trouble
+        elif self.checkpoint_troubles:
+            self.checkpoint_troubles.pop(host, None)
+        found = beat.checkpoint
+        if found and found.lineage == lineage and (not self.checkpoint or found > self.checkpoint):
+            self.checkpoint = found
+        return previous
+
+    def expect(self, hosts: Iterable[str], now_s: float) -> None:
+        """Starts the clock of hosts that have never been heard."""
+        for host in hosts:
+            self._heard_at_s.setdefault(host, now_s)
+
+    def has_heard_enough(self, hosts: Iterable[str], now_s: float) -> bool:
+        """A coordinator that has just started or woken does not know which spares are ready."""
+        listened_s = now_s - self.listening_since_s - 1.2 * self.timing.heartbeat_s
+        return listened_s >= RECONNECT_S or (
+            listened_s >= 0 and all(h in self.beats for h in hosts)
+        )
+
+    def hear_peer(self, peer: str, silent_s: dict[str, float], now_s: float) -> None:
+        self._peers[peer] = now_s, silent_s
+
+    def hear_of(self, probe: Probe, now_s: float) -> None:
+        """A host that responds to probes is only cut off. Its silence starts when that ends."""
+        if probe.host in self.beats:
+            self._answered_at_s[probe.host] = now_s if probe.result == "answered" else -inf
+        if probe.result != "silent":
+            if probe.host in self._heard_at_s:
+                self._alive_until_s[probe.host] = inf
+        elif self._alive_until_s.get(probe.host) == inf:
+            self._alive_until_s[probe.host] = now_s - probe.for_s
+
+    def may_be_backlog(self, host: str, now_s: float) -> bool:
+        """Whether a heartbeat may have been queued, in a cut or while this process was paused."""
+        back_at_s = max(self.listening_since_s, self._back_at_s.get(host, -inf))
+        return now_s - back_at_s < self.fresh_s / 2
+
+    def answers(self, host: str, now_s: float) -> bool:
+        """Whether it has just been reached on the training network."""
+        return now_s - self._answered_at_s.get(host, -inf) <= self.timing.settle_s
+
+    def is_moving(self, now_s: float) -> bool:
+        return now_s - self.motion.moving_at_s <= self.patience_s
+
+    def all_moved_at_s(self, host: str, now_s: float) -> float:
+        """By when every rank on the host had moved. Infinite if it is not heard, to tell."""
+        if self.silent_s(host, now_s) > self.patience_s:
+            return inf
+        still_s = max((duty.most_still_s for duty in self.beats[host].duties), default=0.0)
+        return self._heard_at_s[host] - still_s
+
+    def silent_s(self, host: str, now_s: float) -> float:
+        return now_s - self._heard_at_s[host] if host in self.beats else inf
+
+    def unheard_s(self, now_s: float) -> dict[str, float]:
+        """As evidence. A coordinator that hears nobody may itself be the one that is cut off."""
+        return self.overdue_s(now_s) if now_s - self._heard_any_at_s <= self.patience_s else {}
+
+    def overdue_s(self, now_s: float) -> dict[str, float]:
+        overdue: dict[str, float] = {}
+        for host, heard_at_s in self._heard_at_s.items():
+            if now_s - heard_at_s <= self.patience_s:
+                break
+            overdue[host] = now_s - heard_at_s
+        return overdue
+
+    def silences(self, unheard_s: dict[str, float], now_s: float) -> tuple[Silence, ...]:
+        peers = [
+            (peer, now_s - at_s, silent_s)
+            for peer, (at_s, silent_s) in self._peers.items()
+            if now_s - at_s <= self.patience_s
+        ]
+        found = []
+        for host, own_s in unheard_s.items():
+            agreed = [
+                (theirs[host] + age_s, peer) for peer, age_s, theirs in peers if host in theirs
+            ]
+            majority = [(own_s, self._name), *sorted(agreed, reverse=True)][: self._majority]
+            if len(majority) == self._majority:
+                by = tuple(sorted(name for _, name in majority))
+                unseen_s = max(0.0, now_s - self._alive_until_s.get(host, -inf))
+                found.append(Silence(host, min(min(majority)[0], unseen_s), by))
+        return tuple(found)
+
+    def duty(self, host: str, replica: int, state: JobState) -> Duty | None:
+        """The host's part in the replica, unless it dates from before the replica's last change."""
+        beat = self.beats.get(host)
+        for duty in beat.duties if beat else ():
+            if (
+                duty.replica == replica
+                and duty.generation == state.view.generation(replica)
+                and duty.view >= state.since.get(replica, 0)
+            ):
+                return duty
+        return None
+
+    def is_ready_spare(self, host: str, code: str, now_s: float) -> bool:
+        beat = self.beats.get(host)
+        return (
+            beat is not None
+            and beat.healthy
+            and not beat.duties
+            and code in ("", beat.code)
+            and self.silent_s(host, now_s) <= self.timing.settle_s
+        )
+
+    def supply(self, state: JobState, now: Now) -> Supply:
+        now_s, standings = now.mono_s, state.standings
+        ready = [host for host in state.pool() if self.is_ready_spare(host, state.job.code, now_s)]
+        unheard, used = self.unheard_s(now_s), set(state.job.hosts)
+        returned, struck = standings.returned_at_ns, standings.strikes
+        ready.sort(key=lambda h: (h in unheard, h in returned, h in struck, h in used))
+        return Supply(ready, unheard, self.checkpoint or state.checkpoint, wall_ns=now.wall_ns)

@@ -1,0 +1,189 @@
+"""What to record when nothing has failed: the job's start and end, admissions, refills."""
+
+from collections import Counter
+from collections.abc import Collection, Iterable
+
+from firstfault.effects import Now
+from firstfault.job.spec import Job
+from firstfault.job.view import Checkpoint
+from firstfault.recovery import records, returns
+from firstfault.recovery.planner import Hold, Planner, begin
+from firstfault.recovery.records import Plan, Record
+from firstfault.recovery.roster import Roster
+from firstfault.recovery.state import JobState
+
+CHECKPOINT_EVERY_S = 30.0  # plans use the latest that hosts report; this is for when none do
+SLOW_HEALING = 3  # a replica whose hosts are all in touch gets this many deadlines
+MAX_HEALING_RETRIES = 3
+
+
+class Upkeep:
+    def __init__(self, state: JobState, roster: Roster, job: Job | None) -> None:
+        self._state, self._roster, self._first_job = state, roster, job
+        self.volunteers: dict[str, None] = {}  # unknown hosts that ask to be spares
+        self.exited: set[str] = set()  # hosts that report a finished or terminated replica
+        self.refusal = ""  # a rank's reason why the job cannot be run at all
+        self.checkpointed_at_s = -CHECKPOINT_EVERY_S
+        self.waiting_for = ""
+        self._missing = list(job.hosts) if job else []
+        self._first_heard_s: float | None = None
+        self._healing_since_s: dict[tuple[int, int], float] = {}  # by replica and view
+        self._trained_since_s: float | None = None
+
+    def next_record(self, suspected: Collection[str], now: Now) -> Record | None:
+        state, now_s = self._state, now.mono_s
+        self.waiting_for = ""
+        if not state.begun:
+            return self._begin_first_job(now_s)
+        if joining := tuple(host for host in self.volunteers if host not in state.known):
+            return records.AddSpares(joining)
+        self.volunteers.clear()
+        if returned := returns.next_record(state, self._roster, now_s):
+            return returned
+        if not state.running:
+            self.waiting_for = f"the job has {state.ended}; run `firstfault start` for another"
+            return None
+        return (
+            self._healed(now_s)
+            or self._admit(suspected)
+            or self._replan(suspected, now)
+            or self._checkpoint(now_s)
+        )
+
+    def begin(self, job: Job, restore: Checkpoint | None, now_s: float) -> records.Begin | Hold:
+        roster = self._roster
+        other_code = {
+            host for host, beat in roster.beats.items() if job.code not in ("", beat.code)
+        }
+        spares = [host for host in job.spares if roster.is_ready_spare(host, job.code, now_s)]
+        return begin(job, restore, other_code | set(self._state.aside), spares)
+
+    def _begin_first_job(self, now_s: float) -> Record | None:
+        job, beats = self._first_job, self._roster.beats
+        if job is None:
+            self.waiting_for = "no job is configured; run `firstfault start`"
+            return None
+        if beats and self._first_heard_s is None:
+            self._first_heard_s = now_s
+        waited_s = now_s - self._first_heard_s if self._first_heard_s is not None else 0.0
+        missing = self._missing = [host for host in self._missing if host not in beats]
+        if missing and waited_s < job.policy.join_timeout_s:
+            self.waiting_for = f"{len(missing)} hosts have not joined, {missing[0]} among them"
+            return None
+        record = self.begin(job, None, now_s)
+        if isinstance(record, Hold):
+            self.waiting_for = record.reason
+            return None
+        return record
+
+    def end(self, now_s: float) -> Record | None:
+        state, roster = self._state, self._roster
+        if self.refusal:
+            return records.End("failed", roster.checkpoint, failure=self.refusal)
+        if not self.exited and not state.view.stopping:
+            return None
+        everyone = self._count_phases(state.view.members(state.job), now_s)
+        if 2 * everyone["terminated"] > everyone.total():
+            return records.End("terminated", roster.checkpoint)
+        # A replica that was admitted after the others' last vote never joins them.
+        phases = self._count_phases(state.holders_of_state(), now_s)
+        if phases["finished"] and phases["finished"] + phases["unheard"] == phases.total():
+            return records.End("stopped" if state.view.stopping else "finished", roster.checkpoint)
+        # The last checkpoint is all that a stop is for, however the processes then exit.
+        saved = roster.checkpoint is not None and roster.checkpoint.step >= roster.step
+        if state.view.stopping and saved and phases.keys() <= {"finished", "down", "unheard"}:
+            return records.End("stopped", roster.checkpoint)
+        return None
+
+    def _count_phases(self, replicas: Iterable[int], now_s: float) -> Counter[str]:
+        roster, phases = self._roster, Counter[str]()
+        for replica in replicas:
+            for host, phase in self._phases(replica).items():
+                gone = roster.silent_s(host, now_s) > roster.patience_s
+                exited = phase in ("finished", "terminated")
+                phases["unheard" if gone and not exited else phase] += 1
+        return phases
+
+    def _phases(self, replica: int) -> dict[str, str]:
+        state = self._state
+        hosts = [state.view.holder(state.job, place) for place in state.topology.places_of(replica)]
+        duties = {host: self._roster.duty(host, replica, state) for host in hosts}
+        return {host: duty.phase if duty else "absent" for host, duty in duties.items()}
+
+    def _healed(self, now_s: float) -> Record | None:
+        state = self._state
+        joined = sorted(filter(state.view.trains, state.unproven))
+        # A step needs every rank of the view, so one host that has trained speaks for the rest.
+        healed = tuple(r for r in joined if "training" in self._phases(r).values())
+        if not healed:
+            self._trained_since_s = None
+            return None
+        if self._trained_since_s is None:
+            self._trained_since_s = now_s
+        patient = now_s - self._trained_since_s < self._roster.patience_s
+        return None if patient and len(healed) < len(joined) else records.Healed(healed)
+
+    def _admit(self, suspected: Collection[str]) -> Record | None:
+        state = self._state
+        ready = {
+            replica
+            for replica in state.view.healing
+            if all(
+                phase == "ready" and host not in suspected
+                for host, phase in self._phases(replica).items()
+            )
+        }
+        whole = tuple(r for r in sorted(ready) if state.topology.closure([r]) <= ready)
+        return records.Admit(whole) if whole and not state.view.stopping else None
+
+    def _replan(self, suspected: Collection[str], now: Now) -> Record | None:
+        state, view, now_s = self._state, self._state.view, now.mono_s
+        keys = [(replica, state.since.get(replica, 0)) for replica in view.healing]
+        self._healing_since_s = {key: self._healing_since_s.get(key, now_s) for key in keys}
+        frozen = state.paused or state.job.policy.observe_only or view.stopping
+        if frozen or not (view.parked or view.healing):
+            return None
+        supply = self._roster.supply(state, now)
+        if vacant := set(view.parked) - state.stopped:
+            if plan := Planner(state, supply, {}).for_refill():
+                return records.Replan(plan)
+            self.waiting_for = f"no spare is ready for replica {min(vacant)}"
+        for (replica, _), since_s in self._healing_since_s.items():
+            stuck = self._stuck_hosts(replica, now_s - since_s, now_s)
+            rules_have_it = any(host in suspected for host in self._phases(replica))
+            # A suspicion that has come to nothing by now never will, as the job trains on.
+            rules_have_it &= now_s - since_s < self._patience_s
+            if stuck and supply.spares and not rules_have_it:
+                retry = Planner(state, supply, {}).for_stalled_healing(replica, stuck)
+                if isinstance(retry, Plan):
+                    return records.Replan(retry)
+        return None
+
+    @property
+    def _deadline_s(self) -> float:
+        timing = self._state.job.timing
+        return 2 * (timing.resync_s + timing.stall_limit_s)
+
+    @property
+    def _patience_s(self) -> float:
+        return SLOW_HEALING * (self._deadline_s + self._state.job.timing.collective_timeout_s)
+
+    def _stuck_hosts(self, replica: int, healing_s: float, now_s: float) -> list[str]:
+        """Hosts that keep a replica from healing without any fault that the rules can see."""
+        state, deadline_s = self._state, self._deadline_s
+        recent = state.plans[-MAX_HEALING_RETRIES:]
+        retries = sum(plan.trigger == "stalled_healing" for plan in recent)
+        if healing_s < deadline_s or retries == MAX_HEALING_RETRIES:
+            return []
+        late = [host for host, phase in self._phases(replica).items() if phase != "ready"]
+        # Replacing a host that also serves a live replica would restart that one too.
+        healing, replicas_at = set(state.view.healing), state.topology.replicas_at
+        late = [host for host in late if replicas_at(state.places[host]) <= healing]
+        lost = [host for host in late if self._roster.silent_s(host, now_s) >= deadline_s]
+        return lost or (late if healing_s >= SLOW_HEALING * deadline_s else [])
+
+    def _checkpoint(self, now_s: float) -> Record | None:
+        latest = self._roster.checkpoint
+        due = now_s - self.checkpointed_at_s >= CHECKPOINT_EVERY_S
+        newer = latest and (self._state.checkpoint is None or latest > self._state.checkpoint)
+        return records.Checkpointed(latest) if latest and newer and due else None

@@ -1,0 +1,289 @@
+"""Stands in for many agents in one process, without their ranks, log files or spools.
+
+Each host has its own certificate, its own two connections to every coordinator, and the agent's
+own outboxes. Every delay is timed from when its event was due, so a driver that falls behind
+makes the figures worse, never better. In a storm it does as an agent does: a first symptom takes
+its turn, and a bulk batch stays open behind an unacknowledged one. At a steady rate it never holds
+a batch, which is the harder load.
+"""
+
+import asyncio
+import gc
+import random
+import time
+import zlib
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import count
+from multiprocessing.connection import Connection
+from typing import Any
+
+import uvloop
+
+from firstfault.agent.core.contract import Acknowledged, Effect
+from firstfault.agent.core.outbox import Outbox
+from firstfault.agent.core.pace import Pace
+from firstfault.agent.core.recorder import BULK_RESEND_S, MAX_HELD_AGE_S, URGENT_RESEND_S
+from firstfault.config.cluster import Config
+from firstfault.effects import Broadcast, Send
+from firstfault.evidence.batch import Batch, seal
+from firstfault.evidence.events import Event, Fault, Lane
+from firstfault.evidence.positions import Op, Position, Snapshot
+from firstfault.job.channels import group_channel
+from firstfault.job.topology import Topology
+from firstfault.sim.bench.traffic import Line, Traffic
+from firstfault.wire.frames import frame
+from firstfault.wire.messages import Ack, Ask, Duty, Heartbeat, Orders
+from firstfault.wire.network import Link, Network
+from firstfault.wire.peers import Peer
+
+SLOT_S = 0.01
+BATCH_SLOTS = 9  # so a batch is at most 90 ms old, as an agent's is
+MAX_BATCH_EVENTS = 8192
+DRAIN_S = 30.0
+FATAL_RECORD = "hardware", "xid", "NVRM: Xid (PCI:0000:3b:00): 79, GPU has fallen off the bus."
+FIRST_SYMPTOM = "symptom", "abort", "NCCL INFO comm 0x55d1c0a8 rank 0 nranks 8 - Abort COMPLETE"
+
+
+@dataclass
+class Tally:
+    """What one driver sent and saw. Times are seconds since the load began."""
+
+    offered: int = 0
+    acknowledged: int = 0
+    batches: int = 0
+    checksum: int = 0
+    finished_s: float = 0.0  # when the last batch was acknowledged
+    behind_s: float = 0.0  # the furthest that the driver fell behind its schedule
+    delays_s: dict[str, list[float]] = field(default_factory=dict)  # to a majority's ack, by class
+    ordered_s: dict[int, float] = field(default_factory=dict)  # epoch -> its last host had orders
+
+
+def checksum(batch: Batch) -> int:
+    return zlib.crc32(batch.payload, batch.first)
+
+
+class _Lane:
+    def __init__(self, config: Config, resend_s: float) -> None:
+        self.effects: list[Effect] = []
+        self.outbox = Outbox(config.names, resend_s, 1 << 62, self.effects)
+        self.links: dict[str, Link] = {}
+        self.sent = 0
+        self.due: dict[int, tuple[str, float]] = {}  # first seq -> its class, and when it was due
+
+
+class _Host:
+    def __init__(self, driver: "_Driver", name: str, config: Config) -> None:
+        self.name, self.share = name, driver.traffic.shares.get(name, 0.0)
+        self._driver, self._incarnation = driver, driver.draw.getrandbits(62)
+        self.orders: Orders | None = None
+        self._duty: tuple[int, int] | None = None  # place and replica
+        self._reported, self._healthy, self._sealed_s = 0, True, 0.0
+        self.lanes: dict[Lane, _Lane] = {
+            "urgent": _Lane(config, URGENT_RESEND_S),
+            "bulk": _Lane(config, BULK_RESEND_S),
+        }
+        network = Network(Peer("host", name), config.credentials)
+        for table in config.coordinators:
+            addresses = (table.urgent_address(name), table.bulk_address(name))
+            for lane, address in zip(self.lanes.values(), addresses, strict=True):
+                lane.links[table.name] = network.link(
+                    address,
+                    Peer("coordinator", table.name),
+                    Ack | Ask | Orders,
+                    partial(self._on_message, table.name, lane),
+                    partial(self._on_open, table.name, lane),
+                )
+
+    def beat(self) -> None:
+        orders, duties = self.orders, []
+        if orders and self._duty:
+            view, replica = orders.view, self._duty[1]
+            phase: Any = "training" if view.trains(replica) else "ready"
+            duties.append(Duty(replica, view.generation(replica), phase, view.number, self._step))
+        slot, begun = (orders.slot, orders.begun) if orders else (0, 0)
+        beat = Heartbeat(self._incarnation, slot, begun, self._reported, (*duties,), self._healthy)
+        data = frame(beat)
+        for link in self.lanes["urgent"].links.values():
+            link.send(data)
+        for lane in self.lanes.values():
+            if lane.outbox.wake_at <= (now_s := time.monotonic()):
+                lane.outbox.tick(now_s)
+                self._flush(lane)
+
+    def send_bulk(self, offered: float, due_s: float, may_hold: bool) -> None:
+        sent, outbox = self.lanes["bulk"].sent, self.lanes["bulk"].outbox
+        if may_hold and outbox.busy and due_s - self._sealed_s < MAX_HELD_AGE_S:
+            return
+        due = int(offered * self.share)
+        for before in range(sent, due, MAX_BATCH_EVENTS):
+            self._sealed_s = due_s
+            lines = self._driver.lines(min(due - before, MAX_BATCH_EVENTS))
+            who, ns, (epoch, slot) = (self.name, self._incarnation), time.time_ns(), self._known
+            events = [
+                Event(*who, "bulk", seq, seq, ns + seq, ns, epoch, slot, role, kind, text, seq & 7)
+                for seq, (role, kind, text) in enumerate(lines, before + 1)
+            ]
+            self._submit(seal(events), "bulk", due_s)
+
+    def send_urgent(self, kind: str, due_s: float) -> None:
+        """A "probe" is a fatal record like a "root", but unmarked, so that no verdict follows."""
+        seq, now_ns = self.lanes["urgent"].sent + 1, time.time_ns()
+        line = FIRST_SYMPTOM if kind == "report" else FATAL_RECORD
+        fault, snapshot = Fault("device") if kind == "root" else None, self._snapshot()
+        self._healthy, self._reported = self._healthy and not fault, seq
+        head = (self.name, self._incarnation, "urgent", seq, seq, now_ns, now_ns, *self._known)
+        event = Event(*head, *line, fault=fault, snapshot=snapshot)  # type: ignore[arg-type]
+        self._submit(seal([event]), kind, due_s)
+
+    @property
+    def _known(self) -> tuple[int, int]:
+        return (self.orders.view.epoch, self.orders.slot) if self.orders else (0, 0)
+
+    @property
+    def _step(self) -> int:
+        return 1 + int((time.monotonic() - self._driver.born_s) / self._driver.timing.step_s)
+
+    def _snapshot(self) -> Snapshot:
+        view, topology = self.orders.view.number if self.orders else 0, self._driver.topology
+        positions = []
+        for rank in topology.ranks_at(self._duty[0]) if self._duty and self.orders else ():
+            tensor = group_channel("tp", topology.tensor_group(rank))
+            data = group_channel("dp", topology.data_group(rank))
+            vote = group_channel("vote", range(topology.job.ranks))
+            step, pending = self._step, (Op(data, self._step + 1, "all_reduce"),)
+            done = {tensor: 4 * step + 4, data: step, vote: step}
+            generation = self.orders.view.generation(topology.replica(rank)) if self.orders else 0
+            positions.append(Position(rank, generation, view, step, 5, "running", pending, done, 0))
+        return Snapshot(view, 1.0, tuple(positions))
+
+    def _submit(self, batch: Batch, kind: str, due_s: float) -> None:
+        lane, tally = self.lanes[batch.lane], self._driver.tally
+        lane.sent += batch.count
+        lane.due[batch.first] = kind, due_s
+        tally.offered += batch.count
+        tally.batches += 1
+        tally.checksum += checksum(batch)
+        lane.outbox.submit(batch, time.monotonic())
+        self._flush(lane)
+
+    def _on_open(self, coordinator: str, lane: _Lane) -> None:
+        lane.outbox.on_connected(coordinator)
+        self._flush(lane)
+
+    def _on_message(self, coordinator: str, lane: _Lane, message: Ack | Ask | Orders) -> None:
+        if isinstance(message, Ack):
+            if lane.due:
+                lane.outbox.on_ack(coordinator, message, time.monotonic())
+                self._flush(lane)
+        elif isinstance(message, Orders) and message.slot > self._known[1]:
+            if message.view.epoch > self._known[0]:
+                self._driver.tally.ordered_s[message.view.epoch] = self._driver.clock_s()
+            self.orders = message
+            place = self._driver.place(self.name, message)
+            duty = None if place is None else (place, place // self._driver.topology.job.pp)
+            changed, self._duty = duty != self._duty, duty
+            if changed or (duty and duty[1] in message.unproven):
+                self.beat()
+
+    def _flush(self, lane: _Lane) -> None:
+        for effect in lane.effects:
+            if isinstance(effect, Acknowledged):
+                tally, (kind, due_s) = self._driver.tally, lane.due.pop(effect.batch.first)
+                tally.acknowledged += effect.batch.count
+                tally.finished_s = self._driver.clock_s()
+                tally.delays_s.setdefault(kind, []).append(tally.finished_s - due_s)
+            elif isinstance(effect, Broadcast | Send):
+                data = frame(effect.message)
+                for name in effect.to if isinstance(effect, Broadcast) else (effect.to,):
+                    lane.links[name].send(data)
+        lane.effects.clear()
+
+
+class _Driver:
+    def __init__(self, traffic: Traffic, index: int) -> None:
+        self.traffic, self.tally = traffic, Tally()
+        self.topology, self.timing = Topology(traffic.job), traffic.job.timing
+        self.draw = random.Random(f"{traffic.seed}/{index}")
+        self.born_s = self._start_s = time.monotonic()
+        self._hosts: dict[str, _Host] = {}
+        self._places: tuple[int, dict[str, int]] = (0, {})
+
+    def clock_s(self) -> float:
+        return time.monotonic() - self._start_s
+
+    def lines(self, many: int) -> Sequence[Line]:
+        pool = self.traffic.lines  # in random order already
+        if many >= len(pool):
+            return self.draw.choices(pool, k=many)
+        start = self.draw.randrange(len(pool) - many)
+        return pool[start : start + many]
+
+    def place(self, host: str, orders: Orders) -> int | None:
+        if self._places[0] != orders.slot:
+            self._places = orders.slot, orders.view.places(self.traffic.job)
+        return self._places[1].get(host)
+
+    async def run(self, config: Config, names: tuple[str, ...], control: Connection) -> None:
+        beating = asyncio.create_task(self._beat(names))
+        for name in names:
+            host = self._hosts[name] = _Host(self, name, config)
+            links = [link for lane in host.lanes.values() for link in lane.links.values()]
+            while not all(link.connected for link in links):
+                await asyncio.sleep(0.001)
+        while not all(host.orders for host in self._hosts.values()):
+            await asyncio.sleep(0.1)
+        gc.freeze()
+        gc.disable()
+        control.send(None)
+        self._start_s = await asyncio.to_thread(control.recv)
+        await asyncio.gather(self._send_bulk(), self._send_urgent())
+        drained_s = self.clock_s() + DRAIN_S
+        while self.tally.acknowledged < self.tally.offered and self.clock_s() < drained_s:
+            await asyncio.sleep(0.05)
+        control.send(self.tally)
+        await beating  # until ended: hosts that fell silent would be a fault of their own
+
+    async def _beat(self, names: tuple[str, ...]) -> None:
+        slots = round(self.timing.heartbeat_s / SLOT_S)
+        for slot in count():
+            await asyncio.sleep(max(0.0, self.born_s + slot * SLOT_S - time.monotonic()))
+            for name in names[slot % slots :: slots]:
+                if host := self._hosts.get(name):
+                    host.beat()
+
+    async def _send_bulk(self) -> None:
+        traffic, hosts = self.traffic, [host for host in self._hosts.values() if host.share]
+        round_slots = round(traffic.round_s / SLOT_S)
+        for slot in range(1, traffic.rounds * round_slots + BATCH_SLOTS + 1):
+            due_s = await self._reach(slot * SLOT_S)
+            in_storm = (slot - 1) // round_slots < traffic.storms
+            offered = traffic.offered(due_s)
+            for host in hosts[slot % BATCH_SLOTS :: BATCH_SLOTS]:
+                host.send_bulk(offered, due_s, may_hold=in_storm)
+
+    async def _send_urgent(self) -> None:
+        traffic = self.traffic
+        due = [(at_s, host, "probe") for at_s, host in traffic.probes]
+        due += [(index * traffic.round_s, host, "root") for index, host in enumerate(traffic.roots)]
+        for name in (name for name, host in self._hosts.items() if host.share):
+            (pace := Pace(name)).set_job(traffic.job)
+            starts_s = (storm * traffic.round_s + SLOT_S for storm in range(traffic.storms))
+            due += [(start_s + pace.hold_s, name, "report") for start_s in starts_s]
+        for at_s, host, kind in sorted(due):
+            if host in self._hosts:
+                if at_s > self.clock_s():  # whatever is overdue goes in one turn of the loop
+                    await self._reach(at_s)
+                self._hosts[host].send_urgent(kind, at_s)
+
+    async def _reach(self, at_s: float) -> float:
+        await asyncio.sleep(max(0.0, at_s - self.clock_s()))
+        self.tally.behind_s = max(self.tally.behind_s, self.clock_s() - at_s)
+        return at_s
+
+
+def drive(traffic: Traffic, config: Config, index: int, drivers: int, control: Connection) -> None:
+    """Says when it is connected, takes a starting time, and sends back its Tally."""
+    names = tuple(traffic.hosts_of(index, drivers))
+    uvloop.run(_Driver(traffic, index).run(config, names, control))
