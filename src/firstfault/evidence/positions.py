@@ -1,4 +1,9 @@
-"""Where a host's ranks are. Positions are the job's own clock: a sparse vector of counts."""
+"""Where a host's ranks are. Positions are the job's own clock: a sparse vector of counts.
+
+A channel inside a replica belongs to that replica's generation. Its members compare its counts
+whatever views they act in. A channel across replicas belongs to one view, and only members that act
+in that view compare its counts. Twins compare `(step, enqueued)`.
+"""
 
 from typing import Literal
 
@@ -52,6 +57,8 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     # The longest that it holds still in a typical step, in this kind of operation or in none.
     usual_s: float = 0.0
     pauses: tuple[Pause, ...] = ()  # its latest, which show how long its twins may need there
+    # It is in the script's own code, after one step and before the next. Never so without steps.
+    between_steps: bool = False
 
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):

@@ -30,3 +30,4 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     timeout_s: float = 0.0
     checkpoint_trouble: str = ""  # why its latest checkpoint could not be saved
     refusal: str = ""  # why it is about to exit, where no restart could help
+    between_steps: bool = False
