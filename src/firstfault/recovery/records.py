@@ -198,6 +198,15 @@ Record = (
 Request = Begin | AddSpares | Release | Pause | Resume | Stop | Note | Evict | FullRestart
 
 
+class Pace(Struct, frozen=True, array_like=True):
+    """How far the job had got, as an entry's proposer saw it. Costs are worked out from these."""
+
+    lineage: int
+    step: int  # the latest that was applied; 0 for a script with no steps
+    at_ns: int  # when that was; with no steps, when a rank last moved
+    step_s: float  # the mean of the latest undisturbed steps; 0 if none has been seen
+
+
 class Entry(Struct, frozen=True, kw_only=True):
     """The value in one ledger slot."""
 
@@ -207,6 +216,7 @@ class Entry(Struct, frozen=True, kw_only=True):
     wall_ns: int  # by that coordinator's clock, for display
     actor: str = ""  # the operator who asked for it, if one did
     request_id: str = ""  # makes an operator's retry count once
+    pace: Pace | None = None
 
 
 _decoder = msgspec.msgpack.Decoder(Entry)

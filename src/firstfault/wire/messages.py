@@ -31,6 +31,7 @@ class Duty(Struct, frozen=True, array_like=True, gc=False):
     least_still_s: float = 0.0  # since any of them last moved
     most_still_s: float = 0.0  # since all of them had
     between_steps: bool = False  # one of them is in the script's own code, between two steps
+    stepped_s: float = 0.0  # since they had all applied `step`
 
 
 class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat"):

@@ -143,16 +143,18 @@ class Crew:
 def _duty(replica: int, generation: int, processes: list[Process], now_s: float) -> Duty:
     published = [process.progress for process in processes]
     moves_s = [at.moved_at_s for at in published]
+    step = min([at.step for at in published])
     return Duty(
         replica,
         generation,
         phase=min(map(_phase, processes), key=_LEAST_ADVANCED_FIRST.index),
         view=min([at.view for at in published]),
-        step=min([at.step for at in published]),
+        step=step,
         moving=not all(process.stall for process in processes),
         least_still_s=now_s - max(moves_s),
         most_still_s=now_s - min(moves_s),
         between_steps=any(at.between_steps for at in published),
+        stepped_s=now_s - max([at.stepped_at_s or now_s for at in published if at.step == step]),
     )
 
 

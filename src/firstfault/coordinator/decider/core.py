@@ -14,6 +14,7 @@ from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import examine
 from firstfault.attribution.stall_clock import StallClock
+from firstfault.coordinator.decider.bookkeeper import Bookkeeper
 from firstfault.coordinator.decider.docket import Docket
 from firstfault.coordinator.decider.inquiry import (
     FEW_HOSTS,
@@ -65,6 +66,7 @@ class Decider:
         self._upkeep = Upkeep(self.state, self._roster, job)
         self._dispatcher = Dispatcher(self.state, coordinators.index(name) / len(coordinators))
         self._stopwatch = Stopwatch()
+        self._bookkeeper = Bookkeeper(self.state)
         self._case: Case | None = None
         self._early: deque[Batch] = deque(maxlen=MAX_EARLY_BATCHES)
         self._suspected: set[str] = set()
@@ -99,6 +101,7 @@ class Decider:
             self._think_by(now_s)
         if beat.spare and host not in state.known:
             self._upkeep.volunteers[host] = None
+        self._bookkeeper.hear(beat, now_s)
         if self._stopwatch.running:
             self._stopwatch.on_heartbeat(beat, now_s)
         return self._dispatcher.catch_up(host, beat, now_s) if self.active else []
@@ -136,6 +139,7 @@ class Decider:
         state, roster, entry = self.state, self._roster, records.decode(value)
         before = state.view
         state.apply(entry)
+        self._bookkeeper.apply(entry)
         self._requests.pop(entry.request_id, None)
         if state.view.lineage != before.lineage or isinstance(entry.record, records.Begin):
             roster.begin_lineage(state.job.timing)
@@ -182,7 +186,8 @@ class Decider:
         if now.mono_s < due_s:
             self.wake_at = min(self.wake_at, due_s)
             return None
-        return records.encode(replace(self._draft, wall_ns=now.wall_ns))
+        pace = self._bookkeeper.pacer.pace(now)
+        return records.encode(replace(self._draft, wall_ns=now.wall_ns, pace=pace))
 
     def request(self, request: Request, request_id: str, actor: str, now: Now) -> None:
         if request_id in self.state.requests:
@@ -222,6 +227,8 @@ class Decider:
             phases=dict(roster.phases),
             refused=self._docket.refused + roster.refused,
             spent_s=self._stopwatch.spent_s,
+            pace=self._bookkeeper.pacer.pace(now),
+            step_times=self._bookkeeper.pacer.step_times(now),
         )
 
     def _runs_ranks(self, host: str) -> bool:
@@ -339,6 +346,7 @@ class Decider:
                 del self._requests[request_id]
         claimed = {host for claim in case.claims for host in claim.hosts} if case else set()
         record = record or self._upkeep.next_record(self._suspected | claimed, now)
+        record = record or self._bookkeeper.next_record(now)
         if record is None:
             return None
         return Entry(record=self._with_closings(record, now), by=self.name, wall_ns=0)

@@ -2,7 +2,9 @@
 
 from msgspec import Struct
 
+from firstfault.recovery.pace import StepTime
 from firstfault.recovery.planner import Hold
+from firstfault.recovery.records import Pace
 
 
 class Suspect(Struct, frozen=True):
@@ -28,3 +30,5 @@ class Live(Struct, frozen=True, kw_only=True):
     refused: int  # acts of fenced ranks refused by ranks, agents and this coordinator
     # incident -> seconds spent in "commit", "deliver" and "regroup", as measured here
     spent_s: dict[int, dict[str, float]]
+    pace: Pace | None = None
+    step_times: tuple[StepTime, ...] = ()  # the latest, oldest first

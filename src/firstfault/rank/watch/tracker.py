@@ -71,6 +71,7 @@ class Tracker:
         self._moved_at_s = start.moved_at_s
         self._section_ends_s: list[float] = []
         self._step: int | None = None
+        self._stepped_at_s = 0.0
         self._trained = False
         self._checkpoint: Checkpoint | None = None
 
@@ -187,7 +188,7 @@ class Tracker:
                 self._trained = True  # which only this shows, in a script with no operations
                 if self._state == "loading":
                     self._state, self._allowed_s = "running", 0.0
-            self._step = number
+            self._step, self._stepped_at_s = number, self._clock()
             self.move()
 
     def checkpointed(self, lineage: int) -> None:
@@ -260,5 +261,6 @@ class Tracker:
                 checkpoint=self._checkpoint,
                 familiar=familiar,
                 timeout_s=timeout_s,
+                stepped_at_s=self._stepped_at_s,
             )
         )

@@ -116,6 +116,7 @@ class Rank:
             protocol.fence.refused,
             device.awaits(),
             device.familiar(),
+            stepped_at_s=process.stepped_at,
         )
 
     def resets(self) -> Post:

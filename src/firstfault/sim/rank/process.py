@@ -40,7 +40,7 @@ class Process:
         self.exited = False
         # Published for the agent.
         self.state: RankState = "loading"
-        self.started_at = self.moved_at = now.mono_s
+        self.started_at = self.moved_at = self.stepped_at = now.mono_s
         self.start_allowance_s = 2 * job.timing.resync_s + START_ALLOWANCE_S
         self.allowed_s = 0.0
         self.noticed = False

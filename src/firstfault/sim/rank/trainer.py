@@ -213,7 +213,7 @@ class Trainer:
         process, protocol = self._process, self._process.protocol
         sender, lineage, step = process.sender, protocol.view.lineage, protocol.step
         process.weights = weights = mix(process.weights, self._gradient)
-        took_s = process.now.mono_s - self._began_s
+        process.stepped_at, took_s = process.now.mono_s, process.now.mono_s - self._began_s
         process.effects.append(
             Applied(
                 sender.rank, sender.generation, lineage, step, protocol.tag, self._members,

@@ -1,0 +1,182 @@
+"""What each disturbance has cost the job. It is a fold over the ledger, so every reader agrees.
+
+Each entry is stamped with a `Pace`: the latest step that its proposer had seen, when that step was
+applied, and how long a step usually takes. Two stamps in a row bound a period, and the time lost in
+it is its length less the usual time of the steps that it gained. A rollback repeats step numbers,
+so redone work counts. A script with no steps loses the whole period, and whatever it redoes unseen.
+
+A *charge* opens with a verdict, a sit-out or a plan, and is settled by the first step after its
+replicas train again. The charges that are open in a period share its loss equally. A replica that
+is parked costs the others no time once they have stepped without it, so then its charge only counts
+the steps that it misses. Nothing is decided on these figures. See journal/what-an-incident-cost.md.
+"""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from firstfault.recovery import records
+from firstfault.recovery.records import Entry, Pace
+from firstfault.recovery.state import JobState
+
+
+class Charge(Struct):
+    cause: str  # a verdict's kind of trouble, a plan's trigger, "sit_out" or "regroup"
+    wall_ns: int
+    replicas: set[int]  # that are out on its account
+    incident: int | None = None
+    lost_s: float = 0.0
+    dropped: int = 0  # replica-steps
+    dropped_s: float = 0.0  # the same, as time of the whole job
+    measured: bool = True  # False if any of its entries had no stamp
+    counts_redone: bool = True  # False for a script with no steps
+    shared: bool = False  # with a charge that overlapped it
+    settled: bool = False
+    unsettled_ns: int = 0  # only a step that is applied after this can settle it
+
+
+class Costs:
+    def __init__(self, state: JobState) -> None:
+        self._state = state
+        self.charges: list[Charge] = []
+        self.by_incident: dict[int, Charge] = {}
+        self.open: list[Charge] = []
+        self._pace: Pace | None = None  # the latest stamp
+        self._paying: list[Charge] = []  # those of `open` that may still cost the others time
+        self._step_s = 0.0
+
+    @property
+    def disturbed(self) -> bool:
+        return bool(self._paying)
+
+    def apply(self, entry: Entry) -> None:
+        """Call it just after the job's state has applied the same entry."""
+        record, state, pace = entry.record, self._state, entry.pace
+        rejoined = set(record.replicas) if isinstance(record, records.Healed) else set()
+        if pace:
+            self._count(pace, self.open, rejoined)
+        if isinstance(record, records.Begin | records.End):
+            self._end_job(entry.wall_ns)
+            return
+        for charge in self._charges_of(entry):
+            charge.unsettled_ns = entry.wall_ns
+            charge.measured &= pace is not None
+        for charge in self.open:
+            charge.replicas &= state.unproven
+        self._pace = pace if pace and self._is_later(pace) else self._pace
+        self._step_s = (pace and pace.step_s) or self._step_s
+        for charge in self.open:
+            charge.settled = not charge.replicas and not self._pays(charge, pace)
+        self.open = [charge for charge in self.open if not charge.settled]
+        self._paying = [charge for charge in self.open if self._pays(charge, pace)]
+
+    def is_due(self, pace: Pace | None) -> bool:
+        """Whether an entry with this stamp would end a charge's share in the time that is lost."""
+        return pace is not None and not all(self._pays(each, pace) for each in self._paying)
+
+    def so_far(self, pace: Pace | None, now_ns: int) -> list[Charge]:
+        """Copies of the open charges, brought up to a coordinator's own sight of the job."""
+        copies = [replace(charge) for charge in self.open]
+        if pace := pace if pace and self._is_later(pace) else self._pace:
+            self._count(pace, copies, set())
+            self._share(self._overdue_s(pace, now_ns), copies)
+        return copies
+
+    def _is_later(self, pace: Pace) -> bool:
+        """Coordinators see the same step at slightly different times, and one may lag another."""
+        last = self._pace
+        if last is None or not pace.step:
+            return last is None or pace.at_ns > last.at_ns
+        return (pace.lineage, pace.step) > (last.lineage, last.step)
+
+    def _count(self, pace: Pace, charges: list[Charge], rejoined: set[int]) -> None:
+        last, job = self._pace, self._state.job
+        if last is None or not self._is_later(pace):
+            return
+        gained, step_s = pace.step - last.step, self._usual_s(pace)
+        self._share((pace.at_ns - last.at_ns) / 1e9 - gained * step_s, charges)
+        for charge in charges:
+            charge.counts_redone &= pace.step > 0
+            if pace.lineage == last.lineage:
+                # A replica that has rejoined took part in the latest step.
+                missed = max(0, gained * len(charge.replicas) - len(charge.replicas & rejoined))
+                charge.dropped += missed
+                charge.dropped_s += missed * step_s / job.dp
+
+    def _usual_s(self, pace: Pace) -> float:
+        return self._step_s or pace.step_s or self._state.job.timing.step_s
+
+    def _overdue_s(self, pace: Pace, now_ns: int) -> float:
+        expected_s = self._usual_s(pace) if pace.step else 0.0
+        return max(0.0, (now_ns - pace.at_ns) / 1e9 - expected_s)
+
+    def _share(self, lost_s: float, charges: list[Charge]) -> None:
+        """`charges` are the open ones, or their copies."""
+        paying = set(map(id, self._paying))
+        payers = [each for each, own in zip(charges, self.open, strict=True) if id(own) in paying]
+        for charge in payers:
+            charge.lost_s += lost_s / len(payers)
+            charge.shared |= len(payers) > 1
+
+    def _pays(self, charge: Charge, pace: Pace | None) -> bool:
+        state = self._state
+        if charge.incident and state.incidents[charge.incident - 1].status == "held":
+            return True
+        # With no stamps, as in the ledger of an earlier release, there is no step to wait for.
+        stepped = pace.at_ns > charge.unsettled_ns if pace else not charge.measured
+        return not (stepped and charge.replicas.issubset(state.view.parked))
+
+    def _charges_of(self, entry: Entry) -> list[Charge]:
+        """The charges that an entry opens or prolongs."""
+        record, state = entry.record, self._state
+        plan, found = records.plan_of(record), []
+        if isinstance(record, records.Ruling):
+            found += self._charge_verdict(record, entry.wall_ns)
+        elif isinstance(record, records.SitOut):
+            found += [self._open("sit_out", entry.wall_ns, [each]) for each in record.replicas]
+        elif isinstance(record, records.Regroup):
+            found.append(self._open("regroup", entry.wall_ns, []))
+        closed = (self.by_incident.get(each.incident) for each in records.closings_of(record))
+        found += [charge for charge in closed if charge and not charge.settled]
+        if plan:
+            found += [charge for charge in self.open if charge.replicas & set(plan.replicas)]
+            unclaimed = set(plan.replicas).difference(*(charge.replicas for charge in self.open))
+            if unclaimed and state.running:
+                found = found or [self._open(plan.trigger, entry.wall_ns, [])]
+                found[0].replicas |= unclaimed
+        return found
+
+    def _charge_verdict(self, ruling: records.Ruling, wall_ns: int) -> list[Charge]:
+        """It takes over the charges of its replicas that sat out before it."""
+        state, verdict = self._state, ruling.verdict
+        replicas = state.replicas_on(verdict.hosts).union(
+            ruling.plan.replicas if ruling.plan else ()
+        )
+        if verdict.hosts and not replicas:  # the host held no place
+            return []
+        charge = self._open(verdict.findings[0].trouble or "failure", wall_ns, [])
+        charge.incident = len(state.incidents)
+        self.by_incident[charge.incident] = charge
+        for earlier in [e for e in self.open if e.cause == "sit_out" and e.replicas & replicas]:
+            charge.replicas |= earlier.replicas
+            charge.wall_ns = min(charge.wall_ns, earlier.wall_ns)
+            charge.lost_s, earlier.lost_s = charge.lost_s + earlier.lost_s, 0.0
+            charge.dropped, earlier.dropped = charge.dropped + earlier.dropped, 0
+            charge.dropped_s, earlier.dropped_s = charge.dropped_s + earlier.dropped_s, 0.0
+            earlier.cause, earlier.settled = "", True
+        self.open = [each for each in self.open if not each.settled]
+        return [charge]
+
+    def _open(self, cause: str, wall_ns: int, replicas: Iterable[int]) -> Charge:
+        charge = Charge(cause, wall_ns, set(replicas))
+        self.charges.append(charge)
+        self.open.append(charge)
+        return charge
+
+    def _end_job(self, wall_ns: int) -> None:
+        if self._pace:
+            self._share(self._overdue_s(self._pace, wall_ns), self.open)
+        for charge in self.open:
+            charge.settled = True
+        self.open, self._paying, self._pace, self._step_s = [], [], None, 0.0

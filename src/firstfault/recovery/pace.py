@@ -1,0 +1,82 @@
+"""When the job applied its latest steps, going by heartbeats. Nothing is decided on it."""
+
+from collections import deque
+from itertools import pairwise
+from statistics import fmean, median
+
+from msgspec import Struct
+
+from firstfault.effects import Now
+from firstfault.job.view import View
+from firstfault.recovery.records import Pace
+from firstfault.wire.messages import Heartbeat
+
+STEPS_AVERAGED = 32
+STEPS_SHOWN = 240
+OUTLIER = 2  # times the median: a pause that no record tells of, and so no usual step
+
+
+class _Seen(Struct):
+    lineage: int
+    step: int
+    at_s: float
+
+
+class StepTime(Struct, frozen=True):
+    step: int
+    wall_ns: int  # when it was applied
+    took_s: float  # the mean, if several steps passed between two heartbeats
+
+
+class Pacer:
+    def __init__(self) -> None:
+        self._seen: deque[_Seen] = deque(maxlen=STEPS_SHOWN + 1)
+        self._usual_s: deque[float] = deque(maxlen=STEPS_AVERAGED)
+        self._disturbed_s = 0.0  # steps that began before this are not usual ones
+
+    def hear(self, beat: Heartbeat, view: View, disturbed: bool, now_s: float) -> None:
+        seen = self._seen
+        if disturbed:
+            self._disturbed_s = now_s
+        for duty in beat.duties:
+            if duty.phase != "training" or duty.generation != view.generation(duty.replica):
+                continue
+            last = seen[-1] if seen else None
+            at_s = now_s - (duty.stepped_s if duty.step else duty.least_still_s)
+            if last is None or last.lineage != view.lineage or duty.step > last.step:
+                self._learn()
+                seen.append(_Seen(view.lineage, duty.step, at_s))
+            elif duty.step == last.step:
+                # Time in transit only ever makes a step look later. With no steps, any move counts.
+                last.at_s = min(last.at_s, at_s) if duty.step else max(last.at_s, at_s)
+
+    def pace(self, now: Now) -> Pace | None:
+        if not self._seen:
+            return None
+        last, times_s = self._seen[-1], self._usual_s
+        limit_s = OUTLIER * median(times_s) if times_s else 0.0
+        step_s = fmean([each for each in times_s if each <= limit_s] or [0.0])
+        return Pace(last.lineage, last.step, _wall_ns(last.at_s, now), step_s)
+
+    def step_times(self, now: Now) -> tuple[StepTime, ...]:
+        seen = list(self._seen)
+        return tuple(
+            StepTime(after.step, _wall_ns(after.at_s, now), _took_s(before, after))
+            for before, after in pairwise(seen)
+            if after.step
+        )
+
+    def _learn(self) -> None:
+        """The latest step's time is as good as it will get, once the next is heard of."""
+        if len(self._seen) > 1:
+            before, after = self._seen[-2], self._seen[-1]
+            if before.lineage == after.lineage and before.at_s > self._disturbed_s:
+                self._usual_s.append(_took_s(before, after))
+
+
+def _took_s(before: _Seen, after: _Seen) -> float:
+    return max(0.0, after.at_s - before.at_s) / max(1, after.step - before.step)
+
+
+def _wall_ns(at_s: float, now: Now) -> int:
+    return now.wall_ns - int((now.mono_s - at_s) * 1e9)
