@@ -206,6 +206,9 @@ def _hung(case: Case, host: str, hung: list[Position], twin_links: list[Link]) -
         what = f"never entered {name_op(missed)}"
     else:
         what = "stopped responding"
+    between_steps = not exited and all(position.between_steps for position in hung)
+    if between_steps:
+        what = f"is still in the script's own code, after step {first.step}"
     text = f"rank {first.rank} has not moved for {first.still_s:.1f} s, and waits on nobody"
     return Claim(
         rule="hang",
@@ -215,7 +218,7 @@ def _hung(case: Case, host: str, hung: list[Position], twin_links: list[Link]) -
         links=[Link("absence", host, text, facts.cite(host), first.rank, missed), *twin_links],
         ends=ranks,
         lasted_s=first.still_s,
-        trouble="crashed" if exited else "stuck",
+        trouble="crashed" if exited else "between_steps" if between_steps else "stuck",
         may_resume=not exited and _may_resume(case, hung),
     )
 

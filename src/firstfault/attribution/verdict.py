@@ -17,6 +17,7 @@ Trouble = Literal[
     "absent",  # a host is silent or unplugged, and may come back
     "cut",  # so may the path between two hosts
     "stuck",  # a live rank does not move
+    "between_steps",  # the same, but in the script's own code, so it may be evaluating or saving
     "starting",  # a host is slow to start, but still inside its allowance for that
     "stalled",  # the job does not move, and no host stands out
     "raised",  # an error that may be the job's own

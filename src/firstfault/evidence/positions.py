@@ -78,6 +78,16 @@ class Outage(Struct, frozen=True, array_like=True, gc=False):
     lasted_s: float
 
 
+class NotedRecord(Struct, frozen=True, array_like=True, gc=False):
+    """A trusted, fatal hardware record that concerns nothing that a rank has said is its own.
+
+    It convicts only if this host's ranks die or stop with no other cause, and not as victims.
+    """
+
+    kind: str
+    text: str
+
+
 class Snapshot(Struct, frozen=True, array_like=True, gc=False):
     """One host at one moment. It is complete in itself, so only a host's latest one matters."""
 
@@ -89,3 +99,4 @@ class Snapshot(Struct, frozen=True, array_like=True, gc=False):
     outage: Outage | None = None  # forgotten when a step is applied or the generation changes
     # A port has only just come back, so failed probes to or from this host may be out of date.
     port_just_back: bool = False
+    noted: NotedRecord | None = None  # kept until the host is convicted or released

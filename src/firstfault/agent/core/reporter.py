@@ -15,7 +15,7 @@ from firstfault.agent.core.probes import Prober
 from firstfault.agent.core.recorder import Recorder
 from firstfault.agent.core.stillness import COALESCE_S, PAST_S, Pauses, Stillness
 from firstfault.effects import Now
-from firstfault.evidence.positions import Outage, Snapshot
+from firstfault.evidence.positions import NotedRecord, Outage, Snapshot
 from firstfault.job.spec import Job, Timing
 from firstfault.job.view import View
 
@@ -50,6 +50,7 @@ class Reporter:
         self._port_was_down = False
         self._port_settles_at_s = inf  # when probes have had time to find that it is back
         self.pace = pace
+        self.noted: NotedRecord | None = None
         self._wanted = ""
         self._turn_at_s = inf  # for a routine report
         self._asked = False
@@ -195,6 +196,7 @@ class Reporter:
             probes=self._prober.results(now_s),
             outage=self._stillness.outage,
             port_just_back=self._port_settles_at_s < inf,
+            noted=self.noted,
         )
 
     def _learn(self, number: int, regroup: int, epoch: int, now_s: float) -> None:
