@@ -35,6 +35,10 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     first_epoch: int = 0  # in which this job began
     fresh: bool = False  # the job began at step 0, whatever its checkpoint folder holds
     ledger: int = 0  # tells this ledger's views and lineages from those of any other
+    # The checkpoint that the ledger holds, so no later plan names an earlier one. Orders bring
+    # it up to date under the same `number`, since it changes nothing for the step protocol.
+    recorded: Checkpoint | None = None
+    last_folder: int = 0  # a hash of the path at which the ledger's earlier jobs last saved
 
     def trains(self, replica: int) -> bool:
         return replica not in self.healing and replica not in self.parked

@@ -33,3 +33,4 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     between_steps: bool = False
     stepped_at_s: float = 0.0  # when it applied `step`, on the same clock as `moved_at_s`
     gpu: str = ""  # the PCI address of the GPU that it computes on, once it has one
+    checkpoint_folder: int = 0  # a hash of the path at which it saves

@@ -140,7 +140,10 @@ class Healed(_Record, frozen=True):
 
 
 class Checkpointed(_Record, frozen=True):
+    """It supersedes the job's earlier checkpoints, which ranks may now prune."""
+
     checkpoint: Checkpoint
+    folder: int = 0  # a hash of the folder's path
 
 
 class AddSpares(_Record, frozen=True):

@@ -30,6 +30,7 @@ class Roster:
         self.refused = 0  # over all hosts
         self.step = 0  # the highest reported in this lineage
         self.checkpoint: Checkpoint | None = None
+        self.checkpoint_folder = 0
         self.listening_since_s = now_s
         self.motion = Motion()
         self.checkpoint_troubles: dict[str, str] = {}  # by host
@@ -84,7 +85,7 @@ class Roster:
             self.checkpoint_troubles.pop(host, None)
         found = beat.checkpoint
         if found and found.lineage == lineage and (not self.checkpoint or found > self.checkpoint):
-            self.checkpoint = found
+            self.checkpoint, self.checkpoint_folder = found, beat.checkpoint_folder
         return previous
 
     def expect(self, hosts: Iterable[str], now_s: float) -> None:
@@ -192,4 +193,6 @@ class Roster:
         unheard, used = self.unheard_s(now_s), set(state.job.hosts)
         returned, struck = standings.returned_at_ns, standings.strikes
         ready.sort(key=lambda h: (h in unheard, h in returned, h in struck, h in used))
-        return Supply(ready, unheard, self.checkpoint or state.checkpoint, wall_ns=now.wall_ns)
+        # This coordinator may have heard less than the ledger holds, and earlier ones get pruned.
+        checkpoint = max(filter(None, (self.checkpoint, state.checkpoint)), default=None)
+        return Supply(ready, unheard, checkpoint, wall_ns=now.wall_ns)

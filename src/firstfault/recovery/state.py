@@ -62,7 +62,8 @@ class JobState:
         self.since: dict[int, int] = {}  # replica -> the view in which it last left or joined
         self.stopped: set[int] = set()  # parked replicas that wait for `resume`
         self.resumed = 0  # `slot` at the latest `resume`
-        self.checkpoint: Checkpoint | None = None
+        self.checkpoint: Checkpoint | None = None  # it never goes back within a job
+        self.checkpoint_folder = 0
         self.full_restarts = 0  # in a row, with no progress between
         self.restarts = 0  # full ones of this job, in all
         self.incidents: list[Incident] = []
@@ -145,6 +146,7 @@ class JobState:
                 self._trained_lineage = self.view.lineage
             case records.Checkpointed():
                 self.checkpoint, self.full_restarts = record.checkpoint, 0
+                self.checkpoint_folder = record.folder
             case records.AddSpares():
                 self.known.update(dict.fromkeys(record.hosts))
             case records.Release():
@@ -159,7 +161,8 @@ class JobState:
                 self._next_view(False, stopping=True)
             case records.End():
                 self.running, self.ended, self.failure = False, record.reason, record.failure
-                self.checkpoint = record.checkpoint or self.checkpoint
+                known = filter(None, (record.checkpoint, self.checkpoint))
+                self.checkpoint = max(known, default=None)
                 self._close_incidents()
         if plan := records.plan_of(record):
             self._carry_out(plan)
@@ -176,6 +179,7 @@ class JobState:
         self.checkpoint, self.full_restarts = record.restore, 0
         first = View(number=number, epoch=epoch, regroup=number, lineage=epoch)
         first = replace(first, first_epoch=epoch, fresh=record.fresh, ledger=self.ledger)
+        first = replace(first, last_folder=self.checkpoint_folder)
         self.views = [
             replace(first, restore=record.restore, moved=record.moves, parked=record.parked)
         ]

@@ -12,7 +12,7 @@ from firstfault.recovery.records import Plan, Record
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.state import JobState
 
-CHECKPOINT_EVERY_S = 30.0  # plans use the latest that hosts report; this is for when none do
+CHECKPOINT_EVERY_S = 2.0  # at most. Ranks prune only what such a record has superseded
 SLOW_HEALING = 3  # a replica whose hosts are all in touch gets this many deadlines
 MAX_HEALING_RETRIES = 3
 
@@ -186,4 +186,5 @@ class Upkeep:
         latest = self._roster.checkpoint
         due = now_s - self.checkpointed_at_s >= CHECKPOINT_EVERY_S
         newer = latest and (self._state.checkpoint is None or latest > self._state.checkpoint)
-        return records.Checkpointed(latest) if latest and newer and due else None
+        folder = self._roster.checkpoint_folder
+        return records.Checkpointed(latest, folder) if latest and newer and due else None

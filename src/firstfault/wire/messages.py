@@ -52,6 +52,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     broken: bool = False  # it has a fatal record, or its latest health check failed
     checkpoint_trouble: str = ""  # why a rank's latest checkpoint could not be saved
     refusal: str = ""  # why a rank gave up, where no restart could help
+    checkpoint_folder: int = 0  # a hash of the path at which `checkpoint` was saved
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

@@ -45,5 +45,6 @@ class Pulse:
             broken=self.broken,
             checkpoint_trouble=max([at.checkpoint_trouble for at in published], default=""),
             refusal=refusal,
+            checkpoint_folder=max([at.checkpoint_folder for at in published], default=0),
         )
         return [Broadcast(settings.coordinators, heartbeat)]

@@ -1,5 +1,7 @@
 """Tells agents what the ledger adds up to: all at once on a change, and again if one lags."""
 
+from msgspec.structs import replace
+
 from firstfault.effects import Broadcast, Send
 from firstfault.recovery import records
 from firstfault.recovery.records import Record
@@ -9,9 +11,8 @@ from firstfault.wire.messages import Heartbeat, Orders, PackedJob
 IN_FLIGHT_S = 0.1  # a heartbeat this soon after an announcement may have crossed it
 
 _NOT_FOR_AGENTS = (
-    records.Dismiss | records.Close | records.Return | records.Checkpointed | records.Pause
-    | records.Resume | records.Note
-)  # fmt: skip
+    records.Dismiss | records.Close | records.Return | records.Pause | records.Resume | records.Note
+)
 
 
 class Dispatcher:
@@ -26,6 +27,8 @@ class Dispatcher:
     def announce(self, record: Record, hosts: list[str], now_s: float) -> list[Send | Broadcast]:
         if isinstance(record, _NOT_FOR_AGENTS):
             return []
+        if isinstance(record, records.Checkpointed):
+            return self._tell_the_writer(hosts)
         self._changed_at_slot, self._announced_at_s = self._state.slot, now_s
         if not hosts or not self._state.begun:
             return []
@@ -42,6 +45,17 @@ class Dispatcher:
             return []
         return [Send(host, self._orders(with_job=lacks_job))]
 
+    def _tell_the_writer(self, hosts: list[str]) -> list[Send | Broadcast]:
+        """One rank prunes checkpoints. If it misses this, it prunes after the next."""
+        state = self._state
+        members = state.view.members(state.job)
+        if not members or not state.job.elastic:
+            return []
+        host = state.view.holder(
+            state.job, state.topology.place(state.topology.rank(members[0], 0))
+        )
+        return [Send(host, self._orders(with_job=False))] if host in hosts else []
+
     def _packed_job(self) -> PackedJob:
         state = self._state
         if state.begun not in self._packed:
@@ -54,7 +68,7 @@ class Dispatcher:
             slot=state.slot,
             begun=state.begun,
             job=self._packed_job() if with_job else None,
-            view=state.view,
+            view=replace(state.view, recorded=state.checkpoint),
             running=state.running,
             unproven=tuple(sorted(state.unproven)),
             released=dict(state.released),
