@@ -204,3 +204,19 @@ def test_coalesced_operations_and_split_groups_are_followed_to_their_end(start, 
         """,
     )
     assert job.wait() == 0
+
+
+def test_a_rank_whose_stream_is_stalled_ahead_of_an_operation_is_named(start):
+    job = start(
+        3,
+        """
+        join()
+        if RANK == 1:
+            torch.cuda._sleep(10**11)  # about a minute
+        dist.all_reduce(x)
+        torch.cuda.synchronize()
+        """,
+        "--collective-timeout=6",
+    )
+
+    assert "Verdict: attributed node1:" in until(lambda: job.told("Verdict"))[0]

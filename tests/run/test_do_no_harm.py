@@ -138,6 +138,28 @@ def test_a_hang_is_named_at_the_time_out_that_the_script_gave(start):
     assert "attributed node2:" in job.told("Verdict")[0]
 
 
+def test_a_rank_whose_workers_never_start_an_enqueued_operation_is_named(start):
+    job = start(
+        """
+        if rank != 2:
+            wait_for("hooked")
+        for _ in range(2):  # as many as Gloo has workers
+            work = dist.all_reduce(torch.ones(4), async_op=True)
+            if rank == 2:
+                work.get_future().then(lambda _: time.sleep(600))
+        open(os.path.join(os.path.dirname(__file__), "hooked"), "w").close()
+        time.sleep(1)
+        train(1)
+        """,
+        "--local-hosts=3",
+        "--collective-timeout=6",
+        "--shutdown-timeout=1",
+    )
+
+    assert job.wait() == 1
+    assert "Verdict: attributed node2:" in job.told("Verdict")[0]
+
+
 def test_a_step_hint_on_one_rank_does_not_hide_its_hang(start):
     job = start(
         """

@@ -63,8 +63,7 @@ def rank(monkeypatch):
         (torch._C, "_cuda_getCurrentStream", lambda device: ()),
         (torch._C, "_CudaEventBase", lambda: event),
         (torch.cuda, "set_device", id),
-        (cuda, "NCCL", Nccl),
-        (cuda, "_HAS_ERRORS", True),
+        (cuda, "NCCL", (Nccl,)),
         (cuda, "_stream", int),
         (cuda, "_allow_queries_during_captures", int),
         (groups.dist, "get_process_group_ranks", lambda group: [0, 1, 2]),
@@ -93,6 +92,16 @@ def test_an_asynchronous_operation_ends_as_the_watchdog_says(rank, result, then)
     assert rank.seen() == ("running", [(ALL, 1)], {})
     work.result.set_result(result)
     assert rank.seen() == then
+
+
+def test_an_operation_is_not_reached_until_the_stream_ahead_of_it_has_drained(rank, monkeypatch):
+    monkeypatch.setattr("firstfault.rank.watch.tracker.QUEUED_AFTER_S", -1)
+    rank.call(work=Work())
+    rank.tracker.find_queued()
+    assert (rank.seen(), rank.at.enqueued) == (("running", [], {}), 0)
+    rank.stream_is_idle = True
+    rank.tracker.find_queued()
+    assert (rank.seen(), rank.at.enqueued) == (("running", [(ALL, 1)], {}), 1)
 
 
 def test_a_blocking_operation_whose_group_has_an_error_is_not_complete(rank):

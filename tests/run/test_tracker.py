@@ -47,6 +47,20 @@ def test_a_failure_keeps_the_operation_and_the_ranks_stillness(tracker, publishe
     assert pending(published) == [("dp", 1)]
 
 
+def test_a_failure_stands_until_an_operation_that_was_issued_after_it_completes(tracker, published):
+    earlier = tracker.begin([Part("tp", "allreduce")])
+    tracker.fail(tracker.begin([Part("dp", "allreduce")]))
+    moved_at_s = published[-1].moved_at_s
+    next_bucket = tracker.begin([Part("dp", "allreduce")])
+    tracker.complete(earlier)
+    assert (published[-1].state, published[-1].moved_at_s) == ("failed", moved_at_s)
+    assert pending(published) == [("dp", 1), ("dp", 2)]
+    tracker.fail(next_bucket)
+    assert pending(published) == [("dp", 1)]
+    tracker.complete(tracker.begin([Part("another", "allreduce")]))
+    assert (published[-1].state, pending(published)) == ("running", [])
+
+
 def test_a_refused_call_takes_no_sequence_number(tracker, published):
     tracker.withdraw(tracker.begin([Part("dp", "allreduce")]))
     tracker.begin([Part("dp", "allreduce")])

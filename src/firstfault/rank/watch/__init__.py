@@ -10,7 +10,6 @@ at start-up, which waits for the script to import torch, and then installs `inte
     batch       operations that end together: a coalesced call, or a replayed CUDA graph
     tracker     turns all that, and the hints of `firstfault.watch`, into a position
     publisher   decides which of a rank's processes writes that position
-    overwrite   keeps the checkpoints that a restarted script writes over without resuming
 """
 
 import os

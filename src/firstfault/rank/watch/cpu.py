@@ -2,15 +2,20 @@
 
 A `Work` holds its operation's tensors, so each is let go of as soon as it can be: in the
 script's own `wait`, or, if C++ waits for it, at the next operation or sweep.
+
+Gloo runs a group's collectives on a few worker threads, which also run the callbacks of their
+futures. While every worker is in a callback, none of the group's collectives can have started.
 """
 
 import threading
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from math import inf
 from typing import Any
 from weakref import WeakKeyDictionary
 
+import torch
 import torch.distributed as dist
 
 from firstfault.rank.watch.tracker import MAX_OPEN, Call, Tracker
@@ -18,21 +23,61 @@ from firstfault.rank.watch.tracker import MAX_OPEN, Call, Tracker
 plain_wait = dist.Work.wait
 
 
+class Workers:
+    """The threads of one Gloo group."""
+
+    def __init__(self, group: Any) -> None:
+        has_cpu = torch.device("cpu") in group._device_types
+        backend = group._get_backend(torch.device("cpu")) if has_cpu else None
+        options = getattr(getattr(backend, "wrapped_pg", backend), "options", None)
+        self._count: float = getattr(options, "_threads", inf)
+        self._in_callbacks: list[int] = []  # threads, once for each callback that they are in
+
+    def are_free(self) -> bool:
+        return len(set(self._in_callbacks)) < self._count
+
+    def run(self, callback: Callable[[Any], Any], added_by: int, future: Any) -> Any:
+        if (thread := threading.get_ident()) == added_by:  # the future was complete already
+            return callback(future)
+        self._in_callbacks.append(thread)
+        try:
+            return callback(future)
+        finally:
+            self._in_callbacks.remove(thread)
+
+
 class Works:
     def __init__(self, tracker: Tracker) -> None:
         self._tracker = tracker
         self._calls: WeakKeyDictionary[Any, Call] = WeakKeyDictionary()
+        self._workers: WeakKeyDictionary[Any, Workers] = WeakKeyDictionary()  # by group
+        self._served_by: WeakKeyDictionary[Any, Workers] = WeakKeyDictionary()  # by Work or future
         # The script is handed the same Python object for a Work only if ours is still alive.
         self._latest = threading.local()
         self._polled: deque[Call] = deque(maxlen=MAX_OPEN)
 
-    def follow(self, call: Call, work: Any, lazy: bool) -> None:
+    def follow(self, call: Call, work: Any, group: Any, lazy: bool) -> None:
         self._calls[work] = call
         if lazy:
             self._latest.work = work
         else:
-            call.poll = partial(self._has_ended, work)
+            if (workers := self._workers.get(group)) is None:
+                workers = self._workers[group] = Workers(group)
+            self._served_by[work] = workers
+            call.poll, call.has_started = partial(self._has_ended, work), workers.are_free
             self._polled.append(call)
+
+    def note_future(self, source: Any, future: Any) -> None:
+        """The future is completed by whichever thread completes `source`."""
+        if workers := self._served_by.get(source):
+            self._served_by[future] = workers
+
+    def add_callback(self, future: Any, callback: Any, add: Callable[[Any], Any]) -> Any:
+        if (workers := self._served_by.get(future)) is None:
+            return add(callback)
+        if (chained := add(partial(workers.run, callback, threading.get_ident()))) is not None:
+            self.note_future(future, chained)
+        return chained
 
     def release(self) -> None:
         """Lets go of what has ended, so that a fast loop does not outrun the sweeps."""

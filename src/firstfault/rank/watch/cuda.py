@@ -4,6 +4,9 @@ An asynchronous operation has a result, which PyTorch's watchdog fills in. Readi
 CUDA call, keeps no tensor alive, and tells success from failure, unlike `Work.is_completed`.
 A blocking operation and a replayed graph have no Work, so an event is recorded behind them.
 That event also fires when a communicator is aborted, so the group's error is read after it.
+
+An event is also recorded ahead of each operation. Until it fires, the device is still busy with
+the rank's own work, and has not reached the operation.
 """
 
 import ctypes
@@ -19,13 +22,16 @@ import torch.distributed as dist
 
 from firstfault.rank.watch.tracker import Call, Tracker
 
+_C10D = torch._C._distributed_c10d
+
 SUCCESS = 0  # of both c10d::WorkResult and c10d::ErrorType
 CAPTURE_MODE_RELAXED = 2  # CU_STREAM_CAPTURE_MODE_RELAXED, and HIP's namesake
 # The watchdog looks every 0.1 s, so an operation this young may have ended without our knowing.
 WATCHDOG_LAG_S = 0.5
 
-NCCL: Any = getattr(dist, "ProcessGroupNCCL", None)  # absent from a build for the CPU
-_HAS_ERRORS = hasattr(NCCL, "get_error")  # older releases of PyTorch do not tell a group's error
+# The backends nccl, nccl2 and nccl-lazy. A build for the CPU has none of them.
+_NCCL_NAMES = ("ProcessGroupNCCL", "ProcessGroupNCCL2", "ProcessGroupNCCLLazy")
+NCCL: tuple[type, ...] = tuple(filter(None, (getattr(_C10D, name, None) for name in _NCCL_NAMES)))
 
 
 def has_watchdog(backend: Any) -> bool:
@@ -34,7 +40,7 @@ def has_watchdog(backend: Any) -> bool:
     blocking = any(
         os.environ.get(name, "").lower() in ("1", "y", "yes", "t", "true") for name in names
     )
-    return NCCL is not None and isinstance(backend, NCCL) and not blocking
+    return isinstance(backend, NCCL) and not blocking
 
 
 class Streams:
@@ -53,10 +59,13 @@ class Streams:
 
     def follow_stream(self, call: Call, device: int, groups: Iterable[Any]) -> None:
         """The call ends with what has been enqueued on the device's current stream."""
-        event = torch._C._CudaEventBase()
-        event.record(_stream(*torch._C._cuda_getCurrentStream(device)))
-        watched = [ref(group) for group in groups if _HAS_ERRORS and self.is_nccl(group)]
-        call.poll = partial(self._has_fired, event, device, watched)
+        # Older releases of PyTorch do not tell a group's error.
+        watched = [ref(g) for g in groups if self.is_nccl(g) and hasattr(_backend(g), "get_error")]
+        call.poll = partial(self._has_fired, _record_event(device), device, watched)
+
+    def mark_start(self, call: Call, device: int) -> None:
+        """The call starts after what has been enqueued on the device's current stream."""
+        call.has_started = partial(self._has_reached, _record_event(device), device)
 
     def abandon(self, is_aborted: Callable[[Call], bool]) -> None:
         """The script aborts a communicator, after which its operations will look successful."""
@@ -73,6 +82,12 @@ class Streams:
         if result.value() != SUCCESS:
             raise RuntimeError("NCCL reports an error or a time-out")
         return True
+
+    def _has_reached(self, event: Any, device: int) -> bool:
+        try:
+            return self._has_fired(event, device, [])
+        except RuntimeError:  # the device has failed, and will reach nothing more
+            return False
 
     def _has_fired(self, event: Any, device: int, groups: list[ref[Any]]) -> bool:
         """Only the sweeping thread calls this."""
@@ -101,6 +116,12 @@ def serves(backend: Any, group: Any) -> bool:
 def _backend(group: Any) -> Any:
     backend = group._get_backend(torch.device("cuda"))
     return getattr(backend, "wrapped_pg", backend)  # TORCH_DISTRIBUTED_DEBUG=DETAIL wraps it
+
+
+def _record_event(device: int) -> Any:
+    event = torch._C._CudaEventBase()
+    event.record(_stream(*torch._C._cuda_getCurrentStream(device)))
+    return event
 
 
 @cache

@@ -11,7 +11,6 @@ from firstfault.job.channels import group_channel, pair_channel
 from firstfault.rank.watch.tracker import Part
 
 PAIRED = ("send", "recv", "recv_any_source")
-_DEFAULT_TIMEOUT_MS = default_pg_timeout // timedelta(milliseconds=1)
 
 
 class Group:
@@ -27,8 +26,8 @@ class Group:
         return part
 
     def timeout_of(self, given_ms: int) -> float:
-        """An operation may have its own. It is -1 if not, but `monitored_barrier` fills one in."""
-        return given_ms / 1000 if 0 < given_ms != _DEFAULT_TIMEOUT_MS else self.timeout_s
+        """An operation may have its own, which PyTorch then uses. It is -1 if not."""
+        return given_ms / 1000 if given_ms > 0 else self.timeout_s
 
 
 _groups: WeakKeyDictionary[Any, Group] = WeakKeyDictionary()

@@ -2,8 +2,8 @@
 
 Each operation passes through a `c10d::` operator in PyTorch's dispatcher, also when C++ issues
 it, as DistributedDataParallel does. A kernel of ours hands it to the observer. What passes
-through no operator is wrapped in Python: waits, new groups, time-outs, coalescing, aborts and
-CUDA graphs.
+through no operator is wrapped in Python: waits, callbacks, new groups, time-outs, coalescing,
+aborts and CUDA graphs.
 """
 
 import inspect
@@ -18,7 +18,7 @@ import torch.distributed as dist
 
 from firstfault.job.channels import group_channel
 from firstfault.rank.seat import VARIABLE
-from firstfault.rank.watch import cuda, groups, overwrite
+from firstfault.rank.watch import cuda, groups
 from firstfault.rank.watch.cpu import blocked
 from firstfault.rank.watch.observer import Observer
 from firstfault.rank.watch.publisher import publisher
@@ -54,6 +54,9 @@ def install() -> Any:
                 library.impl(name, _hide_from_compiler(kernel), "BackendSelect", with_keyset=True)
     for owner, name, around in (
         (dist.Work, "wait", _wait),
+        (dist.Work, "get_future", _get_future),
+        (torch._C.Future, "then", _add_callback),
+        (torch._C.Future, "add_done_callback", _add_callback),
         (dist.distributed_c10d, "_new_process_group_helper", _new_group),
         (dist.ProcessGroup, "split_group", _split_group),
         (dist.distributed_c10d, "_set_pg_timeout", _set_timeout),
@@ -61,20 +64,19 @@ def install() -> Any:
         (dist.ProcessGroup, "_start_coalescing", _start_coalescing),
         (dist.ProcessGroup, "_end_coalescing", _end_coalescing),
         (dist.ProcessGroup, "abort", _abort),
-        (cuda.NCCL, "abort", _abort_backend),
         (torch.cuda.CUDAGraph, "capture_begin", _capture_begin),
         (torch.cuda.CUDAGraph, "capture_end", _capture_end),
         (torch.cuda.CUDAGraph, "replay", _replay),
     ):
         if hasattr(owner, name):  # several are newer than PyTorch 2.6
             _wrap(owner, name, around)
+    for backend in cuda.NCCL:
+        if hasattr(backend, "abort"):
+            _wrap(backend, "abort", _abort_backend)
     _wrap(dist, "init_process_group", _init)
     for module in (dist.distributed_c10d, dist.device_mesh):  # each has its own name for it
         module.init_process_group = dist.init_process_group
     os.register_at_fork(after_in_child=_observer.cache_clear)  # a child has no sweeping thread
-    if int(os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")):
-        _wrap(torch, "save", overwrite.install(_hide_from_compiler).save)
-        torch.serialization.save = torch.save
     return library
 
 
@@ -127,6 +129,19 @@ def _kernel(operator: Any, name: str, names: list[str]) -> Callable[..., Any]:
 def _wait(plain: Any, work: Any, *arguments: Any, **options: Any) -> Any:
     wait = _observer().works.wait if _has_communicated() else plain
     return wait(work, *arguments, **options)
+
+
+def _get_future(plain: Any, work: Any) -> Any:
+    future = plain(work)
+    if _has_communicated():
+        _observer().works.note_future(work, future)
+    return future
+
+
+def _add_callback(plain: Any, future: Any, callback: Any) -> Any:
+    if not _has_communicated():
+        return plain(future, callback)
+    return _observer().works.add_callback(future, callback, partial(plain, future))
 
 
 def _init(plain: Any, *arguments: Any, **options: Any) -> Any:

@@ -62,7 +62,7 @@ class Observer:
             self.works.release()
             lazy = name in PAIRED and not on_device
             call = self.tracker.begin((part,), timeout_s, lazy)
-            result = self._launch(call, run)
+            result = self._launch(call, device, run)
             if not (on_device and group in self._coalescing):
                 boxed = result[-1] if isinstance(result, tuple) else result
                 work = None if boxed is None else dist.Work.unbox(boxed)
@@ -84,7 +84,7 @@ class Observer:
         if gathered is None or not gathered.batch:
             return run()
         call = self._begin(gathered.batch)
-        work = self._launch(call, run)
+        work = self._launch(call, gathered.device, run)
         self._follow(call, work, group, gathered.device, lazy=False)
         return work
 
@@ -102,7 +102,7 @@ class Observer:
             run()
         else:
             call = self._begin(gathered.batch)
-            self._launch(call, run)
+            self._launch(call, gathered.device, run)
             self._streams.follow_stream(call, gathered.device, gathered.groups)
 
     def abort(self, group: Any) -> None:
@@ -112,8 +112,10 @@ class Observer:
     def _begin(self, batch: Batch) -> Call:
         return self.tracker.begin(batch.parts(self._rank, publisher().ranks), batch.timeout_s)
 
-    def _launch(self, call: Call, run: Callable[[], Any]) -> Any:
+    def _launch(self, call: Call, device: int, run: Callable[[], Any]) -> Any:
         try:
+            if device >= 0:
+                self._streams.mark_start(call, device)
             return run()
         except dist.DistError:  # a peer's doing, where the backend waits inside the call
             self.tracker.fail(call)
@@ -130,7 +132,7 @@ class Observer:
         elif device >= 0 and self._streams.is_nccl(group):
             self._streams.follow_work(call, work)
         else:
-            self.works.follow(call, work, lazy)
+            self.works.follow(call, work, group, lazy)
 
     def _sweep(self) -> None:
         while not self._exiting.wait(SWEEP_S):
@@ -139,6 +141,7 @@ class Observer:
 
     def _sweep_once(self) -> None:
         self.tracker.sweep(self.tracker.pending())
+        self.tracker.find_queued()
         if not dist.is_initialized():
             self.tracker.leave()
 

@@ -1,9 +1,14 @@
 """Turns a script's operations and hints into its rank's position. It knows nothing of torch.
 
-An operation is pending from the call that enqueues it until it completes, with one exception.
-Gloo finishes a send or receive only inside `wait`, and until then the script is free to do
-anything else, so such a *lazy* operation is pending only while it is waited for. The operation
-that the script is blocked in comes first, since that is what the rank waits on.
+An operation is pending while the rank waits in it for its peers: from when its device or worker
+has reached it until it completes. The one that the script is blocked in comes first.
+
+- Most operations start as they are enqueued, so that is assumed. One that is then found to be
+  *queued* behind the rank's own work counts as not yet issued.
+- Gloo finishes a send or receive only inside `wait`, and until then the script is free to do
+  anything else. Such a *lazy* operation is pending only while it is waited for.
+- One that has failed stays pending until one that was issued after the failure completes. Issuing
+  proves nothing: DistributedDataParallel goes on to its next bucket before it sees the error.
 
 `enqueued` counts from the start of the process, and a step hint does not reset it. A script may
 give hints on one rank only, and its twins must still be comparable.
@@ -23,6 +28,7 @@ from firstfault.rank.progress import Progress
 
 MAX_OPEN = 4096  # operations that never complete are forgotten, oldest first
 MAX_PUBLISHED = 16
+QUEUED_AFTER_S = 0.25  # younger operations are spared the question, and it is too short for a stall
 # A position must fit its slot however many channels a script uses, so the oldest are left out.
 MAX_DONE_BYTES = SLOT_BYTES // 2
 DONE_ENTRY_BYTES = 12  # beside the channel's name: MessagePack's longest string header and integer
@@ -49,6 +55,7 @@ class Call:
     # Whether it has completed; raises RuntimeError if it has failed. None if only `wait` tells.
     poll: Callable[[], bool] | None = None
     failed: bool = False
+    has_started: Callable[[], bool] | None = None  # None if it starts as it is enqueued
 
 
 class Tracker:
@@ -69,6 +76,8 @@ class Tracker:
         self._state: RankState = start.state
         self._allowed_s = start.allowed_s
         self._moved_at_s = start.moved_at_s
+        self._failed_at_s = 0.0
+        self._queued: set[Call] = set()
         self._section_ends_s: list[float] = []
         self._step: int | None = None
         self._stepped_at_s = 0.0
@@ -83,21 +92,20 @@ class Tracker:
         state: RankState = "running",
     ) -> Call:
         with self._lock:
-            if self._state == "failed":  # the script caught the error, and goes on
-                self._blocking = {call: None for call in self._blocking if not call.failed}
-            self._state, self._allowed_s = state, 0.0
+            began_s = self._clock()
+            if self._state != "failed":
+                self._state, self._allowed_s, self._moved_at_s = state, 0.0, began_s
             ops = []
             for channel, name, length in parts:
                 before = self._counts.get(channel, 0)
                 self._counts[channel] = before + length
                 self._enqueued += length
                 ops.append(Op(channel, before + 1, name))
-            self._moved_at_s = self._clock()
-            call = Call(parts, ops, timeout_s, self._moved_at_s)
+            call = Call(parts, ops, timeout_s, began_s)
             if not lazy:
                 self._open[call] = None
                 if len(self._open) > MAX_OPEN:
-                    del self._open[next(iter(self._open))]
+                    self._close(next(iter(self._open)))
             self._report()
             return call
 
@@ -126,6 +134,8 @@ class Tracker:
         with self._lock:
             for call in calls:
                 if not call.failed:
+                    if self._state == "failed" and call.began_s > self._failed_at_s:
+                        self._get_over_failures()
                     self._close(call)
                     for op, part in zip(call.ops, call.parts, strict=True):
                         self._count_done(op, op.seq + part.length - 1)
@@ -135,9 +145,13 @@ class Tracker:
         """It stays pending, and this is no move: the rules need to see what the rank waited on."""
         with self._lock:
             self._open.pop(call, None)
-            self._blocking[call] = None
-            call.failed, call.poll = True, None
-            self._state, self._allowed_s = "failed", 0.0
+            self._queued.discard(call)
+            if self._state == "failed":  # the first failure is the one that says whom it waited on
+                self._blocking.pop(call, None)
+            else:
+                self._blocking = {call: None} | self._blocking
+            call.failed, call.poll, call.has_started = True, None, None
+            self._state, self._allowed_s, self._failed_at_s = "failed", 0.0, self._clock()
             self._report()
 
     def pending(self) -> list[Call]:
@@ -161,6 +175,19 @@ class Tracker:
             self.complete(*ended)
         for call in failed:
             self.fail(call)
+
+    def find_queued(self) -> None:
+        """Asks which of the older pending operations have yet to be reached."""
+        old_s = self._clock() - QUEUED_AFTER_S
+        asked = ((call, call.has_started) for call in self.pending() if call.began_s < old_s)
+        queued = {call for call, has_started in asked if has_started and not has_started()}
+        with self._lock:
+            queued.intersection_update(self.pending())
+            before, self._queued = self._queued, queued
+            if before - queued:
+                self.move()
+            elif before != queued:
+                self._report()
 
     def move(self) -> None:
         with self._lock:
@@ -211,10 +238,15 @@ class Tracker:
             self._allowed_s = 0.0
             self._report()
 
+    def _get_over_failures(self) -> None:
+        self._blocking = {call: None for call in self._blocking if not call.failed}
+        self._state = "running"
+
     def _close(self, call: Call) -> None:
+        self._queued.discard(call)
         self._open.pop(call, None)
         self._blocking.pop(call, None)
-        call.poll = None  # it may hold the operation's tensors
+        call.poll = call.has_started = None  # they may hold the operation's tensors
         if self._state == "loading":  # the rendezvous is over, and the rest of start-up follows
             self._allowed_s = self._start.allowed_s
 
@@ -234,6 +266,8 @@ class Tracker:
         pending: list[Op] = []
         timeout_s, familiar = 0.0, False
         for call in chain(self._blocking, self._open):
+            if call in self._queued:
+                continue
             if not pending:
                 timeout_s = call.timeout_s
                 familiar = (call.ops[0].channel, call.ops[0].name) in self._completed
@@ -243,12 +277,14 @@ class Tracker:
         allowed_s = self._allowed_s
         if self._section_ends_s and self._state != "failed":
             allowed_s = max(allowed_s, max(self._section_ends_s) - self._moved_at_s)
-        start = self._start
+        start, enqueued = self._start, self._enqueued
+        for call in self._queued:
+            enqueued -= sum(part.length for part in call.parts)
         self._publish(
             Progress(
                 view=start.view,
                 step=self._step or 0,
-                enqueued=self._enqueued,
+                enqueued=enqueued,
                 state=self._state,
                 pending=tuple(pending[:MAX_PUBLISHED]),
                 done=self._done,
