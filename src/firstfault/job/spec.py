@@ -8,6 +8,8 @@ Layout = Literal["replica_major", "stage_major"]
 
 MAX_RANKS = 1 << 21
 FULL_RATE_HOSTS = 8192
+# As `collective_timeout_s`: the user set none, so only the script's own time-outs end a wait.
+NO_TIMER_S = 7 * 86_400.0
 MAX_STALL_LIMIT_S = 50.0  # leaves room for a verdict within a minute
 
 # How far past its usual stillness a rank goes before anything is made of it. In published traces

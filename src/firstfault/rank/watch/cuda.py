@@ -18,7 +18,6 @@ from typing import Any
 from weakref import WeakKeyDictionary, ref
 
 import torch
-import torch.distributed as dist
 
 from firstfault.rank.watch.tracker import Call, Tracker
 
