@@ -6,15 +6,20 @@ from pathlib import Path
 
 import httpx
 import pytest
+from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
+from firstfault.config.cluster import load_config
 from firstfault.coordinator.api.models import STALE_HEADER
 from firstfault.coordinator.api.tokens import read_tokens
 from firstfault.coordinator.calls import StoreStatus
 from firstfault.evidence.batch import unseal
 from firstfault.job.spec import CAUTIOUS_TIMING
 from firstfault.recovery import records
-from tests.operator.staged import serving, until
+from firstfault.store.segments import Segments
+from tests.attribution.scene import Scene
+from tests.operator.staged import Ledger, serving, until
+from tests.store.batches import batch
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 XID_79 = "NVRM: Xid (PCI:0000:3b:00): 79, pid=0, GPU has fallen off the bus."
@@ -196,3 +201,29 @@ def test_alerts_and_the_dashboard_use_metrics_that_exist(http):
     for path in ("prometheus/alerts.yml", "grafana/dashboard.json"):
         used = set(re.findall(r"firstfault_\w+", (DEPLOY / path).read_text()))
         assert used and used <= {sample.name for sample in samples}
+
+
+def test_an_innocent_hosts_errors_are_laid_at_the_roots_door(tmp_path, ledger):
+    symptom = {"host": "h5", "role": "symptom", "kind": "remote_error", "text": "peer closed"}
+    stored = [batch(1, 1900, **symptom), batch(1901, 47, **symptom), batch(2000, 5, "h5")]
+    stored += [batch(1, 9, **symptom | {"host": "h4"}), batch(3000, 9, epoch=1, **symptom)]
+    with serving(tmp_path, ledger) as url:
+        data = load_config(tmp_path / "firstfault.toml").coordinator("c0").data
+        Segments(data / "bulk-0", 600, 1 << 20, 60).append(stored)
+        (logged,) = httpx.get(f"{url}/v1/hosts/h5").json()["logged"]
+    assert logged["because"] == "It logged 1,947 errors that came of the fault on h2."
+    assert (logged["sample"], logged["roots"]) == ("peer closed 1", ["h2"])
+    assert logged["path"]
+
+
+def test_a_held_job_has_no_replica_training_and_its_root_is_not_in_service(tmp_path):
+    ledger, scene = Ledger(), Scene()
+    scene.fault(2, "device")
+    ledger.add(records.Begin(scene.job))
+    ledger.add(records.Healed((0, 1, 2)))
+    ledger.add(records.Ruling(scene.verdict(), b"", held="plans are paused"))
+    ledger.live = replace(ledger.live, moving=False)
+    with serving(tmp_path, ledger) as url:
+        assert httpx.get(f"{url}/v1/status").json()["training"] == 0
+        assert "still open" in httpx.get(f"{url}/v1/hosts/h2").json()["answer"]
+        assert 'firstfault_replicas{state="waiting"} 3.0' in httpx.get(f"{url}/metrics").text

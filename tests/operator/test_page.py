@@ -10,6 +10,7 @@ from playwright.sync_api import expect, sync_playwright
 from firstfault.coordinator.api.tokens import read_tokens
 from firstfault.coordinator.decider.live import Suspect
 from firstfault.job.spec import Job
+from firstfault.job.view import Checkpoint
 from firstfault.recovery import records
 from tests.operator.staged import PATIENCE_S, Ledger, serving
 
@@ -85,3 +86,70 @@ def test_with_credentials_it_asks_for_a_token(page, tmp_path, ledger):
             page.get_by_label("Paste a token").fill(token)
             page.keyboard.press("Enter")
             expect(page.locator(where)).to_contain_text(text)
+
+
+def test_a_coordinator_with_no_majority_marks_the_page_and_its_tab_as_old(page, tmp_path, ledger):
+    with serving(tmp_path, ledger) as url:
+        page.goto(url)
+        expect(page).to_have_title("degraded - firstfault")
+        ledger.state = "catching_up"
+        expect(page).to_have_title("OLD - firstfault")
+        expect(page.locator("#offline")).to_contain_text("may lack incidents")
+        ledger.state = "voting"
+        expect(page).to_have_title("degraded - firstfault")
+    expect(page).to_have_title("OLD - firstfault")
+    expect(page.locator("#quorum")).to_have_text("no answer")
+
+
+def test_focus_stays_while_the_page_changes_around_it(page, url, ledger):
+    page.goto(url)
+    for link in ("#incidents a.row", "#plan .swap a", "#pool a"):
+        page.locator(link).first.focus()
+        ledger.add(records.Note("test", f"after {link}"))
+        ledger.add(records.Admit((1,)))
+        expect(page.locator("#history")).to_contain_text(f"after {link}")
+        expect(page.locator(link).first).to_be_focused()
+
+
+def test_the_keyboard_reaches_every_cell(page, url):
+    page.goto(url)
+    expect(page.locator("#legend")).to_contain_text("training")
+    page.get_by_label("Host to ask about").focus()
+    for key in ("Tab", "ArrowRight", "ArrowRight", "ArrowDown", "Enter"):
+        page.keyboard.press(key)
+    expect(page.locator("#why")).to_contain_text("h5 was not blamed")
+
+
+def test_on_a_phone_a_link_opens_in_sight_and_keeps_the_incident(page, url):
+    page.set_viewport_size({"width": 390, "height": 700})
+    page.goto(f"{url}/#incident=1")
+    expect(page.locator("#order")).to_contain_text("By cause")
+    assert page.evaluate("document.documentElement.scrollWidth") == 390
+    page.locator("#pool a", has_text="h2").click()
+    expect(page.locator("#why")).to_be_in_viewport()
+    assert page.url.endswith("#incident=1&host=h2")
+
+
+@pytest.mark.parametrize(
+    ("address", "where", "text"),
+    [
+        ("host=.", "#why", "no job has had the host ."),
+        ("host=H3", "#why", "h3 was not blamed"),
+        ("incident=abc", "#incident", "There is no incident abc"),
+    ],
+)
+def test_an_odd_address_gets_a_sentence(page, url, address, where, text):
+    page.goto(f"{url}/#{address}")
+    expect(page.locator(where)).to_contain_text(text)
+    expect(page.locator("#offline")).to_be_hidden()
+
+
+def test_checkpoints_do_not_crowd_out_history_and_older_rows_can_be_had(page, url, ledger):
+    for number in range(20):
+        ledger.add(records.Note("test", f"note {number}"))
+    for step in range(100):
+        ledger.add(records.Checkpointed(Checkpoint(0, step + 1)))
+    page.goto(url)
+    expect(page.locator("#history")).to_contain_text("note 19")
+    page.locator("#history button").click()
+    expect(page.locator("#history")).to_contain_text("incident 1: attributed h2")

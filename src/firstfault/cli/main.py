@@ -19,6 +19,7 @@ COMMANDS = {
     "why": ("read", "Say why a host was or was not blamed."),
     "hosts": ("read", "List hosts and their standing."),
     "history": ("read", "Show every decision and operator action."),
+    "report": ("read", "Show goodput, lost time by cause, and repeat offenders."),
     "events": ("read", "Filter, page through or follow the stored events."),
     "export": ("read", "Save an incident's evidence bundle or trace."),
     "start": ("operate", "Start or resubmit the job."),

@@ -150,6 +150,18 @@ def history(source: Source, last: int, as_json: bool) -> None:
 
 
 @click.command()
+@click.option("--hours", type=click.FloatRange(0, 1e6, min_open=True), help="Only the latest.")
+@with_source
+def report(source: Source, hours: float | None, as_json: bool) -> None:
+    """Show goodput, lost time by cause, and the hosts with incidents, worst first."""
+    found = source.report(hours and hours * 3600)
+    if as_json:
+        print_json(found)
+    else:
+        print_lines(screens.report(found))
+
+
+@click.command()
 @click.option("--host", "-H", "hostlists", multiple=True, metavar="HOSTLIST")
 @click.option("--epoch", type=click.IntRange(min=0), help="The epoch in which they arose.")
 @click.option("--lane", type=click.Choice(get_args(Lane)))

@@ -9,10 +9,12 @@ from firstfault.cli.connect import stamp, table
 from firstfault.cli.render import clip, inert
 from firstfault.coordinator.api import words
 from firstfault.coordinator.api.models import (
+    Cost,
     EventRow,
     HostRow,
     IncidentDetail,
     IncidentRow,
+    Report,
     Status,
     Why,
 )
@@ -21,6 +23,8 @@ _COLOURS = {"training": "green", "degraded": "yellow"} | dict.fromkeys(
     ("stalled", "unheard", "held"), "red"
 )
 MAX_STORM_KINDS = 4
+MAX_SWAPS = 3
+MAX_OFFENDERS = 20
 
 
 def status(found: Status) -> list[str]:
@@ -45,7 +49,7 @@ def _job_facts(found: Status) -> Iterable[tuple[str, str]]:
     if not found.job:
         return
     size = f"{words.count(found.ranks, 'rank')} on {words.count(found.hosts, 'host')}"
-    yield "Job", f"{size}, {found.training} of {found.replicas} replicas training"
+    yield "Job", f"{size}, {found.training} of {words.count(found.replicas, 'replica')} training"
     step = f"step {found.step:,}, " if found.step and found.condition != "ended" else ""
     saved = (
         f"checkpoint of step {found.checkpoint_step:,}"
@@ -70,18 +74,26 @@ def _trouble_facts(found: Status) -> Iterable[tuple[str, str]]:
         yield "", f"{last.action} (see `firstfault explain {last.number}`)"
         if last.closing:
             yield "", f"closed as {last.closing}"
+        if last.cost:
+            yield "", words.cost_line(last.cost)
 
 
 def incidents(rows: Iterable[IncidentRow]) -> list[str]:
     return table(
-        ["#", "TIME", "OUTCOME", "HOSTS", "STATUS", "CLOSED", "SUMMARY AND ACTION"],
+        ["#", "TIME", "OUTCOME", "HOSTS", "STATUS", "CLOSED", "LOST", "SUMMARY AND ACTION"],
         [
             (r.number, stamp(r.wall_ns), r.outcome, clip(render.hosts(r.hosts), 30), r.status,
-             "cleared" if r.cleared_by else r.closed or "-",
+             "cleared" if r.cleared_by else r.closed or "-", _lost(r.cost),
              f"{clip(r.summary, 100)} -> {clip(r.action, 100)}")
             for r in rows
         ],
     )  # fmt: skip
+
+
+def _lost(cost: Cost | None) -> str:
+    if cost is None or cost.lost_s is None:
+        return "-"
+    return words.seconds(cost.lost_s) + ("" if cost.settled else " so far")
 
 
 def incident(found: IncidentDetail, *, full: bool) -> list[str]:
@@ -93,6 +105,14 @@ def incident(found: IncidentDetail, *, full: bool) -> list[str]:
         facts.append(f"  closed   {row.closing}")
     if (plan := found.plan or found.would_plan) and plan.reason != row.summary:
         facts.append(f"  because  {plan.reason}")
+    for swap in found.swaps if full else found.swaps[:MAX_SWAPS]:
+        facts.append(
+            f"  swap     place {swap.place}: {swap.left or 'vacant'} -> {swap.came or 'vacant'}"
+        )
+    if not full and len(found.swaps) > MAX_SWAPS:
+        facts.append(f"  swap     and {len(found.swaps) - MAX_SWAPS} more; see --full")
+    if row.cost:
+        facts.append(f"  cost     {words.cost_line(row.cost)}")
     if steps := found.milestones[1:]:
         reached = (
             f"{m.name} pending" if m.after_s is None else f"{m.name} +{words.seconds(m.after_s)}"
@@ -101,7 +121,7 @@ def incident(found: IncidentDetail, *, full: bool) -> list[str]:
         facts.append(f"  progress {', '.join(reached)}")
     if found.spent_s:
         spent = (f"{stage} {words.seconds(value)}" for stage, value in found.spent_s.items())
-        facts.append(f"  time     {', '.join(spent)}")
+        facts.append(f"  response {', '.join(spent)}")
     if found.sat_out_s is not None:
         earlier = words.seconds(found.sat_out_s)
         facts.append(f"  sat out  {earlier} before the verdict; the others trained on from then")
@@ -119,6 +139,10 @@ def why(found: Why) -> list[str]:
     where = f"holds place {row.place} in {words.replicas(row.replicas)}"
     now = f"Now: {'holds no place' if row.place is None else where}"
     lines = [found.answer, f"{now}, {row.doing}" if row.doing else now]
+    for logged in found.logged:
+        lines.append(f"Incident {words.numbers(logged.incidents)}: {logged.because}")
+        lines += [f"  path     {link}" for link in logged.path]
+        lines += [f"  kinds    {render.by_kind(logged.kinds)}", f"  sample   {clip(logged.sample)}"]
     lines += [f"Incident {m.incident}, {m.part}: {m.because}" for m in found.mentions]
     return [inert(line) for line in lines]
 
@@ -144,6 +168,35 @@ def hosts(rows: Iterable[HostRow], *, long: bool) -> list[str]:
             for (standing, doing, strikes, reason), names in sorted(alike.items())
         ],
     )  # fmt: skip
+
+
+def report(found: Report) -> list[str]:
+    if not found.trained_s:
+        return ["No job has trained in this period."]
+    lines = [
+        f"Goodput {found.goodput:.2%} over {words.seconds(found.trained_s)} of training, "
+        f"from {stamp(found.from_ns)} to {stamp(found.to_ns)}.",
+        f"{words.seconds(found.lost_s)} lost, and "
+        f"{words.count(found.replica_steps_dropped, 'replica-step')} dropped.",
+    ]
+    if found.unmeasured:
+        older = words.count(found.unmeasured, "disturbance")
+        lines.append(f"That leaves out {older}, whose cost an earlier release did not record.")
+    if found.causes:
+        causes = [
+            (c.cause, c.times, words.seconds(c.lost_s), c.replica_steps_dropped)
+            for c in found.causes
+        ]
+        lines += ["", *table(["CAUSE", "TIMES", "LOST", "DROPPED"], causes)]
+    if found.offenders:
+        offenders = [
+            (o.host, words.seconds(o.lost_s), o.replica_steps_dropped, words.numbers(o.incidents))
+            for o in found.offenders[:MAX_OFFENDERS]
+        ]
+        lines += ["", *table(["HOST", "LOST", "DROPPED", "INCIDENTS"], offenders)]
+    if (more := len(found.offenders) - MAX_OFFENDERS) > 0:
+        lines.append(f"... and {words.count(more, 'more host')}; --json lists them all.")
+    return lines
 
 
 def event(row: EventRow) -> str:

@@ -50,9 +50,11 @@ def describe(me: Standing, members: tuple[Standing, ...], proposer: str) -> Quor
     elif stale:
         reasons.append(f"{', '.join(stale)} must catch up")
     if not has_quorum:
+        # The members that it cannot reach may be up, and deciding without it.
+        unless = ", unless the others decide without this one" if len(absent) >= majority else ""
         waiting_for = (
-            f"Verdicts and plans wait: {len(voting)} of {len(members)} coordinators can vote, and"
-            f" {majority} must. {'; '.join(reasons)}."
+            f"Verdicts and plans wait{unless}: {len(voting)} of {len(members)} coordinators can"
+            f" vote, and {majority} must. {'; '.join(reasons)}."
         )
     else:
         waiting_for = f"{me.name} is catching up from its peers." if me.name in stale else ""

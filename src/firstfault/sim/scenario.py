@@ -6,6 +6,7 @@ The system under test is given `Scenario.spec()` and nothing else.
 import math
 import random
 import re
+import sys
 from collections import Counter
 from collections.abc import Iterator
 from functools import cached_property
@@ -316,9 +317,9 @@ class Scenario(Table):
         return word == "all" or (bool(named) and known.issuperset(named))
 
 
-def load(path: Path) -> Scenario:
+def load(path: Path, *, endless: bool = False) -> Scenario:
     """Raises ConfigError, which lists every problem with its key."""
-    scenario = loading.load(path, Scenario)
-    if not scenario.model_fields_set:
+    if not (tables := loading.read_toml(path)):
         raise ConfigError(str(path), ["it is empty: give at least a [job] table or a [[fault]]"])
-    return scenario
+    tables |= {"duration_s": sys.float_info.max} if endless else {}
+    return loading.validate(tables, Scenario, str(path), path.absolute().parent)

@@ -12,6 +12,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
@@ -57,6 +58,11 @@ class Query(Struct, frozen=True, kw_only=True):
 
     def wants(self, role: str, kind: str) -> bool:
         return (not self.roles or role in self.roles) and (not self.kinds or kind in self.kinds)
+
+    def covers(self, batch: Batch) -> bool:
+        """Whether its header allows a match."""
+        of_host = not self.hosts or batch.host in self.hosts
+        return of_host and self.epoch in (None, batch.epoch) and self.wants_any(batch.kinds)
 
     def wants_any(self, kinds: dict[str, int]) -> bool:
         if not self.roles and not self.kinds:
@@ -182,6 +188,19 @@ class EvidenceReader:
                         return Page(search.events, _spell(places | {folder: place}), True)
             places[folder] = place
         return Page(search.events, _spell(places), False)
+
+    def tally(self, query: Query) -> tuple[dict[str, int], Event | None]:
+        """The matching events by "role/kind", and the first. It goes by headers, so not by text."""
+        self.counts_by_epoch()
+        kinds, first, hosts = Counter[str](), None, _host_bits(query.hosts)
+        summaries = sorted(self._summaries.copy().items())
+        keys = (key for key, summary in summaries if not summary.rules_out(query, hosts))
+        groups = (decode_group(record.body) for key in keys for record in self._records(*key, 0))
+        for batch in filter(query.covers, chain.from_iterable(groups)):
+            kinds.update(batch.kinds)
+            if first is None:
+                first = next((e for e in _events(batch) if query.wants(e.role, e.kind)), None)
+        return {kind: n for kind, n in kinds.items() if query.wants_any({kind: n})}, first
 
     def _folders(self, lane: Lane | None) -> list[str]:
         bulk = sorted(path.name for path in self._data.glob("bulk-*") if path.name[5:].isdigit())

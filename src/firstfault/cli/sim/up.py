@@ -47,7 +47,9 @@ def up(path: Path | None, folder: Path, port: int) -> None:
     SCENARIO gives the job's shape, and any faults to fire. Its duration is ignored.
     """
     with plain_errors(RunFailed):
-        scenario = scenarios.load(path) if path else validate(DEFAULT, scenarios.Scenario)
+        scenario = (
+            scenarios.load(path, endless=True) if path else validate(DEFAULT, scenarios.Scenario)
+        )
         layout = Layout(scenario, [Address("127.0.0.1", port)], packs_needed(scenario))
         if not layout.ports_are_free():
             raise click.ClickException(f"a port from {port} up is in use; choose another --port")

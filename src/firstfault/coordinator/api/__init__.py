@@ -5,6 +5,7 @@ server, guard, app, schema   a request's way in
 service, posting             the link to the coordinator, for all that changes something
 reports, history             every read, from a copy of the ledger
 status, hosts, incidents     the answers
+goodput, host_errors         what faults cost, and why a host logged errors
 ordering, trace              an incident's evidence, laid out in time
 page/, metrics, hooks        the other ways to hear of it
 client, transport, tokens    the caller's side

@@ -77,13 +77,21 @@ def _job_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
     async def why(host: str) -> Response:
         """Why a host was or was not blamed."""
         current = await service.confirm()
-        return reply(reports.why(host), current=current)
+        return reply(await service.why(host), current=current)
 
     @app.get("/v1/history", **schemas.route(list[models.HistoryRow]))
-    async def history(last: Annotated[int, Query(ge=1)] = 100) -> Response:
+    async def history(
+        last: Annotated[int, Query(ge=1, lt=1 << 62)] = 100, routine: bool = True
+    ) -> Response:
         """The latest ledger entries in words, oldest first."""
         current = await service.confirm()
-        return reply(reports.entries_in_words(last), current=current)
+        return reply(reports.entries_in_words(last, routine), current=current)
+
+    @app.get("/v1/report", **schemas.route(models.Report))
+    async def report(last_s: Annotated[float | None, Query(gt=0, le=1e10)] = None) -> Response:
+        """Goodput, lost time by cause, and the hosts with incidents: in all, or of late."""
+        current = await service.confirm()
+        return reply(reports.report(last_s), current=current)
 
     @app.get("/v1/layout", **schemas.route(models.Layout))
     async def layout() -> Response:

@@ -30,3 +30,6 @@ class Archive(Reports):
 
     def incident(self, number: int) -> models.IncidentDetail:
         return self.detail(number, self.storm(number))
+
+    def why(self, host: str) -> models.Why:
+        return self.explain_host(host, self.logged(host))

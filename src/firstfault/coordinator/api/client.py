@@ -66,6 +66,9 @@ class Client:
     def why(self, host: str) -> models.Why:
         return self._get(f"/v1/hosts/{quote(host, safe='')}", models.Why)
 
+    def report(self, last_s: float | None = None) -> models.Report:
+        return self._get("/v1/report", models.Report, **({"last_s": last_s} if last_s else {}))
+
     def entries_in_words(self, last: int) -> list[models.HistoryRow]:
         return self._get("/v1/history", list[models.HistoryRow], last=last)
 

@@ -4,13 +4,17 @@ Bundles are not kept, so a year of incidents stays small. They are read again wh
 """
 
 from collections import Counter
+from collections.abc import Iterable
 
 from msgspec import Struct
 
 from firstfault.coordinator.api import words
-from firstfault.coordinator.api.models import HistoryRow
+from firstfault.coordinator.api.models import HistoryRow, Swap
 from firstfault.job import hostlist
+from firstfault.job.topology import Topology
+from firstfault.job.view import View
 from firstfault.recovery import records
+from firstfault.recovery.costs import Costs
 from firstfault.recovery.records import Aside, Entry
 from firstfault.recovery.state import JobState
 
@@ -18,11 +22,31 @@ from firstfault.recovery.state import JobState
 class Course(Struct):
     """What the entries around an incident show, beyond the job's state."""
 
-    arose_in: int  # the epoch that its storm is stamped with
+    topology: Topology
+    view: View  # in which it arose
     sat_out_wall_ns: int | None = None  # when the others went on without its replica, if earlier
     planned_wall_ns: int | None = None
     admitted_wall_ns: int | None = None
     restarted: tuple[str, ...] = ()  # hosts that held its plan's replicas before the plan
+    swaps: tuple[Swap, ...] = ()
+
+    @property
+    def arose_in(self) -> int:
+        """The epoch that its storm is stamped with."""
+        return self.view.epoch
+
+    def replicas_on(self, hosts: Iterable[str]) -> set[int]:
+        places = self.view.places(self.topology.job)
+        held = (places[host] for host in hosts if host in places)
+        return {replica for place in held for replica in self.topology.replicas_at(place)}
+
+
+class Run(Struct):
+    """One job, from its first step to its end."""
+
+    begun: int
+    from_ns: int
+    to_ns: int | None = None
 
 
 class SetAside(Struct, frozen=True):
@@ -35,6 +59,8 @@ class SetAside(Struct, frozen=True):
 class History:
     def __init__(self) -> None:
         self.state = JobState()
+        self.costs = Costs(self.state)
+        self.runs: list[Run] = []
         self.rows: list[HistoryRow] = []
         self.plans: dict[int, records.Plan] = {}  # by slot
         self.courses: list[Course] = []  # one for each of state.incidents
@@ -47,11 +73,13 @@ class History:
         entry, state = records.decode(value), self.state
         record, slot, aside = entry.record, state.slot, dict(state.aside)
         if isinstance(record, records.Ruling):
-            self.courses.append(Course(state.view.epoch, self._sat_out(record)))
+            self.courses.append(Course(state.topology, state.view, self._sat_out(record)))
         if plan := records.plan_of(record):
             self.plans[slot] = plan
             self._note_plan(plan, entry.wall_ns)
         state.apply(entry)
+        self.costs.apply(entry)
+        self._note_run(entry)
         if isinstance(record, records.Admit):
             self._note_admission(entry.wall_ns)
         elif isinstance(record, records.SitOut):
@@ -65,9 +93,14 @@ class History:
             for host, now in state.aside.items()
             if now.standing == "quarantined" and _standing(aside.get(host)) != "quarantined"
         ]
+        routine = isinstance(record, records.Checkpointed) or (
+            isinstance(record, records.Note) and record.topic == "pace"
+        )
         kind = type(record).__name__.lower()
         self.rows.append(
-            HistoryRow(slot, entry.wall_ns, kind, self._describe(entry), entry.by, entry.actor)
+            HistoryRow(
+                slot, entry.wall_ns, kind, self._describe(entry), entry.by, entry.actor, routine
+            )
         )
 
     def _sat_out(self, ruling: records.Ruling) -> int | None:
@@ -81,9 +114,18 @@ class History:
         state = self.state
         places = [place for replica in plan.replicas for place in state.topology.places_of(replica)]
         holders = tuple(state.view.holder(state.job, place) for place in places)
+        moves = sorted(plan.moves.items())
+        swaps = tuple(Swap(at, state.view.holder(state.job, at), came) for at, came in moves)
         for number in plan.incidents:
             course = self.courses[number - 1]
-            course.planned_wall_ns, course.restarted = wall_ns, holders
+            course.planned_wall_ns, course.restarted, course.swaps = wall_ns, holders, swaps
+
+    def _note_run(self, entry: Entry) -> None:
+        state, last = self.state, self.runs[-1] if self.runs else None
+        if last and last.to_ns is None and not (state.running and state.begun == last.begun):
+            last.to_ns = entry.wall_ns
+        if isinstance(entry.record, records.Healed) and not (last and last.begun == state.begun):
+            self.runs.append(Run(state.begun, entry.wall_ns))
 
     def _note_admission(self, wall_ns: int) -> None:
         for incident, course in zip(self.state.incidents, self.courses, strict=True):

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 
 from firstfault.coordinator.api import incidents, words
 from firstfault.coordinator.api.history import Course, History
-from firstfault.coordinator.api.models import Grid, HostRow, Layout, Mention, Standing, Why
+from firstfault.coordinator.api.models import Grid, HostRow, Layout, Logged, Mention, Standing, Why
 from firstfault.coordinator.decider.live import Live
 from firstfault.job import hostlist
 from firstfault.recovery.state import Incident, JobState
@@ -19,7 +19,7 @@ ASIDE = {
 }
 
 
-def activity(live: Live | None) -> dict[str, str]:
+def activity(state: JobState, live: Live | None) -> dict[str, str]:
     """What each host is doing, unless it simply trains or idles. Later sources say more."""
     if live is None:
         return {}
@@ -27,17 +27,21 @@ def activity(live: Live | None) -> dict[str, str]:
     doing.update(dict.fromkeys(live.stalled, "stalled"))
     doing.update(dict.fromkeys(live.unheard_s, "unheard"))
     doing.update({host: "suspected" for suspect in live.suspects for host in suspect.hosts})
+    doing.update({host: "blamed" for incident in state.held() for host in incident.verdict.hosts})
     return doing
 
 
 def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[HostRow]:
-    state, doing, strikes = history.state, activity(live), history.state.strikes
+    state, doing, strikes = history.state, activity(history.state, live), history.state.strikes
+    busy, parked = "training" if live and live.moving else "waiting", set(state.view.parked)
     for host in names:
         place, aside = state.places.get(host), state.aside.get(host)
         standing: Standing = "spare" if host in state.known else "retired"
         if aside or place is not None:
             standing = aside.standing if aside else "holding"
-        usual = "training" if place is not None and state.running else "idle"
+        usual = busy if place is not None and state.running else "idle"
+        if place is not None and state.topology.replicas_at(place) <= parked:
+            usual = "idle"
         if standing == "spare":
             usual = "not ready"  # unhealthy, still ending its ranks, or running other code
         yield HostRow(
@@ -51,37 +55,47 @@ def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[
         )
 
 
-def why(history: History, live: Live | None, host: str) -> Why:
+def why(history: History, live: Live | None, host: str, logged: tuple[Logged, ...]) -> Why:
     row = next(rows(history, live, [host]))
     mentions: list[Mention] = []
     for incident in reversed(history.state.incidents):
         mentions += _mentions(host, incident, history.courses[incident.number - 1])
         if len(mentions) >= MAX_MENTIONS:
             break
-    if not mentions and history.state.incidents:
+    if not mentions and not logged and history.state.incidents:
         last = history.state.incidents[-1]
         because = f"None of the evidence points at it. The verdict was: {last.verdict.summary}"
         mentions.append(Mention(last.number, "bystander", because))
     suspicions = [s.because for s in live.suspects if host in s.hosts] if live else []
-    return Why(row, _answer(row, mentions, suspicions), tuple(mentions))
+    open_ = [each for each in history.state.held() if host in each.verdict.hosts]
+    return Why(row, _answer(row, open_, mentions, suspicions), tuple(mentions), logged)
 
 
-def _answer(row: HostRow, mentions: list[Mention], suspicions: list[str]) -> str:
+def _answer(
+    row: HostRow, open_: list[Incident], mentions: list[Mention], suspicions: list[str]
+) -> str:
     host = row.host
     if row.standing in ASIDE:
         return f"{host} is {ASIDE[row.standing]}: {row.reason or 'no reason was given'}"
+    if open_:
+        last = open_[-1]
+        return (
+            f"{host} is named in incident {last.number}, which is still open: "
+            f"{last.verdict.summary}. It keeps its place for now: {last.held}."
+        )
     if suspicions:
         return f"{host} is not blamed, but the job waits on it now: {suspicions[0]}"
     if named := [m.incident for m in mentions if m.part in ("root", "candidate")]:
         strikes = f", and has {words.count(row.strikes, 'strike')}" if row.strikes else ""
-        return f"{host} was named in incident {words.numbers(named)}. It is in service{strikes}."
+        now = "a spare" if row.place is None else "in service"
+        return f"{host} was named in incident {words.numbers(named)}. It is {now}{strikes}."
     recent = "recent " if len(mentions) >= MAX_MENTIONS else ""
     return f"{host} was not blamed in any {recent}incident."
 
 
 def _mentions(host: str, incident: Incident, course: Course) -> list[Mention]:
     number, verdict, plan = incident.number, incident.verdict, incident.plan
-    closed = f". Closed: {closing}" if (closing := incidents.row(incident).closing) else ""
+    closed = f". Closed: {closing}" if (closing := incidents.closing_text(incident)) else ""
     found = [
         Mention(number, "candidate" if f.outcome == "ambiguous" else "root", f.summary + closed)
         for f in verdict.findings
@@ -92,9 +106,8 @@ def _mentions(host: str, incident: Incident, course: Course) -> list[Mention]:
     for cleared in verdict.cleared:
         if cleared.host == host:
             suspected_as = cleared.suspected_as.replace("_", " ")
-            found.append(
-                Mention(number, "cleared", f"It was the {suspected_as}: {cleared.because}")
-            )
+            because = f"It was the {suspected_as} before the verdict: {cleared.because}"
+            found.append(Mention(number, "cleared", because))
     for finding in verdict.findings:
         cause = hostlist.brief(finding.hosts) or "a cause outside this host"
         if link := next((k for k in finding.chain if k.kind == "waits" and k.host == host), None):
@@ -110,7 +123,7 @@ def _mentions(host: str, incident: Incident, course: Course) -> list[Mention]:
 
 def layout(state: JobState) -> Layout:
     if not state.begun:
-        return Layout(0, (), (), ())
+        return Layout(0, (), (), (), str(state.ledger))
     topology = state.topology
     places = tuple(tuple(topology.places_of(replica)) for replica in range(state.job.dp))
     stages = tuple(
@@ -119,14 +132,13 @@ def layout(state: JobState) -> Layout:
         )
         for place in places[0]
     )
-    return Layout(state.begun, stages, places, state.job.hosts)
+    return Layout(state.begun, stages, places, state.job.hosts, str(state.ledger))
 
 
 def grid(state: JobState, live: Live | None) -> Grid:
-    doing = activity(live)
-    doing.update({host: "blamed" for incident in state.held() for host in incident.verdict.hosts})
+    doing = activity(state, live)
     marks: dict[str, list[str]] = {}
     for host, what in doing.items():
         if host in state.places:
             marks.setdefault(what, []).append(host)
-    return Grid(state.begun, state.view.moved, marks)
+    return Grid(state.begun, state.view.moved, marks, str(state.ledger))

@@ -1,16 +1,17 @@
 """Incidents: what was concluded, what was done, and how far that has got."""
 
 from firstfault.coordinator.api import words
+from firstfault.coordinator.api.goodput import Figures
 from firstfault.coordinator.api.history import Course, History
 from firstfault.coordinator.api.models import IncidentDetail, IncidentRow, Milestone
 from firstfault.coordinator.decider.live import Live
 from firstfault.recovery.state import Incident
 
-# From a fault to the survivors' next step, in order.
+# From a fault to the survivors' next step, in order. They may train through most of these.
 STAGES = ("notice", "acknowledge", "decide", "commit", "deliver", "regroup")
 
 
-def row(incident: Incident) -> IncidentRow:
+def row(incident: Incident, figures: Figures | None = None) -> IncidentRow:
     verdict = incident.verdict
     return IncidentRow(
         number=incident.number,
@@ -22,12 +23,13 @@ def row(incident: Incident) -> IncidentRow:
         status=incident.status,
         action=_action(incident),
         closed=incident.closing.how if incident.closing else "",
-        closing=_closing(incident),
+        closing=closing_text(incident),
         cleared_by=incident.cleared_by,
+        cost=figures.of_incident(incident.number) if figures else None,
     )
 
 
-def _closing(incident: Incident) -> str:
+def closing_text(incident: Incident) -> str:
     closing = incident.closing
     text = f"{closing.how} ({closing.reason})" if closing else ""
     if incident.cleared_by:
@@ -48,16 +50,17 @@ def _action(incident: Incident) -> str:
 
 
 def detail(
-    history: History, live: Live | None, number: int, storm: dict[str, int]
+    history: History, live: Live | None, figures: Figures, number: int, storm: dict[str, int]
 ) -> IncidentDetail:
     incident, course = history.state.incidents[number - 1], history.courses[number - 1]
     spent_s = incident.spent_s | (live.spent_s.get(number, {}) if live else {})
     sat_out_ns = course.sat_out_wall_ns
     return IncidentDetail(
-        incident=row(incident),
+        incident=row(incident, figures),
         verdict=incident.verdict,
         plan=incident.plan,
         would_plan=incident.would_plan,
+        swaps=course.swaps,
         milestones=_milestones(incident, course),
         replacing=_replacing(history, live, incident),
         spent_s={stage: spent_s[stage] for stage in STAGES if stage in spent_s},

@@ -56,9 +56,11 @@ def _gauges(reports: Reports) -> Iterator[Metric]:
         ("hosts_unheard", "Hosts whose heartbeats are overdue here.", len(status.unheard)),
     ):
         yield GaugeMetricFamily(f"firstfault_{name}", about, float(value))
+    holders = len(state.holders_of_state()) if state.running else 0
     replicas = {
         "training": status.training,
-        "healing": status.replicas - status.training - len(status.parked) if state.running else 0,
+        "waiting": holders - status.training,
+        "healing": status.replicas - holders - len(status.parked) if state.running else 0,
         "parked": len(status.parked),
     }
     yield _family("replicas", "Replicas, by state.", "state", replicas, replicas)
@@ -68,7 +70,13 @@ def _gauges(reports: Reports) -> Iterator[Metric]:
     yield _family("hosts_aside", "Hosts that may hold no place.", "standing", ASIDE, aside)
     spent_s = state.incidents[-1].spent_s if state.incidents else {}
     spent_s = spent_s | (reports.live.spent_s.get(status.incidents, {}) if reports.live else {})
-    about = "Where the latest incident's lost time went."
+    report = reports.report()
+    yield GaugeMetricFamily("firstfault_goodput", "As in `firstfault report`.", report.goodput)
+    # Gauges, because the cost of an incident that is still open can also fall.
+    yield GaugeMetricFamily("firstfault_lost_seconds", "Over the whole ledger.", report.lost_s)
+    dropped = report.replica_steps_dropped
+    yield GaugeMetricFamily("firstfault_replica_steps_dropped", "Over the whole ledger.", dropped)
+    about = "How long each stage of the response to the latest incident took."
     yield _family("last_incident_seconds", about, "stage", STAGES, spent_s)
 
 

@@ -8,6 +8,7 @@ from firstfault.attribution.verdict import Outcome, Verdict
 from firstfault.coordinator.decider.live import Suspect
 from firstfault.evidence.events import Lane
 from firstfault.ledger.status import Quorum
+from firstfault.recovery.pace import StepTime
 from firstfault.recovery.records import Plan
 
 MAX_POSTED_EVENTS = 1000
@@ -36,6 +37,16 @@ Condition = Literal[
 ]
 
 
+class Cost(Struct, frozen=True):
+    """What the job lost. Once settled it is the same on every coordinator, and never changes."""
+
+    lost_s: float | None  # by the replicas that trained on; None in an earlier release's ledger
+    replica_steps_dropped: int
+    settled: bool  # otherwise it is the cost so far
+    shared: bool = False  # it is an equal share of what overlapping disturbances cost
+    counts_redone: bool = True  # not for a script with no steps, whose redone work is unseen
+
+
 class IncidentRow(Struct, frozen=True):
     number: int
     wall_ns: int
@@ -48,6 +59,7 @@ class IncidentRow(Struct, frozen=True):
     closed: Literal["", "resumed", "replaced", "confirmed"] = ""  # "" while it is open
     closing: str = ""  # the same in words, with its reason
     cleared_by: int | None = None  # the incident that showed its hosts to be sound
+    cost: Cost | None = None
 
 
 class HostRow(Struct, frozen=True):
@@ -68,6 +80,7 @@ class Status(Struct, frozen=True, kw_only=True):
     attention: tuple[str, ...]  # what needs an operator now
     notes: tuple[str, ...]  # what can wait
     held: str = ""  # why, if the condition is "held"
+    failure: str = ""  # why, if the job ended as failed
     slot: int
     epoch: int
     view: int
@@ -76,7 +89,7 @@ class Status(Struct, frozen=True, kw_only=True):
     ranks: int
     hosts: int
     replicas: int
-    training: int
+    training: int  # 0 while the job does not move
     healing: tuple[int, ...]
     parked: tuple[int, ...]
     paused: bool
@@ -114,11 +127,18 @@ class Ordering(Struct, frozen=True):
     more: bool  # the store is not searched to its end yet; asking again goes on with that
 
 
+class Swap(Struct, frozen=True):
+    place: int
+    left: str  # "" if the place was vacant
+    came: str  # "" if it is left vacant
+
+
 class IncidentDetail(Struct, frozen=True, kw_only=True):
     incident: IncidentRow
     verdict: Verdict
     plan: Plan | None
     would_plan: Plan | None
+    swaps: tuple[Swap, ...] = ()
     milestones: tuple[Milestone, ...]
     replacing: dict[str, str]  # each host that is still healing -> its phase
     spent_s: dict[str, float]  # from the fault to the survivors' regrouping, stage by stage
@@ -132,10 +152,58 @@ class Mention(Struct, frozen=True):
     because: str
 
 
+class Logged(Struct, frozen=True):
+    """A host's errors in one epoch in which an incident arose."""
+
+    incidents: tuple[int, ...]
+    kinds: dict[str, int]  # by "role/kind"
+    roots: tuple[str, ...]  # that those incidents' verdicts name
+    because: str
+    path: tuple[str, ...]  # how it depended on them
+    sample: str
+
+
 class Why(Struct, frozen=True):
     host: HostRow
     answer: str
     mentions: tuple[Mention, ...]  # newest first
+    logged: tuple[Logged, ...] = ()  # in the latest incidents, newest first
+
+
+class Share(Struct, frozen=True):
+    cause: str
+    times: int
+    lost_s: float
+    replica_steps_dropped: int
+
+
+class Offender(Struct, frozen=True):
+    host: str
+    incidents: tuple[int, ...]
+    lost_s: float  # of those incidents in all, even where they named other hosts too
+    replica_steps_dropped: int
+
+
+class Disturbance(Struct, frozen=True):
+    wall_ns: int
+    cause: str
+    incident: int | None  # None for a sit-out or a plan that had no verdict
+    cost: Cost
+
+
+class Report(Struct, frozen=True, kw_only=True):
+    from_ns: int
+    to_ns: int
+    trained_s: float  # from each job's first step to its end, within the period
+    goodput: float  # the share of that which was neither lost nor missed by a replica
+    lost_s: float
+    replica_steps_dropped: int
+    unmeasured: int  # disturbances that an earlier release recorded, which count as nothing
+    causes: tuple[Share, ...]  # worst first
+    hosts: tuple[str, ...]  # with incidents, worst first: by their number, then by their cost
+    offenders: tuple[Offender, ...]  # the same hosts
+    steps: tuple[StepTime, ...]  # the latest that the answering coordinator has seen
+    disturbances: tuple[Disturbance, ...]  # the latest, oldest first
 
 
 class HistoryRow(Struct, frozen=True):
@@ -145,6 +213,7 @@ class HistoryRow(Struct, frozen=True):
     text: str
     by: str
     actor: str
+    routine: bool = False  # a checkpoint, or a stamp of the job's pace
 
 
 class Layout(Struct, frozen=True):
@@ -154,12 +223,14 @@ class Layout(Struct, frozen=True):
     stages: tuple[str, ...]  # the label of each of a replica's cells
     places: tuple[tuple[int, ...], ...]  # for each replica
     hosts: tuple[str, ...]  # the first holder of each place
+    ledger: str = ""  # tells this cluster's `begun` from another's at the same address
 
 
 class Grid(Struct, frozen=True):
     begun: int
     moved: dict[int, str]
     marks: dict[str, list[str]]  # what hosts are doing -> those hosts, unless they train
+    ledger: str = ""
 
 
 class EventQuery(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -26,14 +26,20 @@ class Search:
         # Either the coordinator's clock or some host's may be far ahead.
         decided_ns = min(verdict_ns, events[-1].wall_ns) if events else verdict_ns
         self._since_ns = decided_ns - (bundle.job.timing.stall_limit_s + CLOCK_MARGIN_S) * 1e9
+        placed = bundle.views[-1].places(bundle.job)
         self._errors = [
             event
             for event in events
-            if event.fault or (event.role in ERROR_ROLES and event.wall_ns >= self._since_ns)
+            if event.fault or (event.host in placed and self._belongs(event))
         ]
         self._pinned = {event.host for event in self._errors}
-        self._unseen = bundle.views[-1].places(bundle.job).keys() - self._pinned
+        self._unseen = placed.keys() - self._pinned
         self._cursor = ""
+
+    def _belongs(self, event: Event) -> bool:
+        """An earlier incident's storm is stamped with an earlier epoch, or else is too old."""
+        recent = event.epoch == self._epoch and event.wall_ns >= self._since_ns
+        return recent and event.role in ERROR_ROLES
 
     def advance(self, reader: EvidenceReader) -> Ordering:
         more = False
@@ -42,7 +48,7 @@ class Search:
             page = reader.page(query, self._cursor, PAGE_EVENTS)
             self._cursor, more = page.cursor, page.more
             for event in page.events:
-                if event.wall_ns >= self._since_ns and event.host in self._unseen:
+                if event.host in self._unseen and self._belongs(event):
                     self._unseen.remove(event.host)
                     self._errors.append(event)
         return _ordering(self._verdict, self._errors, self._pinned, more and bool(self._unseen))

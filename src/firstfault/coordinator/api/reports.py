@@ -3,11 +3,12 @@
 import math
 import time
 from collections.abc import Iterable
+from itertools import islice
 
 from msgspec.structs import replace
 
 from firstfault.coordinator import calls
-from firstfault.coordinator.api import hosts, incidents, status
+from firstfault.coordinator.api import goodput, host_errors, hosts, incidents, status
 from firstfault.coordinator.api.errors import NotFound
 from firstfault.coordinator.api.history import History
 from firstfault.coordinator.api.models import (
@@ -18,6 +19,8 @@ from firstfault.coordinator.api.models import (
     HostRow,
     IncidentDetail,
     IncidentRow,
+    Logged,
+    Report,
     Status,
     Why,
 )
@@ -59,15 +62,28 @@ class Reports:
         """How many events peers hold and this disk lacks. At least 1 while that is unknown."""
         return max(sum(store.missing_events for store in self.stores), int(not self.repaired))
 
+    @property
+    def _now_ns(self) -> int:
+        """A data directory knows of nothing after its last entry."""
+        rows = self.history.rows
+        return time.time_ns() if self.live else rows[-1].wall_ns if rows else 0
+
+    def _figures(self) -> goodput.Figures:
+        return goodput.Figures(self.history, self.live, self._now_ns)
+
+    def report(self, last_s: float | None = None) -> Report:
+        return goodput.report(self.history, self.live, self._now_ns, last_s)
+
     def status(self) -> Status:
-        found = status.status(self.history, self.live, self.quorum, self.stores)
+        found = status.status(self.history, self.live, self.quorum, self.stores, self._now_ns)
         if self.live and (age_s := time.monotonic() - self.seen_at_s) > MAX_LIVE_AGE_S:
             old = f"This view is {age_s:.0f} s old: the coordinator is frozen or overloaded."
             return replace(found, attention=(old, *found.attention))
         return found
 
     def incidents(self, last: int = 0) -> list[IncidentRow]:
-        return [incidents.row(incident) for incident in self.history.state.incidents[-last:]]
+        figures = self._figures()
+        return [incidents.row(each, figures) for each in self.history.state.incidents[-last:]]
 
     def find(self, number: int) -> Incident:
         found = self.history.state.incidents
@@ -82,15 +98,25 @@ class Reports:
         return {kind: count for kind, count in counts.items() if not kind.startswith("metric/")}
 
     def detail(self, number: int, storm: dict[str, int]) -> IncidentDetail:
-        return incidents.detail(self.history, self.live, number, storm)
+        return incidents.detail(self.history, self.live, self._figures(), number, storm)
 
     def hosts(self, listed: str = "") -> list[HostRow]:
         state = self.history.state
         names = self.known(hostlist.expand(listed)) if listed else {**state.known, **state.aside}
         return list(hosts.rows(self.history, self.live, names))
 
-    def why(self, host: str) -> Why:
-        return hosts.why(self.history, self.live, self.known([host])[0])
+    def logged(self, host: str) -> tuple[Logged, ...]:
+        """Reads the disk."""
+        return tuple(host_errors.logged(self.history, self.reader, self._named(host)))
+
+    def explain_host(self, host: str, logged: tuple[Logged, ...]) -> Why:
+        return hosts.why(self.history, self.live, self._named(host), logged)
+
+    def _named(self, typed: str) -> str:
+        """Host names are the same in any case, as in DNS."""
+        known = self.history.hosts
+        alike = (host for host in known if host.casefold() == typed.casefold())
+        return typed if typed in known else next(alike, "") or self.known([typed])[0]
 
     def known(self, names: Iterable[str]) -> list[str]:
         unique = list(dict.fromkeys(names))
@@ -98,8 +124,9 @@ class Reports:
             raise NotFound(f"no job has had the host {hostlist.brief(unknown[:100])}")
         return unique
 
-    def entries_in_words(self, last: int) -> list[HistoryRow]:
-        return self.history.rows[-last:]
+    def entries_in_words(self, last: int, routine: bool = True) -> list[HistoryRow]:
+        rows = reversed(self.history.rows)
+        return list(islice(rows if routine else (r for r in rows if not r.routine), last))[::-1]
 
     def events(self, query: EventQuery) -> EventPage:
         """Reads the disk."""

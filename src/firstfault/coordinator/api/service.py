@@ -29,6 +29,7 @@ from firstfault.coordinator.api.models import (
     Ordering,
     Posted,
     Status,
+    Why,
 )
 from firstfault.coordinator.api.ordering import Search
 from firstfault.coordinator.api.reports import Reports, bundle_in
@@ -137,6 +138,9 @@ class Service:
 
     async def detail(self, number: int) -> IncidentDetail:
         return self.reports.detail(number, await asyncio.to_thread(self.reports.storm, number))
+
+    async def why(self, host: str) -> Why:
+        return self.reports.explain_host(host, await asyncio.to_thread(self.reports.logged, host))
 
     async def ordering(self, number: int) -> Ordering:
         incident = self.reports.find(number)

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from firstfault.coordinator.api import hosts, incidents, words
+from firstfault.coordinator.api.goodput import Figures
 from firstfault.coordinator.api.history import History
 from firstfault.coordinator.api.models import Condition, Status
 from firstfault.coordinator.calls import StoreStatus
@@ -13,17 +14,23 @@ from firstfault.recovery.sanctions import breaker_limit, has_record
 from firstfault.recovery.state import JobState
 
 MAX_SUSPECTS = 20
+UNDER_WAY: tuple[Condition, ...] = ("training", "degraded", "quiet", "stopping")
 UNHEARD_ALARM_S = 10.0  # agents take a few seconds to reach a coordinator that has restarted
 
 
 def status(
-    history: History, live: Live | None, quorum: Quorum | None, stores: Sequence[StoreStatus]
+    history: History,
+    live: Live | None,
+    quorum: Quorum | None,
+    stores: Sequence[StoreStatus],
+    now_ns: int = 0,
 ) -> Status:
     """`live` and `quorum` are None for a data directory, which shows only the ledger."""
     state = history.state
     job, view = state.job, state.view
     condition = _condition(state, live)
-    training = len(state.holders_of_state()) if state.running else 0
+    training = len(state.holders_of_state()) if condition in UNDER_WAY else 0
+    last = state.incidents[-1] if state.incidents else None
     return Status(
         coordinator=quorum.name if quorum else "",
         job=job.name if state.begun else "",
@@ -31,6 +38,7 @@ def status(
         headline=_headline(state, live, condition, training),
         attention=tuple(_attention(state, live, quorum, stores)),
         held=live.blocked.reason if live and live.blocked and condition == "held" else "",
+        failure=state.failure,
         notes=tuple(_notes(state, live, quorum, stores)),
         slot=state.slot,
         epoch=view.epoch,
@@ -53,7 +61,7 @@ def status(
         ready_spares=live.ready_spares if live else (),
         aside=tuple(hosts.rows(history, live, state.aside)),
         incidents=len(state.incidents),
-        last_incident=incidents.row(state.incidents[-1]) if state.incidents else None,
+        last_incident=incidents.row(last, Figures(history, live, now_ns)) if last else None,
         quorum=quorum,
     )
 
@@ -132,7 +140,9 @@ def _headline(state: JobState, live: Live | None, condition: Condition, training
                 "stopped": sorted(state.stopped),
             }
             out = [f"{words.replicas(some)} {how}" for how, some in absent.items() if some]
-            return f"{training} of {job.dp} replicas are training; {', '.join(out)}."
+            are = "is" if training == 1 else "are"
+            total = words.count(job.dp, "replica")
+            return f"{training} of {total} {are} training; {', '.join(out)}."
 
 
 def _attention(

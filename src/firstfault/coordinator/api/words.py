@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 
+from firstfault.coordinator.api.models import Cost
 from firstfault.job import hostlist
 from firstfault.recovery.records import Closing, Plan
 
@@ -25,6 +26,18 @@ def numbers(values: Iterable[int]) -> str:
 
 def replicas(values: Sequence[int]) -> str:
     return f"replica{'' if len(values) == 1 else 's'} {numbers(values)}"
+
+
+def cost_line(cost: Cost) -> str:
+    if cost.lost_s is None:
+        return "not measured by the release that recorded it"
+    parts = [f"{seconds(cost.lost_s)} lost"]
+    if cost.replica_steps_dropped:
+        parts.append(f"{count(cost.replica_steps_dropped, 'replica-step')} dropped")
+    text = " and ".join(parts) + ("" if cost.settled else " so far")
+    if cost.shared:
+        text += ", as its share of what overlapping faults cost"
+    return text if cost.counts_redone else f"{text}, and any work that the script redid"
 
 
 def plan_line(plan: Plan) -> str:

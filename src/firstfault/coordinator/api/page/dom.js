@@ -18,10 +18,39 @@ export const svg = (tag, attributes = {}, ...children) =>
 
 export const byId = (id) => document.getElementById(id);
 
-// Leaves an unchanged part alone, so that polling does not drop the reader's selection.
+// Changes only what differs, so that polling keeps the reader's focus, selection and scrolling.
 export function show(target, ...children) {
-  const fresh = el("div", {}, children);
-  if (fresh.innerHTML !== target.innerHTML) target.replaceChildren(...fresh.childNodes);
+  morph(target, el("div", {}, children));
+}
+
+function morph(old, fresh) {
+  const wanted = [...fresh.childNodes];
+  const keys = new Set(wanted.map(keyOf));
+  wanted.forEach((node, index) => {
+    while (old.childNodes[index] && !keys.has(keyOf(old.childNodes[index]))) old.childNodes[index].remove();
+    const present = old.childNodes[index];
+    if (!present || keyOf(present) !== keyOf(node)) old.insertBefore(node, present ?? null);
+    else if (!present.isEqualNode(node)) update(present, node);
+  });
+  while (old.childNodes.length > wanted.length) old.lastChild.remove();
+}
+
+// A row of a list that grows at the top has a key, so that it stays the same element.
+const keyOf = (node) => node.dataset?.key ?? node.nodeName;
+
+function update(old, fresh) {
+  if (fresh.nodeType === Node.TEXT_NODE) {
+    old.data = fresh.data;
+    return;
+  }
+  for (const name of old.getAttributeNames()) {
+    if (!fresh.hasAttribute(name) && name !== "open") old.removeAttribute(name);
+  }
+  for (const { name, value } of fresh.attributes) {
+    if (name === "style") old.style.cssText = fresh.style.cssText;
+    else if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  }
+  morph(old, fresh);
 }
 
 export const number = (value) => value.toLocaleString("en-US");
@@ -30,18 +59,34 @@ export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "
 
 export function seconds(value) {
   if (value < 1) return `${Math.round(value * 1000)} ms`;
-  return value < 120 ? `${value.toFixed(1)} s` : `${Math.round(value / 60)} min`;
+  if (value < 120) return `${value.toFixed(1)} s`;
+  return value < 7200 ? `${Math.round(value / 60)} min` : `${(value / 3600).toFixed(1)} h`;
 }
 
 export const time = (wallNs) =>
-  `${new Date(wallNs / 1e6).toISOString().slice(5, 19).replace("T", " ")} UTC`;
+  `${new Date(wallNs / 1e6).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
 export const pill = (text, kind = text) => el("span", { class: `pill ${kind}` }, text);
 
-export const hostLink = (host) =>
-  el("a", { class: "host", href: `#host=${encodeURIComponent(host)}` }, host);
+export const route = () => new URLSearchParams(location.hash.slice(1));
+
+// The address that changes one choice and keeps the other. An empty value removes it.
+export function address(name, value) {
+  const choices = route();
+  if (value) choices.set(name, value);
+  else choices.delete(name);
+  return `#${choices}`;
+}
+
+export const hostLink = (host) => el("a", { class: "host", href: address("host", host) }, host);
+
+export const incidentLink = (incident, attributes, ...children) =>
+  el("a", { href: address("incident", incident), ...attributes }, children);
 
 export function hostLinks(hosts, limit = 8) {
-  const more = hosts.length > limit && `and ${number(hosts.length - limit)} more`;
-  return [hosts.slice(0, limit).map((host) => [hostLink(host), " "]), more];
+  const links = (some) => some.map((host) => [hostLink(host), " "]);
+  return [links(hosts.slice(0, limit)), hosts.length > limit && more(links(hosts.slice(limit)), hosts.length - limit)];
 }
+
+export const more = (children, hidden) =>
+  el("details", {}, el("summary", {}, `and ${number(hidden)} more`), children);

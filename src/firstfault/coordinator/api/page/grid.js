@@ -1,7 +1,7 @@
 // The job as a grid: a column for each replica, and a cell for each of its hosts. Columns wrap
 // into bands. It is one canvas, because 16,384 elements would not redraw smoothly.
 
-import { byId, el, number, show } from "./dom.js";
+import { address, byId, el, number, show } from "./dom.js";
 
 const MIN_CELL = 4;
 const MAX_CELL_WIDTH = 160;
@@ -14,6 +14,7 @@ const LABEL_HEIGHT = 16;
 const COLOURS = {
   training: "ok",
   stalled: "wait",
+  waiting: "wait",
   suspected: "bad",
   blamed: "bad",
   down: "bad",
@@ -24,23 +25,40 @@ const COLOURS = {
   "swapped in": "swapped",
 };
 
+const ARROWS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
+
 export class Grid {
   constructor(canvas) {
     this.canvas = canvas;
     this.layout = { begun: -1, places: [], stages: [], hosts: [] };
     canvas.addEventListener("mousemove", (event) => this.hover(event));
     canvas.addEventListener("mouseleave", () => (byId("tip").hidden = true));
-    canvas.addEventListener("click", (event) => {
-      const host = this.cellAt(event)?.host;
-      if (host) location.hash = `host=${encodeURIComponent(host)}`;
-    });
+    canvas.addEventListener("click", (event) => this.open(this.cellAt(event)));
+    canvas.addEventListener("keydown", (event) => this.press(event));
+    for (const name of ["focus", "blur"]) canvas.addEventListener(name, () => this.draw());
+    this.cursor = { replica: 0, row: 0 };
     addEventListener("resize", () => this.draw());
+  }
+
+  open(cell) {
+    if (cell?.host) location.hash = address("host", cell.host);
+  }
+
+  press(event) {
+    const { replica, row } = this.cursor;
+    if (event.key === "Enter") this.open(this.cell(replica, row));
+    if (!ARROWS[event.key]) return;
+    event.preventDefault();
+    const [across, down] = ARROWS[event.key];
+    this.cursor = this.cell(replica + across, row + down) ?? this.cursor;
+    this.draw();
   }
 
   update(layout, grid, status) {
     this.layout = layout;
     this.moved = grid.moved;
     this.running = !["waiting", "ended"].includes(status.condition);
+    this.moving = status.training > 0;
     this.healing = new Set(status.healing);
     this.parked = new Set(status.parked);
     this.marks = new Map();
@@ -54,7 +72,8 @@ export class Grid {
     const place = this.layout.places[replica]?.[row];
     if (place === undefined) return null;
     const host = this.moved[place] ?? this.layout.hosts[place];
-    let doing = this.marks.get(host) ?? (place in this.moved ? "swapped in" : "training");
+    const usual = place in this.moved ? "swapped in" : "training";
+    let doing = this.marks.get(host) ?? (this.moving ? usual : "waiting");
     if (this.healing.has(replica) && !this.marks.has(host)) doing = "healing";
     if (this.parked.has(replica)) doing = "parked";
     return { replica, row, host, doing: this.running ? doing : "idle" };
@@ -89,6 +108,7 @@ export class Grid {
     const groups = this.groups();
     for (const [doing, cells] of groups) this.paint(pen, cells, colour, COLOURS[doing] ?? "idle");
     this.ring(pen, groups, colour("ink"));
+    this.point(pen, groups, colour("ink"));
     this.label(pen, colour("dim"));
     const key = ([doing, cells]) =>
       el("span", { class: `key ${COLOURS[doing] ?? "idle"}` }, `${number(cells.length)} ${doing}`);
@@ -134,6 +154,22 @@ export class Grid {
     for (const { x, y } of cells.slice(0, 64)) pen.strokeRect(x - 5, y - 5, width + 9, height + 9);
   }
 
+  // The keyboard's cell.
+  point(pen, groups, colour) {
+    const { replica, row } = this.cursor;
+    const cell = this.canvas.matches(":focus-visible") &&
+      [...groups.values()].flat().find((one) => one.replica === replica && one.row === row);
+    show(byId("pointed"), cell && this.describe(cell));
+    if (!cell) return;
+    pen.strokeStyle = colour;
+    pen.lineWidth = 2;
+    pen.strokeRect(cell.x - 1, cell.y - 1, this.size.width + 1, this.size.height + 1);
+  }
+
+  describe({ host, doing, replica, row }) {
+    return `${host || "vacant"}: ${doing} (replica ${replica}, stage ${this.layout.stages[row] ?? "?"})`;
+  }
+
   label(pen, colour) {
     const { rows, bands, columns, width, height, band } = this.size;
     const every = (cell, room) => 2 ** Math.max(0, Math.ceil(Math.log2(room / cell)));
@@ -165,8 +201,7 @@ export class Grid {
     const cell = this.cellAt(event);
     tip.hidden = !cell;
     if (!cell) return;
-    const where = `replica ${cell.replica}, stage ${this.layout.stages[cell.row] ?? "?"}`;
-    tip.textContent = `${cell.host || "vacant"}: ${cell.doing} (${where})`;
+    tip.textContent = this.describe(cell);
     tip.style.left = `${event.clientX + 12}px`;
     tip.style.top = `${event.clientY + 14}px`;
   }

@@ -1,9 +1,11 @@
 // One incident: what broke, why we believe it, what was done, and what it cost.
 
-import { count, el, hostLink, hostLinks, number, pill, seconds, svg, time } from "./dom.js";
+import { count, el, hostLink, hostLinks, incidentLink, more, number, pill, seconds, svg, time } from "./dom.js";
+import { costLine } from "./report.js";
 
 const MAX_FINDINGS = 6;
 const MAX_STORM_KINDS = 6;
+const MAX_SWAPS = 4;
 const ROW_HEIGHT = 22;
 
 const RELATIONS = {
@@ -31,8 +33,8 @@ export function incidentView(detail, ordering) {
       incident.closed && pill(incident.cleared_by ? "cleared" : incident.closed),
       el("span", { class: "dim" }, time(incident.wall_ns))),
     el("p", { class: "verdict" }, verdict.summary),
-    verdict.refines && el("p", {}, "It refines ",
-      el("a", { href: `#incident=${verdict.refines}` }, `incident ${verdict.refines}`), "."),
+    verdict.refines && el("p", {}, "It refines ", incidentLink(verdict.refines, {}, `incident ${verdict.refines}`), "."),
+    incident.closing && el("p", {}, `Closed as ${incident.closing}.`),
     el("h3", {}, "Why we believe it"),
     verdict.findings.slice(0, MAX_FINDINGS).map((one) => finding(one, verdict.findings.length > 1, detail.storm)),
     hidden > 0 && el("p", { class: "dim" }, `${count(hidden, "more finding")}: `,
@@ -41,7 +43,7 @@ export function incidentView(detail, ordering) {
       panel("order", "Clock order beside causal order", ordering && orders(ordering), cleared(verdict)),
       panel("plan", "What was done", plan(detail)),
       panel("storm", "The storm, by kind", storm(detail.storm)),
-      panel("spent", "Where the lost time went", spent(detail))),
+      panel("spent", "What it cost", spent(detail))),
   ];
 }
 
@@ -112,20 +114,25 @@ function orders({ hosts, sightings }) {
 
 const cleared = (verdict) =>
   verdict.cleared.map(({ host, suspected_as: as, because }) =>
-    el("p", { class: "cleared" }, hostLink(host), ` was the ${as.replace("_", " ")}: ${because}`));
+    el("p", { class: "cleared" }, hostLink(host), ` was the ${as.replace("_", " ")} before the verdict: ${because}`));
 
-function plan({ incident, plan: done, would_plan: would, milestones, replacing }) {
+function plan({ incident, plan: done, would_plan: would, swaps, milestones, replacing }) {
   const reason = (done ?? would)?.reason ?? incident.summary;
   const phases = Object.values(replacing);
   const ready = phases.filter((phase) => phase !== "loading" && phase !== "down").length;
+  const holder = (host) => (host ? hostLink(host) : "nobody");
+  const swap = ({ place, left, came }) =>
+    el("p", { class: "swap" }, `Place ${place}: `, holder(left), " left, ", holder(came), " came");
   const step = ({ name, after_s: after }) =>
     el("li", { class: after === null ? "" : "reached" }, name,
       el("small", {}, after === null ? "pending" : `+${seconds(after)}`));
   return [
     el("p", {}, el("b", {}, incident.action[0].toUpperCase() + incident.action.slice(1))),
     reason !== incident.summary && el("p", { class: "dim" }, reason),
+    swaps.slice(0, MAX_SWAPS).map(swap),
+    swaps.length > MAX_SWAPS && more(swaps.slice(MAX_SWAPS).map(swap), swaps.length - MAX_SWAPS),
     milestones.length > 1 && el("ol", { class: "steps" }, milestones.map(step)),
-    phases.length > 0 && el("p", {}, `${ready} of ${count(phases.length, "host")} caught up`),
+    ready < phases.length && el("p", {}, `${ready} of ${count(phases.length, "host")} caught up`),
   ];
 }
 
@@ -139,13 +146,14 @@ function bars(entries, spell) {
   return el("div", { class: "bars" }, entries.map(bar));
 }
 
-function spent({ spent_s: stages, sat_out_s: satOut }) {
+function spent({ incident, spent_s: stages, sat_out_s: satOut }) {
   const entries = Object.entries(stages).map(([stage, value]) => [STAGES[stage] ?? stage, value]);
-  if (!entries.length) return el("p", { class: "dim" }, "This coordinator did not time it.");
-  const total = entries.reduce((sum, [, value]) => sum + value, 0);
-  const spared = satOut !== null &&
-    `, but its replica sat out ${seconds(satOut)} before the verdict, and the others trained on`;
-  return [bars(entries, seconds), el("p", { class: "dim" }, `${seconds(total)} in all`, spared)];
+  return [
+    el("p", { id: "cost" }, el("b", {}, costLine(incident.cost))),
+    satOut !== null &&
+      el("p", { class: "dim" }, `Its replica sat out ${seconds(satOut)} before the verdict, and the others trained on.`),
+    entries.length > 0 && [el("p", { class: "dim" }, "How long the response took:"), bars(entries, seconds)],
+  ];
 }
 
 function storm(kinds) {

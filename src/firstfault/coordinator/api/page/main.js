@@ -1,17 +1,23 @@
 // Polls the coordinator that served the page, and shows its answers. The page changes nothing:
 // actions are for the command line, which asks before it does harm.
 
-import { byId, count, el, hostLink, hostLinks, number, pill, show, time } from "./dom.js";
+import {
+  address, byId, count, el, hostLink, hostLinks, incidentLink, number, pill, route, seconds, show, time,
+} from "./dom.js";
 import { Grid } from "./grid.js";
 import { incidentView } from "./incident.js";
+import { reportView } from "./report.js";
 
 const POLL_MS = 1000;
 const TIMEOUT_MS = 5000;
-const MAX_INCIDENTS = 30;
-const MAX_HISTORY = 14;
+const UNCONFIRMED_MS = 3000; // a busy coordinator misses a confirmation now and then
+const MORE_ROWS = 50;
 
 const grid = new Grid(byId("grid"));
 const orderings = new Map();
+const rows = { incidents: 30, history: 14 };
+let confirmedAt = performance.now();
+let chosenBefore = new URLSearchParams();
 let searching = false;
 let timer;
 let round = 0;
@@ -28,6 +34,7 @@ async function get(path) {
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   const answer = await fetch(`v1/${path}`, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!answer.ok) throw new Refused(answer.status, (await answer.json()).detail);
+  if (path === "status" && !answer.headers.has("Firstfault-Stale")) confirmedAt = performance.now();
   return answer.json();
 }
 
@@ -63,7 +70,7 @@ async function refresh() {
   const mine = ++round;
   clearTimeout(timer);
   try {
-    const answers = await load(new URLSearchParams(location.hash.slice(1)));
+    const answers = await load(route());
     if (mine === round) render(answers);
   } catch (error) {
     if (mine === round) fail(error);
@@ -71,48 +78,76 @@ async function refresh() {
   if (mine === round && byId("login").hidden) timer = setTimeout(refresh, POLL_MS);
 }
 
-async function load(route) {
-  const [status, cells, incidents, history] = await Promise.all(
-    ["status", "grid", `incidents?last=${MAX_INCIDENTS}`, `history?last=${MAX_HISTORY}`].map(get),
-  );
-  const chosen = Number(route.get("incident")) || status.incidents;
-  const host = route.get("host");
-  if (chosen) order(chosen);
+async function load(chosen) {
+  const [status, cells, incidents, history, report] = await Promise.all([
+    "status", "grid", `incidents?last=${rows.incidents}`, `history?last=${rows.history}&routine=false`, "report",
+  ].map(get));
+  const sameJob = cells.begun === grid.layout.begun && cells.ledger === grid.layout.ledger;
+  if (!sameJob) orderings.clear();
+  const [asked, host] = [chosen.get("incident"), chosen.get("host")];
+  const shown = asked === null ? status.incidents : /^\d{1,9}$/.test(asked) && Number(asked);
+  if (shown) order(shown);
   const [layout, incident, why] = await Promise.all([
-    cells.begun === grid.layout.begun ? grid.layout : get("layout"),
-    chosen && section(`incidents/${chosen}`, (detail) => incidentView(detail, orderings.get(chosen))),
-    host && section(`hosts/${encodeURIComponent(host)}`, whyView),
+    sameJob ? grid.layout : get("layout"),
+    shown ? section(`incidents/${shown}`, (detail) => incidentView(detail, orderings.get(shown)))
+      : el("p", { class: "dim" }, asked === null ? "There has been no incident." : `There is no incident ${asked}.`),
+    // A browser would read a name of dots or slashes as a step in the path.
+    host && (/^\.*$|\//.test(host) ? el("p", {}, `no job has had the host ${host}`)
+      : section(`hosts/${encodeURIComponent(host)}`, whyView)),
   ]);
-  return { status, cells, incidents, history, layout, chosen, incident, why };
+  return { status, cells, incidents, history, report, layout, shown, incident, why, chosen };
+}
+
+// Says why the page is old, on the page and in its tab. An empty reason says that it is current.
+function markOld(reason, title) {
+  byId("offline").hidden = !reason;
+  byId("offline").textContent = reason && `${reason} Any other coordinator serves the same page.`;
+  document.body.classList.toggle("old", Boolean(reason));
+  document.title = `${reason ? "OLD" : title} - firstfault`;
 }
 
 function fail(error) {
   const locked = error.status === 401;
+  markOld(`This coordinator does not answer (${error.message}), so what follows is old.`);
+  show(byId("quorum"), pill("no answer", "unreachable"));
   byId("login").hidden = !locked;
-  byId("offline").hidden = locked && !sessionStorage.getItem("token");
-  byId("offline").textContent = locked
-    ? "That token was refused."
-    : `This coordinator does not answer (${error.message}), so what follows is old. ` +
-      "Any other coordinator serves the same page.";
-  document.body.classList.add("old");
+  if (!locked) return;
+  document.title = "firstfault";
+  show(byId("quorum"));
+  byId("offline").hidden = !sessionStorage.getItem("token");
+  byId("offline").textContent = "That token was refused.";
 }
 
-function render({ status, cells, incidents, history, layout, chosen, incident, why }) {
-  document.body.classList.remove("old");
-  byId("offline").hidden = byId("login").hidden = true;
+function render({ status, cells, incidents, history, report, layout, shown, incident, why, chosen }) {
+  const unconfirmed = !status.quorum.has_quorum || performance.now() - confirmedAt > UNCONFIRMED_MS;
+  markOld(unconfirmed ? "No majority confirms this coordinator's view, so it may lack incidents and plans." : "",
+    status.attention.length ? "ACT NOW" : status.condition);
+  byId("login").hidden = true;
   byId("app").hidden = false;
   byId("why").hidden = !why;
-  document.title = `${status.attention.length ? "ACT NOW" : status.condition} - firstfault`;
+  byId("report").hidden = !report.trained_s;
   show(byId("job"), status.job && jobLine(status));
   show(byId("quorum"), quorumView(status.quorum));
   byId("banner").className = status.attention.length ? "urgent" : status.condition;
   show(byId("banner"), bannerView(status));
   show(byId("why"), why);
-  show(byId("incident"), incident || el("p", { class: "dim" }, "There has been no incident."));
-  show(byId("incidents"), incidentsView(incidents, chosen));
+  show(byId("incident"), incident);
+  show(byId("report"), reportView(report));
+  show(byId("incidents"), incidentsView(incidents, shown));
   show(byId("pool"), poolView(status));
   show(byId("history"), historyView(history));
   grid.update(layout, cells, status);
+  reveal(chosen);
+}
+
+// Brings what the reader has just chosen into sight.
+function reveal(chosen) {
+  const changed = (name) => chosen.has(name) && chosen.get(name) !== chosenBefore.get(name);
+  const card = (changed("host") && byId("why")) || (changed("incident") && byId("incident"));
+  chosenBefore = chosen;
+  if (!card) return;
+  const { top } = card.getBoundingClientRect();
+  if (top < 0 || top > innerHeight * 0.6) card.scrollIntoView();
 }
 
 const jobLine = ({ job, ranks, hosts, step, epoch }) =>
@@ -137,39 +172,49 @@ const bannerView = ({ condition, headline, attention, suspects, notes }) => [
   notes.map((text) => el("p", { class: "dim" }, prose(text))),
 ];
 
-const whyView = ({ host, answer, mentions }) => [
+const whyView = ({ host, answer, mentions, logged }) => [
   el("h2", {}, host.host, pill(host.standing), el("span", { class: "dim" }, host.doing),
-    el("a", { class: "close", href: "#" }, "close")),
+    el("a", { class: "close", href: address("host", "") }, "close")),
   el("p", {}, el("b", {}, answer)),
+  logged.map(({ incidents, because, path, sample }) => [
+    el("p", {}, incidents.map((one) => [incidentLink(one, {}, `Incident ${one}`), " "]), because),
+    path.map((link) => el("p", { class: "dim" }, link)),
+    el("p", { class: "log" }, sample),
+  ]),
   mentions.map(({ incident, part, because }) =>
-    el("p", {}, el("a", { href: `#incident=${incident}` }, `Incident ${incident}`), `, ${part}: ${because}`)),
+    el("p", {}, incidentLink(incident, {}, `Incident ${incident}`), `, ${part}: ${because}`)),
 ];
 
-function incidentsView(incidents, chosen) {
+const older = (list, shown) =>
+  shown.length >= rows[list] && el("button", { "data-more": list }, "Show older");
+
+function incidentsView(incidents, shown) {
   const row = (one) =>
-    el("a", { class: `row ${one.number === chosen ? "chosen" : ""}`, href: `#incident=${one.number}` },
+    incidentLink(one.number, { class: `row ${one.number === shown ? "chosen" : ""}`, "data-key": one.number },
       el("b", {}, `${one.number}. ${one.hosts.slice(0, 2).join(", ") || one.outcome}`),
       one.hosts.length > 2 && ` +${one.hosts.length - 2}`, pill(one.status),
       one.closed && pill(one.cleared_by ? "cleared" : one.closed),
-      el("small", {}, time(one.wall_ns)));
+      el("small", {}, time(one.wall_ns), one.cost.lost_s !== null && ` · ${seconds(one.cost.lost_s)} lost`));
   return [
     el("h2", {}, "Incidents"),
-    el("div", { class: "scroll" }, incidents.length ? incidents.toReversed().map(row) : "None."),
+    el("div", { class: "scroll" }, incidents.length ? incidents.toReversed().map(row) : "None.",
+      older("incidents", incidents)),
   ];
 }
 
 const poolView = ({ spares, ready_spares: ready, aside }) => [
   el("h2", {}, "Spares", el("span", { class: "dim" }, `${ready.length} of ${spares.length} ready`)),
   el("p", {}, spares.length ? hostLinks(spares) : "None."),
-  el("h2", {}, "Quarantine", el("span", { class: "dim" }, count(aside.length, "host"))),
+  el("h2", {}, "Out of the pool", el("span", { class: "dim" }, count(aside.length, "host"))),
   el("div", { class: "scroll" }, aside.map(({ host, standing, reason }) =>
     el("p", { title: reason }, hostLink(host), pill(standing), el("small", { class: "line" }, reason)))),
 ];
 
 const historyView = (history) => [
   el("h2", {}, "History"),
-  history.toReversed().map(({ wall_ns: at, text, actor, by }) =>
-    el("p", {}, el("small", { class: "line" }, `${time(at)} · ${actor || by}`), text)),
+  history.toReversed().map(({ slot, wall_ns: at, text, actor, by }) =>
+    el("p", { "data-key": slot }, el("small", { class: "line" }, `${time(at)} · ${actor || by}`), text)),
+  older("history", history),
 ];
 
 function onSubmit(id, handle) {
@@ -180,9 +225,14 @@ function onSubmit(id, handle) {
   });
 }
 
-onSubmit("ask", (host) => (location.hash = `host=${encodeURIComponent(host)}`));
+onSubmit("ask", (host) => (location.hash = address("host", host)));
 onSubmit("login", (token) => {
   sessionStorage.setItem("token", encodeURIComponent(token));
+  refresh();
+});
+addEventListener("click", ({ target }) => {
+  if (!target.dataset?.more) return;
+  rows[target.dataset.more] += MORE_ROWS;
   refresh();
 });
 addEventListener("hashchange", refresh);

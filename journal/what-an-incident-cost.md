@@ -1,0 +1,45 @@
+# What an incident cost
+
+## The problem
+
+The page added up six stages of the response (notice to regroup) and called that the lost time. In a
+browser it read 921 ms for a job that had stood for 26 s under `pause`, 1.2 s for a dead path that cost
+8.3, and 1.3 s for a rollback of 12. Three of the stages lived in one coordinator's memory, so 763 ms
+became 15 ms after a restart, and two coordinators showed 10.1 s and 12 ms for the same incident.
+
+The stages were the wrong quantity. They time the response, and since survivors train through most of
+it, that has less and less to do with what the job loses. The design defines lost time by steps: how much
+later the job reaches a step than it would have.
+
+## Options
+
+| Option | Same everywhere | Lasts | Ledger growth | Why not |
+|---|---|---|---|---|
+| Read the ranks' step metrics from the evidence store | Only once repaired | No: bulk evidence expires | None | It would also scan a storm for each read |
+| A record of step times every minute | Yes | Yes | 525,600 records a year | Nearly all of them would say that nothing happened |
+| One cost record when an incident ends | Yes | Yes | One an incident | Only a coordinator that was up at the start knows the start |
+| **Stamp every entry with the proposer's latest step** | Yes | Yes | About 30 bytes an entry | Chosen |
+
+Only the last was built; the others fell on paper. With a stamp on the entry that opens a disturbance and
+on the one that ends it, the cost is a fold. No coordinator has to live through the incident, because a
+heartbeat says how old its step is: one that restarts during a stall still stamps the right moment.
+
+A disturbance that ends with a rejoin has a record at the right time, `Healed`. The others (a stall that
+lifts, a replica that is parked) end with a step, which has none. For those a coordinator adds one `Note`,
+only for its stamp.
+
+## Details that mattered
+
+- **The first sight of a step is not its time.** With eight hosts, heartbeats come in bunches 0.5 s apart,
+  which is more than the loss that is to be shown. So ranks publish when they applied the step.
+- **Charges, not episodes.** The first sketch kept one episode open while any replica was out. A replica
+  that is parked for three days would have pooled every incident of those days. Now each disturbance has its
+  own charge, and a parked one stops sharing in lost time at the first step without it.
+- **A sit-out comes before its verdict,** by 50 s for a hang. The verdict takes over the sit-out's charge.
+
+## Result
+
+`tests/operator/test_costs.py` holds the figure against the harness's own, which comes from a twin run with
+no fault. In twelve classes of fault, with a rollback, a parked replica and three coordinator restarts among
+them, the two agree within 0.15 s and on every dropped replica-step. Those runs have even steps. With uneven
+ones the system has no twin, only a mean, and the error is what the steps varied during the incident.

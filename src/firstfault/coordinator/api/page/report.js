@@ -1,0 +1,65 @@
+// What faults have cost: step times with each disturbance on them, and the totals.
+
+import { count, el, hostLink, incidentLink, number, seconds, svg, time } from "./dom.js";
+
+const WIDTH = 1000;
+const HEIGHT = 70;
+const MAX_ROWS = 5;
+
+export function costLine(cost) {
+  if (cost.lost_s === null) return "Not measured by the release that recorded it";
+  const dropped = cost.replica_steps_dropped;
+  return [
+    `${seconds(cost.lost_s)} lost`,
+    dropped ? ` and ${count(dropped, "replica-step")} dropped` : "",
+    cost.settled ? "" : " so far",
+    cost.shared ? ", as its share of what overlapping faults cost" : "",
+    cost.counts_redone ? "" : ", and any work that the script redid",
+  ].join("");
+}
+
+export function reportView(report) {
+  const { goodput, trained_s: trained, lost_s: lost, replica_steps_dropped: dropped } = report;
+  const row = (label, note, { lost_s: cost }) =>
+    el("li", {}, label, el("span", { class: "dim" }, note), el("span", { class: "figure" }, seconds(cost)));
+  return [
+    el("h2", {}, `Goodput ${(100 * goodput).toFixed(2)}%`, el("span", { class: "dim" },
+      `over ${seconds(trained)} of training: ${seconds(lost)} lost, ${count(dropped, "replica-step")} dropped`)),
+    report.steps.length > 1 && timeline(report),
+    report.causes.length > 0 && el("div", { class: "panels" },
+      el("div", {}, el("h3", {}, "Lost time by cause"), el("ol", { class: "totals" },
+        report.causes.slice(0, MAX_ROWS).map((one) =>
+          row(el("span", {}, one.cause.replace("_", " ")), count(one.times, "time"), one)))),
+      el("div", {}, el("h3", {}, "Hosts with incidents"), el("ol", { class: "totals" },
+        report.offenders.slice(0, MAX_ROWS).map((one) =>
+          row(hostLink(one.host), count(one.incidents.length, "incident"), one))))),
+  ];
+}
+
+// Each step is a bar as wide and as tall as it was long, so a stall shows as a block.
+function timeline({ steps, disturbances, to_ns: to }) {
+  const from = steps[0].wall_ns - steps[0].took_s * 1e9;
+  const longest = Math.max(...steps.map((step) => step.took_s)) || 1;
+  const share = (wallNs) => (wallNs - from) / (to - from);
+  const bar = ({ step, wall_ns: at, took_s: took }, index) => {
+    const left = WIDTH * share(index ? steps[index - 1].wall_ns : from);
+    const height = Math.max(1, (HEIGHT * took) / longest);
+    const width = Math.max(0.5, WIDTH * share(at) - left - 1);
+    return svg("rect", { x: left, y: HEIGHT - height, width, height },
+      svg("title", {}, `step ${number(step)}: ${seconds(took)}`));
+  };
+  const mark = ({ wall_ns: at, cause, incident, cost }) =>
+    el("span", {
+      class: incident ? "mark bad" : "mark wait",
+      style: { left: `${100 * share(at)}%` },
+      title: `${cause.replace("_", " ")} at ${time(at)}: ${costLine(cost)}`,
+    }, incident ? incidentLink(incident, {}, incident) : "");
+  return [
+    el("div", { class: "timeline" },
+      svg("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: "none", role: "img",
+        "aria-label": "How long each of the latest steps took" }, steps.map(bar)),
+      disturbances.filter((one) => one.wall_ns >= from).map(mark)),
+    el("small", {}, `Steps since ${time(from)}; the longest took ${seconds(longest)}. ` +
+      "A red line is an incident, and a yellow one a sit-out or plan with no verdict."),
+  ];
+}
