@@ -108,7 +108,7 @@ def test_the_breaker_holds_a_run_of_quarantines_but_no_swap():
         assert cluster.fail(verdict(f"h{n}", trouble="stuck")).moves == {n: f"spare{n}"}
         cluster.heal()
     standings = [(why.standing, why.returns) for why in cluster.state.aside.values()]
-    assert standings == [("quarantined", False)] * 4 + [("held", True)] * 2
+    assert standings == [("quarantined", False)] * 4 + [("held", False)] * 2
     history = History()
     for value in cluster.values:
         history.apply(value)

@@ -54,3 +54,8 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
     @property
     def id(self) -> str:
         return f"{self.host}/{self.incarnation:x}/{self.lane[0]}{self.seq}"
+
+    @property
+    def is_fatal_record(self) -> bool:
+        """Whether the kernel, a monitor or an operator says so, and not a dying rank's words."""
+        return self.fault is not None and self.fault.cause == "device" and self.rank < 0

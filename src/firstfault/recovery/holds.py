@@ -3,6 +3,7 @@
 | The root | The plan is due |
 |---|---|
 | A process is gone, or there is a fatal record | At once |
+| Between steps, in the script's own code | At the time-out. It sits out meanwhile |
 | Others hold the state, and spares suffice | At once |
 | Silent or unplugged, and the plan is costly | After as long as it would cost, or the time-out |
 | Alive, so perhaps saving, and the plan is costly | At its group's time-out |
@@ -17,8 +18,10 @@ from math import inf
 
 from firstfault.attribution.case import Case, Claim
 from firstfault.attribution.verdict import Finding, Verdict
-from firstfault.recovery.planner import Hold, Supply
-from firstfault.recovery.records import Plan
+from firstfault.evidence.positions import Snapshot
+from firstfault.job.spec import Timing
+from firstfault.recovery.planner import RESTARTED_ANYWAY, Hold, Supply
+from firstfault.recovery.records import Close, Closing, Dismiss, Plan
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.sanctions import has_record, is_away
 from firstfault.recovery.state import Incident, JobState
@@ -44,7 +47,14 @@ class Holds:
             if any(_is_open(finding, case) for finding in incident.verdict.findings):
                 self._watches[incident.number].suspected_at_s = now_s
 
-    def has_resumed(self, incident: Incident, now_s: float) -> bool:
+    def closing(self, now_s: float) -> Close | Dismiss | None:
+        """For the held verdicts whose trouble is over. A new process's moves are not the root's."""
+        over = [each for each in self._state.held() if self._has_resumed(each, now_s)]
+        if replaced := [each.number for each in over if each.restarted]:
+            return Close(tuple(Closing(each, "replaced", RESTARTED_ANYWAY) for each in replaced))
+        return Dismiss(tuple(each.number for each in over)) if over else None
+
+    def _has_resumed(self, incident: Incident, now_s: float) -> bool:
         """Whether the root itself has moved, and the job with it, and nothing points at it."""
         state, roster, verdict = self._state, self._roster, incident.verdict
         watch = self._watches[incident.number]
@@ -60,6 +70,17 @@ class Holds:
         )
 
     def has_timed_out(self, number: int, verdict: Verdict, case: Case | None, now_s: float) -> bool:
+        """Whether a whole time-out has really passed. A rank may give up sooner, on an error."""
+        timing = self._roster.timing
+        # Only a stall or an absence is known to have lasted the stall limit before its verdict.
+        stalled = any(finding.may_resume or is_away(finding) for finding in verdict.findings)
+        lasted_s = self._held_s(number, now_s) + (timing.stall_limit_s if stalled else 0.0)
+        snapshots = case.facts.snapshots.values() if case else ()
+        return lasted_s >= timing.collective_timeout_s or any(
+            _shows_a_time_out(snapshot, timing) for snapshot in snapshots
+        )
+
+    def is_hopeless(self, number: int, verdict: Verdict, case: Case | None, now_s: float) -> bool:
         """Whether the job can no longer get over it by itself."""
         timing = self._roster.timing
         left_s = timing.collective_timeout_s - timing.stall_limit_s - self._held_s(number, now_s)
@@ -77,10 +98,12 @@ class Holds:
     def why_wait(
         self, number: int, verdict: Verdict, plan: Plan | Hold, supply: Supply, now_s: float
     ) -> str:
-        """For a verdict that has not timed out: why its plan should wait, or "" if it need not."""
+        """For a verdict that is not hopeless: why its plan should wait, or "" if it need not."""
         away = all(map(is_away, verdict.findings))
         if any(finding.trouble == "starting" for finding in verdict.findings):
             return "it may yet finish loading, within the time that it is allowed for that"
+        if all(finding.trouble == "between_steps" for finding in verdict.findings):
+            return "it may be evaluating or saving, so it gets the job's own time-out"
         if isinstance(plan, Plan):
             drains_pool = (
                 away and len(verdict.hosts) > 1 and {*supply.spares} <= {*plan.moves.values()}
@@ -118,6 +141,16 @@ class Holds:
         sitting = not state.replicas_on(finding.hosts).isdisjoint(state.sitting)
         unheard = any(roster.silent_s(host, now_s) > roster.patience_s for host in finding.hosts)
         return unheard and (sitting or not roster.is_moving(now_s))
+
+
+def _shows_a_time_out(snapshot: Snapshot, timing: Timing) -> bool:
+    """A rank's clock starts a little before its agent sees it stop, so a heartbeat is allowed."""
+    if snapshot.outage and snapshot.outage.lasted_s >= timing.collective_timeout_s:
+        return True
+    return any(
+        at.still_s + timing.heartbeat_s >= (at.timeout_s or timing.collective_timeout_s)
+        for at in snapshot.positions
+    )
 
 
 def _has_expired(claim: Claim) -> bool:

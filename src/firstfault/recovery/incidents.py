@@ -66,10 +66,10 @@ class Incidents:
         return Planner(self._state, agenda.supply, agenda.due)
 
     def last_closings(self, case: Case | None, now: Now) -> tuple[Closing, ...]:
-        """For the job's end. A root that might still have resumed is left unjudged."""
+        """For the job's end. A root that might still have resumed is not held against its host."""
         agenda = self._agenda({}, case, now)
-        over = {n: each for n, each in agenda.due.items() if n in agenda.supply.timed_out}
-        return Planner(self._state, agenda.supply, over).closings()
+        over = {n: each for n, each in agenda.due.items() if n in agenda.supply.hopeless}
+        return Planner(self._state, agenda.supply, over).closings(ending=True)
 
     def next_record(self, case: Case | None, now: Now) -> Record | None:
         self.waiting_for, self.blocked = "", None
@@ -105,8 +105,8 @@ class Incidents:
         state, held = self._state, self._state.held()
         if not held:
             return None
-        if over := tuple(each.number for each in held if self._holds.has_resumed(each, now.mono_s)):
-            return records.Dismiss(over)
+        if closing := self._holds.closing(now.mono_s):
+            return closing
         agenda = self._agenda({}, case, now)
         if not agenda.due or state.job.policy.observe_only:
             self.waiting_for = held[-1].held
@@ -122,11 +122,13 @@ class Incidents:
     def _agenda(self, new: dict[int, Verdict], case: Case | None, now: Now) -> _Agenda:
         state, holds, now_s = self._state, self._holds, now.mono_s
         verdicts = {incident.number: incident.verdict for incident in state.held()} | new
-        timed_out = {n for n, each in verdicts.items() if holds.has_timed_out(n, each, case, now_s)}
-        supply = dataclasses.replace(self._supply(case, now), timed_out=timed_out)
+        hopeless = {n for n, each in verdicts.items() if holds.is_hopeless(n, each, case, now_s)}
+        timed_out = {n for n in hopeless if holds.has_timed_out(n, verdicts[n], case, now_s)}
+        supply = self._supply(case, now)
+        supply = dataclasses.replace(supply, hopeless=hopeless, timed_out=timed_out)
         waits: dict[int, str] = {}
         for number, verdict in verdicts.items():
-            if number in timed_out or any(map(has_record, verdict.findings)):
+            if number in hopeless or any(map(has_record, verdict.findings)):
                 continue
             if (alone := Planner(state, supply, {number: verdict}).for_failure()) is None:
                 continue

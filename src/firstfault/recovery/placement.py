@@ -12,6 +12,7 @@ class Placement:
     holders: Mapping[int, str]  # of the places in question; "" if vacant
     barred: Collection[str]  # hosts that may not keep a place
     spares: list[str]  # best first
+    immovable: Collection[str] = ()  # hosts that may keep a place, and take no other
     moves: dict[int, str] = field(default_factory=dict)
     parked: set[int] = field(default_factory=set)
 
@@ -56,7 +57,7 @@ class Placement:
         gaps = self._gaps(block)
         for place in places_of(self.topology, block):
             if self.topology.replicas_at(place) <= self.parked:
-                if place not in gaps:
+                if place not in gaps and self.holder(place) not in self.immovable:
                     self.spares.append(self.holder(place))
                 self.moves[place] = ""
 

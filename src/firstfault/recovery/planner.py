@@ -9,17 +9,19 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from firstfault.attribution.verdict import Finding, Verdict
+from firstfault.attribution.verdict import Finding, Trouble, Verdict
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import Checkpoint
 from firstfault.recovery.placement import Placement, places_of
-from firstfault.recovery.records import Begin, Closing, Escalation, Plan, Trigger
-from firstfault.recovery.sanctions import Sanctions
-from firstfault.recovery.state import JobState
+from firstfault.recovery.records import Begin, Closing, Escalation, How, Plan, Trigger
+from firstfault.recovery.sanctions import Sanctions, has_record
+from firstfault.recovery.standing import cleared_by
+from firstfault.recovery.state import ENDED_FIRST, JobState
 
 # An error that has come back this often, with no progress between, is not tried again.
 MAX_REPEATS = 2
+RESTARTED_ANYWAY = "its ranks were restarted for another reason"
 _AFTER_A_FIX = "fix the cause, then run `firstfault resume`"
 _WHY: dict[Escalation, str] = {
     "closure_is_whole_job": "every replica depends on the failed ranks",
@@ -40,6 +42,7 @@ class Supply:
     suspected: Collection[str] = ()  # hosts that may soon need a spare of their own
     away: Collection[str] = ()  # hosts that are known to be off the training network
     timed_out: Collection[int] = ()  # incidents whose trouble has outlasted the time-out
+    hopeless: Collection[int] = ()  # those that the job cannot get over, whether timed out or not
     wall_ns: int = 0
 
 
@@ -60,24 +63,48 @@ class Planner:
         self._job, self._view, self._topology = state.job, state.view, state.topology
         self._roots = {host for verdict in verdicts.values() for host in verdict.hosts}
         self._findings = [f for verdict in verdicts.values() for f in verdict.findings]
+        # Held verdicts that are not due. A plan that ends their processes answers them too.
+        self._waiting = {i.number: i.verdict for i in state.held() if i.number not in verdicts}
         self._spared = {  # an operator has vouched for them since
             host
-            for number, verdict in verdicts.items()
+            for number, verdict in (self._waiting | dict(verdicts)).items()
             for host in verdict.hosts
             if state.released.get(host, 0) > self._slot_of(number) + 1
         }
         closings = self.closings()
-        cleared = {number for closing in closings for number in closing.clears}
-        self._barred = {host for host, why in state.aside.items() if why.incident not in cleared}
+        cleared = {key for each in closings for key in cleared_by(each, verdicts[each.incident])}
+        self._barred = state.standings.aside_without(cleared)
         self._barred.update(host for closing in closings for host in closing.aside)
+        self._barred.update(self._hosts_waiting("broken") - self._spared)
 
-    def closings(self) -> tuple[Closing, ...]:
-        supply = self._supply
-        sanctions = Sanctions(self._state, supply.wall_ns, self._spared)
+    def closings(self, *, ending: bool = False) -> tuple[Closing, ...]:
+        return self._close(self._verdicts, self._spared, ending)
+
+    def _close(
+        self, verdicts: Mapping[int, Verdict], spared: Collection[str], ending: bool = False
+    ) -> tuple[Closing, ...]:
+        sanctions = Sanctions(self._state, self._supply.wall_ns, spared, self._supply.unreachable)
         return tuple(
-            sanctions.close(number, verdict, number in supply.timed_out)
-            for number, verdict in self._verdicts.items()
+            sanctions.close(number, verdict, *self._how(number, verdict, ending))
+            for number, verdict in verdicts.items()
         )
+
+    def _how(self, number: int, verdict: Verdict, ending: bool) -> tuple[How, str]:
+        if any(map(has_record, verdict.findings)):
+            return "confirmed", "by its own record"
+        if number in self._supply.timed_out:
+            return "confirmed", "it outlasted the time-out"
+        if ending:
+            return "ended", ENDED_FIRST
+        if number in self._waiting:
+            return "replaced", RESTARTED_ANYWAY
+        if number in self._supply.hopeless:
+            return "replaced", "the job could no longer get over it"
+        return "replaced", "swapping cost less than waiting"
+
+    def _hosts_waiting(self, *troubles: Trouble) -> set[str]:
+        findings = (finding for verdict in self._waiting.values() for finding in verdict.findings)
+        return {host for each in findings if each.trouble in troubles for host in each.hosts}
 
     def for_failure(self) -> Plan | Hold | None:
         """None if nothing that runs depends on the roots."""
@@ -230,7 +257,7 @@ class Planner:
 
     def _worth_another_try(self) -> set[str]:
         """Hosts that only hung, or are back. If the job needs them, a strike is enough."""
-        mild = ("stuck", "starting", "lost", "absent", "cut")
+        mild = ("stuck", "between_steps", "starting", "lost", "absent", "cut")
         named = {host for f in self._findings if f.trouble in mild for host in f.hosts}
         worse = {host for f in self._findings if f.trouble not in mild for host in f.hosts}
         worse.update(self._supply.unreachable, self._supply.away, self._state.aside)
@@ -241,17 +268,19 @@ class Planner:
         return {host for host in named - worse if sanctions.strikes(host) + 1 < limit}
 
     def _replace_doubtful(self, placement: Placement, places: list[int]) -> None:
-        """Struck roots and unreachable hosts may stay, but only for want of a spare."""
+        """Struck roots, and hosts that are in doubt, may stay, but only for want of a spare."""
         running = [p for p in places if not self._topology.replicas_at(p) <= placement.parked]
-        for doubtful in (self._roots, self._supply.unreachable):
+        noted, stuck = self._state.standings.noted, self._hosts_waiting("stuck", "absent", "cut")
+        for doubtful in (self._roots, stuck, self._supply.unreachable, noted):
             placement.move(place for place in running if placement.holder(place) in doubtful)
 
     def _placement(self, replicas: Iterable[int]) -> Placement:
         places = places_of(self._topology, replicas)
         holders = {place: self._view.holder(self._job, place) for place in places}
-        unfit = self._barred | self._roots
+        immovable = self._state.standings.noted.keys() | self._hosts_waiting("stuck", "absent")
+        unfit = self._barred | self._roots | immovable
         spares = [host for host in self._supply.spares if host not in unfit]
-        return Placement(self._topology, holders, self._barred, spares)
+        return Placement(self._topology, holders, self._barred, spares, immovable)
 
     def _plan(
         self,
@@ -261,6 +290,15 @@ class Planner:
         reason: str,
         escalation: Escalation | None = None,
     ) -> Plan:
+        overtaken = {
+            number: verdict
+            for number, verdict in self._waiting.items()
+            if replicas.issuperset(self._state.replicas_of(verdict))
+        }
+        # Of their hosts, one that keeps its place or was only busy has nothing held against it.
+        staying = set(map(placement.holder, placement.holders)) - self._barred
+        excused = self._hosts_waiting("between_steps", "starting") | staying
+        answered = dict(self._verdicts) | overtaken
         return Plan(
             epoch=self._view.epoch + 1,
             scope="full" if escalation else "partial",
@@ -271,8 +309,8 @@ class Planner:
             parked=tuple(sorted(placement.parked)),
             moves=dict(sorted(placement.moves.items())),
             restore=self._supply.checkpoint if escalation else None,
-            incidents=tuple(self._verdicts),
-            closings=self.closings(),
+            incidents=tuple(answered),
+            closings=self._close(answered, self._spared | (excused - self._roots)),
         )
 
 

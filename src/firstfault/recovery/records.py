@@ -9,7 +9,7 @@ from firstfault.attribution.verdict import Verdict
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 
-FORMAT = 2
+FORMAT = 3
 OLDEST_FORMAT = 1  # firstfault.recovery.upgrade brings it up to date
 
 Escalation = Literal[
@@ -19,6 +19,7 @@ Escalation = Literal[
     "no_root",
     "operator",
 ]
+How = Literal["resumed", "replaced", "confirmed", "ended"]
 Trigger = Literal["failure", "refill", "eviction", "stalled_healing", "operator"]
 
 
@@ -40,12 +41,12 @@ class Closing(Struct, frozen=True):
 
     incident: int
     # resumed: the root itself moved again. replaced: it was swapped while it still might have.
-    # confirmed: by a record, a failed health check, or the time-out.
-    how: Literal["resumed", "replaced", "confirmed"]
+    # confirmed: by a record, a failed health check, or the time-out. ended: the job ended first.
+    how: How
     reason: str
     aside: dict[str, Aside] = {}
     struck: tuple[str, ...] = ()
-    clears: tuple[int, ...] = ()  # earlier incidents whose hosts turn out to be sound
+    clears: tuple[int, ...] = ()  # earlier incidents with a failure that turns out to be the job's
 
 
 class Plan(Struct, frozen=True, kw_only=True):
@@ -114,6 +115,14 @@ class Return(_Record, frozen=True):
     """These hosts are heard, reachable and healthy again, so they go back to the pool."""
 
     hosts: tuple[str, ...]
+
+
+class SetAside(_Record, frozen=True):
+    """Fatal hardware records that get no verdict of their own."""
+
+    aside: dict[str, Aside] = {}
+    noted: dict[str, str] = {}  # host -> the record. It keeps its place, and is given no other
+    closings: tuple[Closing, ...] = ()  # of the verdicts that they confirm
 
 
 class SitOut(_Record, frozen=True):
@@ -197,6 +206,7 @@ class FullRestart(_Record, frozen=True):
 Record = (
     Begin | Ruling | Replan | Dismiss | SitOut | Regroup | Admit | Healed | Checkpointed
     | AddSpares | Release | Pause | Resume | Stop | End | Note | Evict | Close | Return
+    | SetAside
 )  # fmt: skip
 Request = Begin | AddSpares | Release | Pause | Resume | Stop | Note | Evict | FullRestart
 
@@ -246,5 +256,5 @@ def closings_of(record: Record) -> tuple[Closing, ...]:
     if isinstance(record, Dismiss):
         return tuple(Closing(each, "resumed", "it moved again") for each in record.incidents)
     plan = plan_of(record)
-    own = record.closings if isinstance(record, Ruling | Close | End) else ()
+    own = record.closings if isinstance(record, Ruling | Close | End | SetAside) else ()
     return own + (plan.closings if plan else ())

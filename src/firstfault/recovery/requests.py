@@ -41,7 +41,7 @@ def resolve(
             _refuse("the job already has", (h for h in request.hosts if h in state.known))
         case records.Release():
             named = {host for incident in state.held() for host in incident.verdict.hosts}
-            marked = state.aside.keys() | state.strikes.keys() | named
+            marked = state.standings.reasons.keys() | named
             _refuse("neither set aside nor struck:", (h for h in request.hosts if h not in marked))
         case records.Stop():
             _require_job(state)

@@ -1,8 +1,9 @@
 """What becomes of a host that was replaced: it proves broken, or sound and back in the pool."""
 
 from firstfault.recovery import records
-from firstfault.recovery.records import Closing, Record
+from firstfault.recovery.records import Record
 from firstfault.recovery.roster import Roster
+from firstfault.recovery.sanctions import confirmation
 from firstfault.recovery.state import JobState
 
 
@@ -16,19 +17,10 @@ def candidates(state: JobState, roster: Roster, now_s: float) -> list[str]:
 
 
 def next_record(state: JobState, roster: Roster, now_s: float) -> Record | None:
-    closings = {
-        why.incident: Closing(
-            why.incident, "confirmed", f"{host} has a fatal record, or failed its health check",
-            struck=(host,),
-        )
-        for host, why in state.aside.items()
-        if why.incident
-        and (beat := roster.beats.get(host))
-        and beat.broken
-        and (closing := state.incidents[why.incident - 1].closing)
-        and closing.how == "replaced"
-    }  # fmt: skip
-    if closings:
-        return records.Close(tuple(closings.values()))
+    for host in state.aside:
+        if (beat := roster.beats.get(host)) and beat.broken:
+            why = f"{host} has a fatal record, or failed its health check"
+            if closing := confirmation(state, host, why):
+                return records.Close((closing,))
     sound = [host for host in candidates(state, roster, now_s) if roster.answers(host, now_s)]
     return records.Return(tuple(sound)) if sound else None

@@ -5,19 +5,20 @@
 | A fatal record, or a rank that hung | Is quarantined until it is released |
 | A failed process | Gets a strike, and is quarantined at `max_strikes` |
 | Silent, unplugged or rebooted | Is absent until it is sound again. The second time, quarantined |
+| Stopped, with no agent to say how | The same: from outside, a reboot looks just like that |
 | One of an ambiguous verdict's | Is a suspect until it is released |
 | An error that followed the job | Is cleared, with every host that was named for it |
 
 Only a confirmed verdict strikes. Hosts rarely break many at a time, so a run of quarantines more
 likely has one cause, or is our own mistake. The breaker then holds the rest back from being
-drained, and lets those with no fatal record return. It never changes which replicas restart.
+drained. They stay out of the job all the same, and it never changes which replicas restart.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from firstfault.attribution.recurrence import HANG
 from firstfault.attribution.verdict import Failure, Finding, Trouble, Verdict
-from firstfault.recovery.records import Aside, Closing
+from firstfault.recovery.records import Aside, Closing, How
 from firstfault.recovery.state import JobState
 
 BREAKER_WINDOW_NS = 3600 * 10**9
@@ -42,37 +43,58 @@ def breaker_limit(state: JobState) -> int:
     return max(MIN_BREAKER_HOSTS, round(BREAKER_SHARE * len(state.job.hosts)))
 
 
-class Sanctions:
-    """Drafts the closings of one record. `spared` hosts are needed, and so stay in service."""
+def confirmation(state: JobState, host: str, reason: str) -> Closing | None:
+    """For a host that has proved broken: confirms the verdict that only replaced it, if one did."""
+    for each in state.standings.reasons.get(host, ()):
+        closing = state.incidents[each.incident - 1].closing if each.incident else None
+        if closing and closing.how == "replaced":
+            return Closing(closing.incident, "confirmed", reason, struck=(host,))
+    return None
 
-    def __init__(self, state: JobState, wall_ns: int, spared: Collection[str] = ()) -> None:
-        self._state, self._standings, self._spared = state, state.standings, spared
+
+class Sanctions:
+    """Drafts what one record holds against hosts. Those that are `spared` stay in service."""
+
+    def __init__(
+        self,
+        state: JobState,
+        wall_ns: int,
+        spared: Collection[str] = (),
+        unheard: Collection[str] = (),
+    ) -> None:
+        self._state, self._standings = state, state.standings
+        self._spared, self._unheard = spared, unheard
         self._oldest_ns = wall_ns - int(state.job.policy.strike_age_s * 1e9)
         self._lately_aside = {
             host
-            for host, why in state.aside.items()
-            if why.standing in ("quarantined", "suspect")
-            and state.standings.aside_at_ns[host] > wall_ns - BREAKER_WINDOW_NS
+            for host in state.aside
+            for each in state.standings.reasons[host]
+            if each.aside
+            and each.aside.standing in ("quarantined", "suspect")
+            and each.wall_ns > wall_ns - BREAKER_WINDOW_NS
         }
 
-    def close(self, number: int, verdict: Verdict, timed_out: bool) -> Closing:
-        recorded = any(map(has_record, verdict.findings))
-        confirmed = recorded or timed_out
+    def close(self, number: int, verdict: Verdict, how: How, reason: str) -> Closing:
+        confirmed = how == "confirmed"
         aside: dict[str, Aside] = {}
         struck: dict[str, None] = {}
         for finding in verdict.findings if not self._state.job.policy.observe_only else ():
             for host in finding.hosts:
                 why = None if host in self._spared else self._aside(host, finding, verdict, number)
                 if why:
-                    aside[host] = self._unless_breaker(host, why, finding)
+                    aside[host] = self._unless_breaker(host, why)
                 stays = not why or why.returns or finding.trouble == "crashed"
                 if confirmed and stays and self._is_news(host, finding.failure):
                     struck[host] = None
         clears = tuple(n for f in verdict.findings if f.failure for n in f.failure.earlier)
-        if not confirmed:
-            return Closing(number, "replaced", "swapping cost less than waiting", aside, (), clears)
-        reason = "by its own record" if recorded else "it outlasted the time-out"
-        return Closing(number, "confirmed", reason, aside, tuple(struck), clears)
+        return Closing(number, how, reason, aside, tuple(struck), clears)
+
+    def for_records(self, records: Mapping[str, str]) -> dict[str, Aside]:
+        """For fatal records that get no verdict, each given in words under its host."""
+        return {
+            host: self._unless_breaker(host, Aside("quarantined", text))
+            for host, text in records.items()
+        }
 
     def strikes(self, host: str) -> int:
         strikes = self._standings.strikes.get(host, ())
@@ -87,21 +109,21 @@ class Sanctions:
                 return None
             why = Aside("quarantined", f"strike {count}: {finding.summary}", number)
             return why if self._is_news(host, finding.failure) else None
-        if finding.trouble not in ("absent", "lost"):
+        unseen = finding.trouble == "stuck" and host in self._unheard
+        if finding.trouble not in ("absent", "lost") and not unseen:
             return Aside("quarantined", finding.summary, number)
         # Hosts that go together have a switch or a power feed to blame.
         if len(verdict.hosts) == 1 and self._has_returned(host):
             return Aside("quarantined", f"not for the first time, {finding.summary}", number)
         return Aside("absent", finding.summary, number, returns=True)
 
-    def _unless_breaker(self, host: str, why: Aside, finding: Finding) -> Aside:
+    def _unless_breaker(self, host: str, why: Aside) -> Aside:
         if why.returns or host in self._lately_aside:
             return why
         if len(self._lately_aside) < breaker_limit(self._state):
             self._lately_aside.add(host)
             return why
-        returns = finding.trouble != "broken" and not self._has_returned(host)
-        return Aside("held", why.reason, why.incident, returns)
+        return Aside("held", why.reason, why.incident)
 
     def _has_returned(self, host: str) -> bool:
         return self._standings.returned_at_ns.get(host, self._oldest_ns - 1) >= self._oldest_ns
@@ -113,8 +135,8 @@ class Sanctions:
         """
         if failure is None or failure.signature == HANG or not (failure.raised or failure.repeats):
             return True
-        incidents = self._state.incidents
-        earlier = (incidents[each.incident - 1] for each in self._standings.strikes.get(host, ()))
+        incidents, strikes = self._state.incidents, self._standings.strikes.get(host, ())
+        earlier = (incidents[each.incident - 1] for each in strikes if each.incident)
         return not any(
             (each.rank, each.signature) == (failure.rank, failure.signature)
             for incident in earlier

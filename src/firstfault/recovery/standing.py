@@ -1,64 +1,157 @@
-"""Where each host stands: set aside, struck, or lately back. It is part of the ledger's fold.
+"""Where each host stands, worked out from all the reasons against it. It is part of the fold.
 
-Nothing is decided here. Each closing says what it means for its hosts, so a change of policy never
-changes what an old ledger adds up to. Ages are by the entries' own stamps.
+Each fatal record, verdict, strike, eviction and absence is a reason of its own, and adding one
+never disturbs another. A host's standing is that of the gravest reason that it has left.
+
+| A reason | Goes when |
+|---|---|
+| A strike | It ages, or its failure turns out to be the job's |
+| A verdict: a hang, a suspicion, or too many strikes | A failure that it rests on is the job's |
+| An absence | The host returns |
+| A fatal record, a noted one, or an eviction | Never by itself |
+
+Only a release removes them all. Nothing is decided here: each record says what it means for its
+hosts, so a change of policy never changes what an old ledger adds up to. Ages are by the entries'
+own stamps, and an entry costs nothing for the hosts that it does not concern.
 """
 
-from collections.abc import Callable, Iterable
+import heapq
+from collections.abc import Callable, Collection, Iterable
+from typing import Literal, TypeVar
 
 from msgspec import Struct
 
+from firstfault.attribution.verdict import Finding, Verdict
 from firstfault.recovery.records import Aside, Closing
 
+Kind = Literal["record", "noted", "verdict", "strike", "eviction", "absence"]
+FailureKey = tuple[int, str]  # an incident, and the signature of a process's failure in it
 
-class Strike(Struct, frozen=True):
-    incident: int
+_T = TypeVar("_T")
+_GRAVEST_FIRST = ("quarantined", "evicted", "held", "suspect", "absent")
+
+
+class Reason(Struct, frozen=True):
+    kind: Kind
+    text: str
     wall_ns: int
+    incident: int | None = None
+    aside: Aside | None = None  # None for a strike or a noted record: the host keeps its place
+    rests_on: frozenset[FailureKey] = frozenset()  # clearing any of these removes it
 
 
 class Standings:
     def __init__(self) -> None:
+        self.reasons: dict[str, list[Reason]] = {}  # oldest first
+        # These three follow from `reasons`.
         self.aside: dict[str, Aside] = {}
-        self.aside_at_ns: dict[str, int] = {}
-        self.strikes: dict[str, list[Strike]] = {}
+        self.strikes: dict[str, list[Reason]] = {}
+        self.noted: dict[str, Reason] = {}
         self.returned_at_ns: dict[str, int] = {}  # hosts that came back to the pool by themselves
+        self._ageing: list[tuple[int, str]] = []  # a heap of each strike's and return's stamp
 
-    def close(self, closing: Closing, wall_ns: int) -> None:
-        if closing.clears:
-            self.restore([h for h, why in self.aside.items() if why.incident in closing.clears])
-            self._keep_strikes(lambda strike: strike.incident not in closing.clears)
-        self.set_aside(closing.aside, wall_ns)
-        for host in closing.struck:
-            self.strikes.setdefault(host, []).append(Strike(closing.incident, wall_ns))
+    @property
+    def unplaceable(self) -> set[str]:
+        """The hosts that may be given no new place."""
+        return self.aside.keys() | self.noted.keys()
 
-    def set_aside(self, hosts: dict[str, Aside], wall_ns: int) -> None:
-        """A quarantine is never replaced: it is what marks the host's fatal record as handled."""
-        for host, why in hosts.items():
-            before = self.aside.get(host)
-            if before is None or not (before.standing == "quarantined" or why.returns):
-                self.aside[host], self.aside_at_ns[host] = why, wall_ns
+    def has(self, host: str, kind: Kind) -> bool:
+        return any(reason.kind == kind for reason in self.reasons.get(host, ()))
 
     def is_condemned(self, host: str) -> bool:
-        """Whether a fatal record could change nothing for it."""
-        why = self.aside.get(host)
-        return why is not None and why.standing in ("quarantined", "held") and not why.returns
+        """Whether it is out for a fault of its own already, so that a verdict would add nothing."""
+        asides = (reason.aside for reason in self.reasons.get(host, ()) if reason.aside)
+        return any(why.standing in ("quarantined", "held") and not why.returns for why in asides)
 
-    def restore(self, hosts: Iterable[str]) -> None:
+    def add(self, host: str, reason: Reason) -> None:
+        self._set(host, [*self.reasons.get(host, ()), reason])
+        if reason.kind == "strike":
+            heapq.heappush(self._ageing, (reason.wall_ns, host))
+
+    def close(self, closing: Closing, verdict: Verdict, wall_ns: int) -> None:
+        """Adds what the closing holds against the hosts of its verdict."""
+        findings = {host: finding for finding in verdict.findings for host in finding.hosts}
+        for host, why in closing.aside.items():
+            finding = findings.get(host)
+            kind, rests_on = _kind(why, finding), _failures(closing.incident, finding)
+            if finding and finding.trouble == "crashed":  # it took the earlier strikes as well
+                rests_on = rests_on.union(*(each.rests_on for each in self.strikes.get(host, ())))
+            rests_on = rests_on if kind == "verdict" else frozenset()
+            self.add(host, Reason(kind, why.reason, wall_ns, closing.incident, why, rests_on))
+        for host in closing.struck:
+            finding = findings.get(host)
+            text = finding.summary if finding else closing.reason
+            rests_on = _failures(closing.incident, finding)
+            self.add(host, Reason("strike", text, wall_ns, closing.incident, None, rests_on))
+
+    def clear(self, hosts: Iterable[str], failures: Collection[FailureKey]) -> None:
+        self._remove(hosts, lambda reason: not reason.rests_on.isdisjoint(failures))
+
+    def aside_without(self, failures: Collection[FailureKey]) -> set[str]:
+        """The hosts that would still be set aside, were these failures cleared."""
+        return {
+            host
+            for host in self.aside
+            if any(each.aside and each.rests_on.isdisjoint(failures) for each in self.reasons[host])
+        }
+
+    def bring_back(self, hosts: Collection[str], wall_ns: int) -> None:
+        self._remove(hosts, lambda reason: reason.kind == "absence")
         for host in hosts:
-            self.aside.pop(host, None)
-            self.aside_at_ns.pop(host, None)
+            self.returned_at_ns[host] = wall_ns
+            heapq.heappush(self._ageing, (wall_ns, host))
 
     def release(self, hosts: Iterable[str]) -> None:
         for host in hosts:
-            self.restore([host])
-            self.strikes.pop(host, None)
+            self._set(host, [])
             self.returned_at_ns.pop(host, None)
 
     def age(self, oldest_ns: int) -> None:
         """Forgets the strikes and returns from before then."""
-        self._keep_strikes(lambda strike: strike.wall_ns >= oldest_ns)
-        self.returned_at_ns = {h: at for h, at in self.returned_at_ns.items() if at >= oldest_ns}
+        while self._ageing and self._ageing[0][0] < oldest_ns:
+            _, host = heapq.heappop(self._ageing)
+            self._remove([host], lambda each: each.kind == "strike" and each.wall_ns < oldest_ns)
+            if self.returned_at_ns.get(host, oldest_ns) < oldest_ns:
+                del self.returned_at_ns[host]
 
-    def _keep_strikes(self, keep: Callable[[Strike], bool]) -> None:
-        kept = {host: list(filter(keep, strikes)) for host, strikes in self.strikes.items()}
-        self.strikes = {host: strikes for host, strikes in kept.items() if strikes}
+    def _remove(self, hosts: Iterable[str], is_gone: Callable[[Reason], bool]) -> None:
+        for host in hosts:
+            self._set(host, [each for each in self.reasons.get(host, ()) if not is_gone(each)])
+
+    def _set(self, host: str, reasons: list[Reason]) -> None:
+        gravest = min((each for each in reasons if each.aside), key=_gravity, default=None)
+        _put(self.reasons, host, reasons)
+        _put(self.aside, host, gravest.aside if gravest else None)
+        _put(self.strikes, host, [each for each in reasons if each.kind == "strike"])
+        _put(self.noted, host, next((each for each in reasons if each.kind == "noted"), None))
+
+
+def cleared_by(closing: Closing, verdict: Verdict) -> set[FailureKey]:
+    """The earlier failures that this one repeats. Others that shared their verdicts stand."""
+    failures = (finding.failure for finding in verdict.findings if finding.failure)
+    return {(n, each.signature) for each in failures for n in each.earlier if n in closing.clears}
+
+
+def _kind(why: Aside, finding: Finding | None) -> Kind:
+    if why.returns:
+        return "absence"
+    broken = finding and finding.trouble == "broken" and finding.outcome == "attributed"
+    return "record" if broken else "verdict"
+
+
+def _failures(incident: int, finding: Finding | None) -> frozenset[FailureKey]:
+    failure = finding.failure if finding else None
+    return frozenset([(incident, failure.signature)] if failure else [])
+
+
+def _gravity(reason: Reason) -> tuple[bool, int, bool]:
+    """Lowest for the gravest. One that lasts until a release comes before any that does not."""
+    rank = _GRAVEST_FIRST.index(reason.aside.standing) if reason.aside else len(_GRAVEST_FIRST)
+    return reason.kind == "absence", rank, reason.kind != "record"
+
+
+def _put(index: dict[str, _T], host: str, value: _T | None) -> None:
+    if value:
+        index[host] = value
+    else:
+        index.pop(host, None)

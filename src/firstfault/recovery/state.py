@@ -12,8 +12,10 @@ from firstfault.job.topology import Topology
 from firstfault.job.view import Checkpoint, View
 from firstfault.recovery import records
 from firstfault.recovery.records import Aside, Closing, Entry, Plan
-from firstfault.recovery.standing import Standings
+from firstfault.recovery.standing import Reason, Standings, cleared_by
 from firstfault.recovery.upgrade import upgraded
+
+ENDED_FIRST = "the job ended before it was settled"
 
 
 class Incident(Struct):
@@ -30,7 +32,9 @@ class Incident(Struct):
     spent_s: dict[str, float] = {}
     recovered_wall_ns: int | None = None
     closing: Closing | None = None  # the latest
-    cleared_by: int | None = None  # the incident that showed its hosts to be sound
+    cleared_by: int | None = None  # the incident that showed the last of its hosts to be sound
+    cleared: frozenset[str] = frozenset()  # those that have been shown to be so far
+    restarted: bool = False  # a plan has ended processes that it named, without answering it
 
     @property
     def has_recovered(self) -> bool:
@@ -38,6 +42,13 @@ class Incident(Struct):
 
     def failures(self) -> list[Failure]:
         return [finding.failure for finding in self.verdict.findings if finding.failure]
+
+    def clear(self, signature: str, by: int) -> None:
+        for finding in self.verdict.findings:
+            if finding.failure and finding.failure.signature == signature:
+                self.cleared = self.cleared.union(finding.hosts)
+        if self.cleared and self.cleared.issuperset(self.verdict.hosts):
+            self.cleared_by = self.cleared_by or by
 
 
 class JobState:
@@ -67,6 +78,7 @@ class JobState:
         self.full_restarts = 0  # in a row, with no progress between
         self.restarts = 0  # full ones of this job, in all
         self.incidents: list[Incident] = []
+        self.unsettled: dict[int, Incident] = {}  # those that are held, healing or parked
         self.plans: list[Plan] = []
         self.requests: dict[str, int] = {}  # request id -> the index of its entry
 
@@ -91,12 +103,19 @@ class JobState:
         places = (self.places[host] for host in hosts if host in self.places)
         return {replica for place in places for replica in self.topology.replicas_at(place)}
 
+    def replicas_of(self, verdict: Verdict) -> set[int]:
+        """Those that it is about. One that names no host and no rank is about them all."""
+        if verdict.hosts:
+            return self.replicas_on(verdict.hosts)
+        return set(map(self.topology.replica, verdict.ranks)) or set(range(self.job.dp))
+
     def pool(self) -> list[str]:
         """Hosts that may be given a place, if they are healthy."""
-        return [host for host in self.known if host not in self.places and host not in self.aside]
+        taken = self.places.keys() | self.standings.unplaceable
+        return [host for host in self.known if host not in taken]
 
     def held(self) -> list[Incident]:
-        return [incident for incident in self.incidents if incident.status == "held"]
+        return [incident for incident in self.unsettled.values() if incident.status == "held"]
 
     def holders_of_state(self) -> set[int]:
         """Replicas that can be donors: those that loaded the state, or have trained with it."""
@@ -113,21 +132,21 @@ class JobState:
             self.requests[entry.request_id] = self.slot
         self.slot += 1
         self.ledger = self.ledger or entry.wall_ns
-        record = entry.record if entry.format == records.FORMAT else upgraded(entry.record, self)
+        record = upgraded(entry.record, self) if entry.format == 1 else entry.record
         match record:
             case records.Begin():
                 self._begin(record)
             case records.Ruling():
                 self._rule(record, entry.wall_ns)
             case records.Evict():
-                evicted = dict.fromkeys(record.hosts, Aside("evicted", record.reason))
-                self.standings.set_aside(evicted, entry.wall_ns)
-            case records.Dismiss():
-                for number in record.incidents:
-                    self.incidents[number - 1].status = "dismissed"
+                why = Aside("evicted", record.reason)
+                eviction = Reason("eviction", record.reason, entry.wall_ns, None, why)
+                for host in record.hosts:
+                    self.standings.add(host, eviction)
+            case records.SetAside():
+                self._set_aside(record, entry.wall_ns)
             case records.Return():
-                self.standings.restore(record.hosts)
-                self.standings.returned_at_ns.update(dict.fromkeys(record.hosts, entry.wall_ns))
+                self.standings.bring_back(record.hosts, entry.wall_ns)
             case records.SitOut():
                 self.sitting.update(dict.fromkeys(record.replicas, record.bundle))
                 self.unproven.update(record.replicas)
@@ -163,17 +182,17 @@ class JobState:
                 self.running, self.ended, self.failure = False, record.reason, record.failure
                 known = filter(None, (record.checkpoint, self.checkpoint))
                 self.checkpoint = max(known, default=None)
-                self._close_incidents()
         if plan := records.plan_of(record):
             self._carry_out(plan)
         for closing in records.closings_of(record):
             self._close(closing, entry.wall_ns)
+        if isinstance(record, records.Begin | records.End):
+            self._end_incidents(entry.wall_ns)
         self.standings.age(entry.wall_ns - int(self.job.policy.strike_age_s * 1e9))
         self._track_recovery(entry.wall_ns)
 
     def _begin(self, record: records.Begin) -> None:
         epoch, number = (self.view.epoch + 1, self.view.number + 1) if self.begun else (0, 0)
-        self._close_incidents()
         self.begun, self.running, self.ended, self.failure = self.slot, True, "", ""
         self.job, self.topology = record.job, Topology(record.job)
         self.checkpoint, self.full_restarts = record.restore, 0
@@ -201,17 +220,27 @@ class JobState:
             spent_s=record.spent_s,
         )
         self.incidents.append(incident)
+        self.unsettled[incident.number] = incident
+
+    def _set_aside(self, record: records.SetAside, wall_ns: int) -> None:
+        for host, why in record.aside.items():
+            self.standings.add(host, Reason("record", why.reason, wall_ns, None, why))
+        for host, text in record.noted.items():
+            self.standings.add(host, Reason("noted", text, wall_ns))
 
     def _close(self, closing: Closing, wall_ns: int) -> None:
         incident = self.incidents[closing.incident - 1]
-        incident.closing = closing
+        before = incident.closing
+        if before is None or (before.how, closing.how) == ("replaced", "confirmed"):
+            incident.closing = closing
         if incident.status == "held":
-            incident.status = "recorded"
-        for number in closing.clears:
-            cleared = self.incidents[number - 1]
-            if cleared.verdict.hosts:
-                cleared.cleared_by = cleared.cleared_by or closing.incident
-        self.standings.close(closing, wall_ns)
+            incident.status = "dismissed" if closing.how == "resumed" else "recorded"
+        failures = cleared_by(closing, incident.verdict)
+        for number, signature in failures:
+            earlier = self.incidents[number - 1]
+            self.standings.clear(earlier.verdict.hosts, failures)
+            earlier.clear(signature, closing.incident)
+        self.standings.close(closing, incident.verdict, wall_ns)
 
     def _carry_out(self, plan: Plan) -> None:
         view = self.view
@@ -221,6 +250,10 @@ class JobState:
         for number in plan.incidents:
             incident = self.incidents[number - 1]
             incident.plan, incident.epoch, incident.status = plan, plan.epoch, "healing"
+            self.unsettled[number] = incident
+        for incident in self.held():
+            named = self.replicas_on(incident.verdict.hosts)
+            incident.restarted |= not named.isdisjoint(plan.replicas)
         started = _without(plan.replicas, plan.parked)
         self.unproven.update(plan.replicas)
         self._stop_sitting(plan.replicas)
@@ -259,18 +292,21 @@ class JobState:
         )
 
     def _track_recovery(self, wall_ns: int) -> None:
-        for incident in self.incidents:
+        for incident in list(self.unsettled.values()):
             if incident.plan and incident.status in ("healing", "parked"):
                 waiting = self.unproven.intersection(incident.plan.replicas)
                 if not waiting:
                     incident.status, incident.recovered_wall_ns = "recovered", wall_ns
                 else:
                     incident.status = "parked" if waiting <= set(self.view.parked) else "healing"
+            if incident.status not in ("held", "healing", "parked"):
+                del self.unsettled[incident.number]
 
-    def _close_incidents(self) -> None:
-        for incident in self.incidents:
-            if incident.status in ("held", "healing", "parked"):
-                incident.status = "recorded"
+    def _end_incidents(self, wall_ns: int) -> None:
+        for incident in self.unsettled.values():
+            self._close(Closing(incident.number, "ended", ENDED_FIRST), wall_ns)
+            incident.status = "recorded"
+        self.unsettled = {}
 
 
 def _with(items: tuple[int, ...], more: tuple[int, ...]) -> tuple[int, ...]:

@@ -56,7 +56,7 @@ class Upkeep:
             host for host, beat in roster.beats.items() if job.code not in ("", beat.code)
         }
         spares = [host for host in job.spares if roster.is_ready_spare(host, job.code, now_s)]
-        return begin(job, restore, other_code | set(self._state.aside), spares)
+        return begin(job, restore, other_code | self._state.standings.unplaceable, spares)
 
     def _begin_first_job(self, now_s: float) -> Record | None:
         job, beats = self._first_job, self._roster.beats

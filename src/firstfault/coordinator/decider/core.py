@@ -30,6 +30,7 @@ from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import Batch, unseal
 from firstfault.job.spec import Job
 from firstfault.recovery import records, returns
+from firstfault.recovery.fatal_records import FatalRecords
 from firstfault.recovery.incidents import Incidents
 from firstfault.recovery.records import Entry, Record, Request
 from firstfault.recovery.requests import Refused, resolve
@@ -63,6 +64,7 @@ class Decider:
         self._docket = Docket(self.state, self._roster)
         self._inquiry = Inquiry(self.state, self._docket)
         self._incidents = Incidents(self.state, self._roster)
+        self._fatal_records = FatalRecords(self.state)
         self._upkeep = Upkeep(self.state, self._roster, job)
         self._dispatcher = Dispatcher(self.state, coordinators.index(name) / len(coordinators))
         self._stopwatch = Stopwatch()
@@ -120,6 +122,7 @@ class Decider:
         for event in events:
             if event.snapshot or event.fault:
                 self._stopwatch.on_event(event, now)
+                self._fatal_records.add(event)
                 self._dispatcher.hlc = max(self._dispatcher.hlc, event.hlc)
                 first_fault = not self._docket.has_faults
                 is_fault = self._docket.add(event, now.mono_s)
@@ -329,8 +332,8 @@ class Decider:
 
     def _next_entry(self, case: Case | None, now: Now) -> Entry | None:
         now_s = now.mono_s
-        record = None
-        if self.state.running:  # what a finished job's processes do as they exit is no fault
+        record: Record | None = self._fatal_records.next_record(now.wall_ns)
+        if self.state.running and not record:  # what a finished job's processes do is no fault
             record = self._upkeep.end(now_s) or self._incidents.next_record(case, now)
         if case and isinstance(record, records.Ruling):
             spent_s = self._stopwatch.until_decided(case, record.verdict, now_s)
@@ -345,6 +348,7 @@ class Decider:
                 self._refusals[request_id] = refusal
                 del self._requests[request_id]
         claimed = {host for claim in case.claims for host in claim.hosts} if case else set()
+        record = record or self._fatal_records.next_note()
         record = record or self._upkeep.next_record(self._suspected | claimed, now)
         record = record or self._bookkeeper.next_record(now)
         if record is None:

@@ -11,7 +11,13 @@ from firstfault.wire.messages import Heartbeat, Orders, PackedJob
 IN_FLIGHT_S = 0.1  # a heartbeat this soon after an announcement may have crossed it
 
 _NOT_FOR_AGENTS = (
-    records.Dismiss | records.Close | records.Return | records.Pause | records.Resume | records.Note
+    records.Dismiss
+    | records.Close
+    | records.Return
+    | records.Pause
+    | records.Resume
+    | records.Note
+    | records.SetAside
 )
 
 

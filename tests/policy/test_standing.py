@@ -1,0 +1,166 @@
+"""Each reason against a host stands by itself, and each verdict closes as what really happened."""
+
+import pytest
+
+from firstfault.recovery import records
+from firstfault.recovery.fatal_records import FatalRecords
+from firstfault.recovery.planner import Planner, Supply
+from tests.policy.real_timings import play
+from tests.recovery.test_any_order import DAY_NS, finding, hardware_event, recurrence, verdict_of
+from tests.recovery.test_planner import Cluster
+from tests.virtual.scenes import fault
+
+
+def kinds(cluster, host):
+    return [reason.kind for reason in cluster.state.standings.reasons.get(host, ())]
+
+
+def logs_a_fatal_record(cluster, host, *, noted=False):
+    fatal = FatalRecords(cluster.state)
+    fatal.add(hardware_event(host, cluster.state.slot, noted=noted))
+    cluster.apply(fatal.next_record(cluster.wall_ns) or fatal.next_note())
+    return fatal
+
+
+def struck_out(host):
+    cluster = Cluster(spares=0)
+    for signature in ("first", "second", "third"):
+        cluster.fail(verdict_of(finding(host, "crashed", signature)))
+        cluster.heal()
+    assert cluster.state.aside[host].standing == "quarantined"
+    return cluster
+
+
+def clear(cluster, signature, *incidents):
+    verdict = verdict_of(recurrence(signature, incidents))
+    planner = cluster.planner({len(cluster.state.incidents) + 1: verdict})
+    cluster.apply(records.Ruling(verdict, b"", closings=planner.closings()))
+
+
+def hold(cluster, *findings):
+    cluster.apply(records.Ruling(verdict_of(*findings), b"", held="it may resume"))
+
+
+def unhurried(cluster, due=None, **supply):
+    return Planner(cluster.state, Supply(cluster.state.pool(), **supply), due or {})
+
+
+def test_a_dead_gpu_is_not_cleared_with_the_bad_batch_that_shared_its_verdict():
+    job = play(
+        fault("gpu_fatal", "h1", at_s=33),
+        fault("rank_crash", "h5", id="batch", cause="oom_kill", at_s=33),
+        fault("rank_crash", "h7", id="again", cause="oom_kill", at_s=38),
+        job={"spares": 8},
+        duration_s=120,
+    )
+    assert (job.aside, job.state.strikes) == ({"h1": "quarantined"}, {})
+
+
+def test_clearing_one_error_leaves_another_that_shared_its_verdict():
+    cluster = Cluster(spares=4)
+    cluster.fail(
+        verdict_of(finding("h1", "crashed", "mine"), finding("h5", "crashed", "the job's"))
+    )
+    clear(cluster, "the job's", 1)
+    first = cluster.state.incidents[0]
+    assert (cluster.state.strikes, first.cleared, first.cleared_by) == ({"h1": 1}, {"h5"}, None)
+
+
+@pytest.mark.parametrize(("signature", "incident"), [("first", 1), ("third", 3)])
+def test_a_quarantine_for_strikes_goes_if_one_of_them_is_cleared(signature, incident):
+    cluster = struck_out("h1")
+    clear(cluster, signature, incident)
+    assert (cluster.state.aside, cluster.state.strikes) == ({}, {"h1": 2})
+
+
+@pytest.mark.parametrize("other", ["record", "eviction"])
+def test_what_came_after_a_quarantine_outlasts_its_clearing(other):
+    cluster = struck_out("h1")
+    if other == "record":
+        logs_a_fatal_record(cluster, "h1")
+    else:
+        cluster.apply(records.Evict(("h1",), "a new fan"))
+    clear(cluster, "third", 3)
+    cluster.wall_ns += 30 * DAY_NS
+    cluster.apply(records.Return(("h1",)))
+    assert (kinds(cluster, "h1"), cluster.state.pool()) == ([other], [])
+    cluster.apply(records.Release(("h1",)))
+    assert (kinds(cluster, "h1"), cluster.state.pool()) == ([], ["h1"])
+
+
+def test_a_noted_host_keeps_its_place_is_moved_when_it_can_be_and_is_drained_after_the_job():
+    cluster = Cluster(spares=0)
+    fatal = logs_a_fatal_record(cluster, "h2", noted=True)
+    assert cluster.fail(verdict_of(finding("h3", "crashed"))).parked == ()
+    assert "h2" in cluster.state.places
+    cluster.apply(records.AddSpares(("new",)))
+    cluster.apply(records.Replan(unhurried(cluster).for_operator("")))
+    assert ("new" in cluster.state.places, cluster.state.pool()) == (True, [])
+    assert (fatal.next_record(0), cluster.state.aside) == (None, {})
+    cluster.apply(records.End("finished"))
+    cluster.apply(fatal.next_record(0))
+    assert cluster.state.aside["h2"].standing == "quarantined"
+
+
+@pytest.mark.parametrize("how", ["restart", "evict"])
+def test_an_operators_plan_closes_the_held_verdict_whose_ranks_it_ends(how):
+    cluster = Cluster(spares=0)
+    hold(cluster, finding("h3", "stuck"))
+    planner = unhurried(cluster)
+    plan = planner.for_operator("") if how == "restart" else planner.for_eviction(["h3"], "")
+    cluster.apply(records.Replan(plan))
+    assert (cluster.state.held(), cluster.state.incidents[0].closing.how) == ([], "replaced")
+
+
+def test_a_root_that_was_only_evaluating_is_not_set_aside_when_its_neighbour_dies():
+    cluster = Cluster(spares=2)
+    hold(cluster, finding("h2", "between_steps"))
+    cluster.fail(verdict_of(finding("h3", "broken")))
+    assert (list(cluster.state.aside), cluster.state.held()) == (["h3"], [])
+
+
+def test_a_verdict_that_the_jobs_end_overtakes_closes_as_ended():
+    cluster = Cluster()
+    hold(cluster, finding("h3", "stuck"))
+    cluster.apply(records.End("stopped"))
+    assert (cluster.state.incidents[0].closing.how, cluster.state.aside) == ("ended", {})
+
+
+def test_a_host_that_stopped_with_no_agent_may_have_rebooted_so_it_can_return():
+    cluster = Cluster(spares=2)
+    cluster.fail(verdict_of(finding("h3", "stuck")), unreachable={"h3"})
+    assert (cluster.state.aside["h3"].standing, kinds(cluster, "h3")[0]) == ("absent", "absence")
+
+
+def test_peers_that_give_up_at_once_are_no_time_out():
+    job = play(
+        fault("reporter_crash", "h4", at_s=6, for_s=9000),
+        fault("rank_crash", "h4", at_s=27),
+        job={"elastic": False},
+        duration_s=90,
+    )
+    assert (job.answers, job.closings, job.state.strikes) == (
+        [("attributed", "h4")],
+        ["replaced"],
+        {},
+    )
+
+
+def test_a_hang_that_outlasts_the_time_out_is_confirmed():
+    timing = {"collective_timeout_s": 120.0}
+    job = play(fault("gpu_hang", "h5", at_s=25), job={"spares": 0}, timing=timing, duration_s=200)
+    assert job.state.incidents[0].closing.reason == "it outlasted the time-out"
+    assert (job.aside, job.outcome.final.replicas) == ({"h5": "quarantined"}, 3)
+
+
+def test_an_entry_touches_no_incident_that_is_settled():
+    cluster = Cluster(spares=1)
+    for _ in range(3):
+        verdict = verdict_of(finding("spare0", "broken"))
+        planner = cluster.planner({len(cluster.state.incidents) + 1: verdict})
+        cluster.apply(records.Ruling(verdict, b"", closings=planner.closings()))
+        cluster.apply(records.Release(("spare0",)))
+    cluster.fail(verdict_of(finding("h3", "broken")))
+    assert list(cluster.state.unsettled) == [4]
+    cluster.heal()
+    assert cluster.state.unsettled == {}
