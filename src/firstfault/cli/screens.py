@@ -139,6 +139,7 @@ def why(found: Why) -> list[str]:
     where = f"holds place {row.place} in {words.replicas(row.replicas)}"
     now = f"Now: {'holds no place' if row.place is None else where}"
     lines = [found.answer, f"{now}, {row.doing}" if row.doing else now]
+    lines += [f"Against it: {each.kind}, {clip(each.text)}" for each in row.against]
     for logged in found.logged:
         lines.append(f"Incident {words.numbers(logged.incidents)}: {logged.because}")
         lines += [f"  path     {link}" for link in logged.path]

@@ -128,8 +128,8 @@ class History:
             self.runs.append(Run(state.begun, entry.wall_ns))
 
     def _note_admission(self, wall_ns: int) -> None:
-        for incident, course in zip(self.state.incidents, self.courses, strict=True):
-            plan = incident.plan
+        for incident in self.state.unsettled.values():
+            plan, course = incident.plan, self.courses[incident.number - 1]
             if (
                 plan
                 and incident.status == "healing"
@@ -166,6 +166,9 @@ def _record_text(record: records.Record, incidents: int) -> str:
             return ""
         case records.Return(hosts):
             return f"{hostlist.brief(hosts)} sound again, and back in the spare pool"
+        case records.SetAside(aside, noted):
+            said = [f"{host} {why.standing}: {why.reason}" for host, why in aside.items()]
+            return "; ".join(said + [f"noted: {text}" for text in noted.values()])
         case records.SitOut(replicas, reason):
             return f"{words.replicas(replicas)} sitting out: {reason}"
         case records.Regroup(reason):

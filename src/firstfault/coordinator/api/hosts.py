@@ -4,7 +4,16 @@ from collections.abc import Iterable, Iterator
 
 from firstfault.coordinator.api import incidents, words
 from firstfault.coordinator.api.history import Course, History
-from firstfault.coordinator.api.models import Grid, HostRow, Layout, Logged, Mention, Standing, Why
+from firstfault.coordinator.api.models import (
+    Against,
+    Grid,
+    HostRow,
+    Layout,
+    Logged,
+    Mention,
+    Standing,
+    Why,
+)
 from firstfault.coordinator.decider.live import Live
 from firstfault.job import hostlist
 from firstfault.recovery.state import Incident, JobState
@@ -36,6 +45,7 @@ def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[
     busy, parked = "training" if live and live.moving else "waiting", set(state.view.parked)
     for host in names:
         place, aside = state.places.get(host), state.aside.get(host)
+        reasons, noted = state.standings.reasons.get(host, ()), state.standings.noted.get(host)
         standing: Standing = "spare" if host in state.known else "retired"
         if aside or place is not None:
             standing = aside.standing if aside else "holding"
@@ -51,7 +61,8 @@ def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[
             replicas=() if place is None else tuple(sorted(state.topology.replicas_at(place))),
             doing=doing.get(host, usual) if live else "",
             strikes=strikes.get(host, 0),
-            reason=aside.reason if aside else "",
+            reason=aside.reason if aside else noted.text if noted else "",
+            against=tuple(Against(r.kind, r.text, r.wall_ns, r.incident) for r in reasons),
         )
 
 
@@ -83,6 +94,8 @@ def _answer(
             f"{host} is named in incident {last.number}, which is still open: "
             f"{last.verdict.summary}. It keeps its place for now: {last.held}."
         )
+    if any(each.kind == "noted" for each in row.against):
+        return f"{host} is not blamed, but gets no new place and is drained later: {row.reason}"
     if suspicions:
         return f"{host} is not blamed, but the job waits on it now: {suspicions[0]}"
     if named := [m.incident for m in mentions if m.part in ("root", "candidate")]:

@@ -85,7 +85,7 @@ def _counters(reports: Reports, event_counts: Mapping[str, int]) -> Iterator[Met
     outcomes = Counter[str](incident.verdict.outcome for incident in history.state.incidents)
     yield _family("verdicts_total", "Committed verdicts.", "outcome", get_args(Outcome), outcomes)
     closed = Counter[str](each.closing.how for each in history.state.incidents if each.closing)
-    ways = ("resumed", "replaced", "confirmed")
+    ways = ("resumed", "replaced", "confirmed", "ended")
     yield _family("verdicts_closed", "Verdicts, by how they last closed.", "how", ways, closed)
     scopes = Counter[str](plan.scope for plan in history.state.plans)
     yield _family("plans_total", "Committed plans.", "scope", ("partial", "full"), scopes)

@@ -10,6 +10,7 @@ from firstfault.evidence.events import Lane
 from firstfault.ledger.status import Quorum
 from firstfault.recovery.pace import StepTime
 from firstfault.recovery.records import Plan
+from firstfault.recovery.standing import Kind
 
 MAX_POSTED_EVENTS = 1000
 MAX_PAGE_EVENTS = 5000
@@ -56,10 +57,19 @@ class IncidentRow(Struct, frozen=True):
     summary: str
     status: str
     action: str  # what was done about it, or why nothing was
-    closed: Literal["", "resumed", "replaced", "confirmed"] = ""  # "" while it is open
+    closed: Literal["", "resumed", "replaced", "confirmed", "ended"] = ""  # "" while it is open
     closing: str = ""  # the same in words, with its reason
     cleared_by: int | None = None  # the incident that showed its hosts to be sound
     cost: Cost | None = None
+
+
+class Against(Struct, frozen=True):
+    """One of the reasons against a host. Its standing follows from the gravest."""
+
+    kind: Kind
+    text: str
+    wall_ns: int
+    incident: int | None = None
 
 
 class HostRow(Struct, frozen=True):
@@ -70,6 +80,7 @@ class HostRow(Struct, frozen=True):
     doing: str  # as the answering coordinator sees it now; "" from a data directory
     strikes: int
     reason: str  # why it is set aside
+    against: tuple[Against, ...] = ()  # oldest first
 
 
 class Status(Struct, frozen=True, kw_only=True):

@@ -235,6 +235,11 @@ def _notes(
         found.append("No spare is ready: the next broken host cannot be replaced.")
     if lasting := [host for host, why in state.aside.items() if not why.returns]:
         found.append(f"Set aside: {hostlist.brief(lasting)}. Release each once it is sound.")
+    if noted := [host for host in state.standings.noted if host not in state.aside]:
+        found.append(
+            f"A fatal hardware record has stopped no rank on {hostlist.brief(noted)}. Each gets "
+            "no new place, and is drained after the job. `firstfault why` shows the record."
+        )
     if absent := [host for host, why in state.aside.items() if why.returns]:
         found.append(f"Out of the pool until healthy and reachable: {hostlist.brief(absent)}.")
     return found
