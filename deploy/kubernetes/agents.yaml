@@ -2,6 +2,7 @@
 # systemd, ranks end with their agent's container, and that counts as a fault of their host.
 # Each node has /etc/firstfault: the configuration, ca.pem, probe.key and its own certificate.
 # Leave [hooks] out of the nodes' copy: only coordinators need it, and ranks can read that file.
+# An unchanged script is held after a fault. Only if it resumes, set policy.max_full_restarts.
 # Set agent.data = "/var/lib/firstfault-agent".
 apiVersion: apps/v1
 kind: DaemonSet

@@ -16,6 +16,9 @@ set -euo pipefail
 export FIRSTFAULT_CONFIG=${FIRSTFAULT_CONFIG:-/etc/firstfault/firstfault.toml}
 tp=8 pp=4 spares=2
 elastic=false # true if train.py uses firstfault.torch
+# A restart runs train.py from its top. If it does not resume, it would write over its checkpoints.
+restarts=0 # 3 is a good number for one that does
+if $elastic; then restarts=3; fi
 mapfile -t nodes < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 placed=$((${#nodes[@]} - spares))
 
@@ -31,8 +34,10 @@ elastic = $elastic
 
 [timing]
 step_s = 10
-collective_timeout_s = 600
 resync_s = 120
+
+[policy]
+max_full_restarts = $restarts
 TOML
 
 # Slurm kills a node's ranks when its task ends, so the task outlives an agent that crashes.
@@ -68,4 +73,4 @@ until is ended; do
   if ((held == 3)); then give_up held; fi
   sleep 10
 done
-if [[ $(say headline) == "The job has ended (failed)"* ]]; then give_up headline; fi
+case $(say headline) in "The job has ended (failed)"* | "The job has ended (terminated)"*) give_up headline ;; esac

@@ -1,6 +1,7 @@
 """Real agents, with real ranks, sockets and files, against a scripted coordinator."""
 
 import os
+import shutil
 import signal
 import socket
 import sys
@@ -13,7 +14,9 @@ from msgspec.structs import replace
 
 from firstfault.agent.shell.host import HostAgent
 from firstfault.agent.shell.launch import Subprocesses
+from firstfault.agent.shell.rendezvous import MASTER_PORTS
 from firstfault.agent.shell.setup import Paths, Seams
+from firstfault.cli.run.local import free_ports
 from firstfault.config.cluster import Config
 from firstfault.config.loading import validate
 from firstfault.evidence.batch import Batch, unseal
@@ -72,7 +75,7 @@ class Cluster:
             "credentials": credentials,
             "coordinator": [{"name": "c0", **ports}],
             "network": {"addresses": {host: free_udp_address() for host in ("h0", "h1", "s0")}},
-            "agent": agent,
+            "agent": {"master_port": free_ports(MASTER_PORTS), **agent},
         }
         self.config = validate(tables, Config)
 
@@ -202,6 +205,23 @@ def test_a_successor_adopts_the_ranks_and_misses_nothing(tmp_path):
 
             os.kill(pids[1], signal.SIGKILL)
             await until(lambda: len(cluster.faults()) == 2)
+
+    uvloop.run(scenario())
+
+
+def test_an_agent_with_an_emptied_disk_owns_up_to_the_old_ranks_until_it_has_ended_them(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            agent, pids = await cluster.train()
+            agent.close()
+            shutil.rmtree(agent._paths.state)
+
+            await cluster.start("h0")
+            assert cluster.beats["h0"].duties  # so it is no spare
+            moved_out = View(number=2, epoch=1, regroup=2, lineage=1, moved={0: "s0"})
+            cluster.tell("h0", orders(3, moved_out))
+            await until(lambda: not cluster.beats["h0"].duties)
+            assert not any(map(psutil.pid_exists, pids.values()))
 
     uvloop.run(scenario())
 

@@ -6,7 +6,7 @@ from firstfault.config.cluster import Config, load_config
 from firstfault.config.job import load_job
 from firstfault.config.loading import ConfigError, validate
 from firstfault.config.writing import dump_toml
-from firstfault.job.spec import Job, Timing
+from firstfault.job.spec import NO_TIMER_S, Job, Policy, Timing
 
 TEXT = """\
 [[coordinator]]
@@ -27,7 +27,8 @@ JOB = Job(
     hosts=("gpu01", "gpu02", "gpu03", "gpu04"),
     spares=("s1", "s2", "s9"),
     elastic=False,
-    timing=Timing(step_s=2.0, collective_timeout_s=600.0, resync_s=120.0),
+    timing=Timing(step_s=2.0, collective_timeout_s=NO_TIMER_S, resync_s=120.0),
+    policy=Policy(max_full_restarts=0),
 )
 
 
@@ -138,3 +139,21 @@ def test_a_very_large_job_sends_fewer_heartbeats_a_host(hosts, periods_s):
     job = {"dp": hosts, "ranks_per_host": 1, "hosts": f"h[1-{hosts}]"}
     timing = validate({"coordinator": [{"name": "c0"}], "job": job}, Config).job_spec().timing
     assert (timing.heartbeat_s, timing.settle_s) == periods_s
+
+
+@pytest.mark.parametrize(
+    ("tables", "restarts", "timeout_s"),
+    [
+        ("", 0, NO_TIMER_S),
+        ("elastic = true", 3, 600),
+        ("[policy]\nmax_restarts = 5", 5, NO_TIMER_S),
+        ("[policy]\nmax_full_restarts = 2\n[timing]\ncollective_timeout_s = 90", 2, 90),
+    ],
+)
+def test_an_unchanged_script_gets_only_the_restarts_and_the_timer_that_are_asked_for(
+    tmp_path, tables, restarts, timeout_s
+):
+    path = tmp_path / "job.toml"
+    path.write_text(f'[job]\nhosts = "h0"\n{tables}')
+    job = load_job(path)
+    assert (job.policy.max_full_restarts, job.timing.collective_timeout_s) == (restarts, timeout_s)

@@ -14,7 +14,7 @@ from firstfault.coordinator.api.models import STALE_HEADER
 from firstfault.coordinator.api.tokens import read_tokens
 from firstfault.coordinator.calls import StoreStatus
 from firstfault.evidence.batch import unseal
-from firstfault.job.spec import CAUTIOUS_TIMING
+from firstfault.job.spec import CAUTIOUS_TIMING, NO_TIMER_S
 from firstfault.recovery import records
 from firstfault.store.segments import Segments
 from tests.attribution.scene import Scene
@@ -178,7 +178,8 @@ def test_a_posted_record_of_days_ago_convicts_nobody(http, ledger, age, convicts
 def test_a_job_that_is_posted_has_a_files_cautious_defaults(http, ledger):
     assert http.post("/v1/actions/start", json={"job": {"hosts": "a1"}}).is_success
     job = ledger.records(records.Begin)[-1].job
-    assert (job.timing, job.elastic) == (CAUTIOUS_TIMING, False)
+    assert job.timing == replace(CAUTIOUS_TIMING, collective_timeout_s=NO_TIMER_S)
+    assert (job.elastic, job.policy.max_full_restarts) == (False, 0)
 
 
 def test_openapi_describes_every_type_that_it_names(http):

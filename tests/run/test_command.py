@@ -2,9 +2,8 @@
 
 import json
 import random
-import signal
+import socket
 import ssl
-from pathlib import Path
 
 import httpx
 import pytest
@@ -13,7 +12,7 @@ from click.testing import CliRunner
 from firstfault.cli.main import main
 from firstfault.cli.run.local import free_ports
 from firstfault.config.cluster import load_config
-from tests.run.conftest import script, until
+from tests.run.conftest import needs_torch, script, until
 
 
 @pytest.mark.job
@@ -86,23 +85,27 @@ def test_a_local_program_without_the_runs_token_is_refused(run, tmp_path, nodes)
 
 
 @pytest.mark.job
-@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGQUIT])
-def test_a_signal_reaches_the_ranks_as_sigterm_and_leaves_nothing_behind(run, tmp_path, number):
-    path = script(
-        tmp_path,
-        "import os, signal, time\n"
-        "signal.signal(signal.SIGTERM, lambda *_: print('saving'))\n"
-        "print(f\"rank {os.environ['RANK']} trains as pid {os.getpid()}\")\n"
-        "time.sleep(600)",
-    )
-    job = run("--nproc-per-node=2", "--shutdown-timeout=2", path)
-    pids = until(lambda: job.pids(0) and job.pids(1) and job.pids(0) + job.pids(1))
+def test_a_job_may_be_named_in_any_script_and_follow_no_kernel_log(run, tmp_path):
+    path = script(tmp_path, "import os\nprint(ascii(os.environ['TORCHELASTIC_RUN_ID']))")
+    job = run("--rdzv-id=größe 模型", "--kernel-log=/dev/null", path)
 
-    job.process.send_signal(number)
+    assert job.wait() == 0
+    assert ascii("größe 模型") in job.output
 
-    assert job.wait() == 128 + number
-    assert job.output.count("saving") == 2 and "Verdict" not in job.output
-    assert not any(Path(f"/proc/{pid}").exists() for pid in pids)
+
+@pytest.mark.job
+@needs_torch
+def test_a_rendezvous_port_that_is_taken_is_named_at_once(run, tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as other:
+        port = other.getsockname()[1]
+        job = run(
+            "--nproc-per-node=2",
+            f"--master-port={port}",
+            script(tmp_path, "import time\ntime.sleep(600)"),
+        )
+
+        assert job.wait() == 1
+    assert any(f"cannot meet on port {port}" in line for line in job.told())
 
 
 @pytest.mark.parametrize(
@@ -114,7 +117,8 @@ def test_a_signal_reaches_the_ranks_as_sigterm_and_leaves_nothing_behind(run, tm
         (["--nnodes=2", "--node-rank=2"], "below --nnodes"),
         (["--nnodes=2", "--node-rank=0", "--master-addr=h0.invalid"], "need credentials"),
         (["--nproc-per-node=3", "--tp=2"], "does not divide 3 ranks"),
-        (["--rdzv-id=a b"], "job.name"),
+        (["--rdzv-id=a\x1b"], "job.name"),
+        (["--signals-to-handle=SIGTERM,USR1"], "'USR1' is not a signal"),
         (["--collective-timeout=nan"], "collective_timeout_s"),
         (["--config=missing.toml"], "cannot be read"),
         (["missing.py"], "no script"),

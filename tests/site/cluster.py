@@ -72,7 +72,7 @@ class Site:
             *("init", "--hosts", ",".join(self.hosts), "--pp", self.pp, "--ranks-per-host", 1),
             *("--coordinators", ",".join(self.network.coordinators)),
             *(("--spares", ",".join(self.spares)) if self.spares else ()),
-            *(("--elastic",) if self.elastic else ()),
+            *(("--elastic",) if self.elastic else ("--max-full-restarts", 3)),
             *("--", *command),
         )
         tables = tomllib.loads((self.folder / "firstfault.toml").read_text())

@@ -41,12 +41,16 @@ _POSITIVE = click.IntRange(min=1)
 @click.option("--elastic", is_flag=True, help="The script uses firstfault.torch, so it regroups.")
 @click.option("--step-s", type=float, default=CAUTIOUS_TIMING.step_s, help="A normal step's time.")
 @click.option(
-    "--collective-timeout-s", type=float, default=CAUTIOUS_TIMING.collective_timeout_s,
-    help="The job's own time-out.",
+    "--collective-timeout-s", type=float,
+    help="The job's own time-out.  [default: PyTorch's own, or 600 with --elastic]",
 )  # fmt: skip
 @click.option(
     "--resync-s", type=float, default=CAUTIOUS_TIMING.resync_s,
     help="A replacement's time to get ready.",
+)  # fmt: skip
+@click.option(
+    "--max-full-restarts", type=click.IntRange(min=0),
+    help="In a row with no progress, for a script that resumes.  [default: 0, or 3 with --elastic]",
 )  # fmt: skip
 @click.option("--observe-only", is_flag=True, help="Give verdicts, but carry out no plan.")
 @click.option("--add-hosts", multiple=True, metavar="HOSTLIST", help="Certify these hosts too.")
@@ -101,6 +105,7 @@ def _tables(
     port: int,
     dp: int | None,
     observe_only: bool,
+    max_full_restarts: int | None,
     command: tuple[str, ...],
     **rest: Any,
 ) -> dict[str, Any]:
@@ -111,6 +116,7 @@ def _tables(
     if not (names := read_hosts(hosts)):
         raise click.UsageError("--hosts lists no host.")
     timing = {key: rest.pop(key) for key in ("step_s", "collective_timeout_s", "resync_s")}
+    policy = {"observe_only": observe_only, "max_full_restarts": max_full_restarts}
     ranks, replica = len(names) * rest["ranks_per_host"], rest["tp"] * rest["pp"]
     if dp is None and ranks % replica:
         raise click.UsageError(
@@ -124,9 +130,12 @@ def _tables(
         "hosts": hostlist.compress(names),
     }
     job["spares"] = hostlist.compress(read_hosts(spares))
-    return (
-        cluster | {"job": job, "timing": timing, "policy": {"observe_only": observe_only}} | agent
-    )
+    return cluster | {"job": job, "timing": _given(timing), "policy": _given(policy)} | agent
+
+
+def _given(table: dict[str, Any]) -> dict[str, Any]:
+    """The defaults of the rest depend on the kind of script."""
+    return {key: value for key, value in table.items() if value is not None}
 
 
 def _members(coordinators: tuple[str, ...], port: int) -> list[dict[str, Any]]:
@@ -159,3 +168,8 @@ def _say_what_is_next(path: Path, config: Config) -> None:
     click.echo(f"  firstfault agent --config {path}{command}  # on every host and spare")
     click.echo(f"  firstfault doctor --config {path}")
     click.echo("Give each machine only its own credentials. Keep ca.key off all of them.")
+    if (job := config.job_spec()) and not job.elastic and not job.policy.max_full_restarts:
+        click.echo(
+            "After a fault this job is held, and not restarted. If its script resumes from its own "
+            "checkpoint, set max_full_restarts = 3 under [policy]."
+        )

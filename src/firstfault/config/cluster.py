@@ -129,9 +129,7 @@ class Config(Table):
     def job_spec(self) -> Job | None:
         if self.job is None:
             return None
-        return self.job.spec(
-            self.job.hosts, self.job.spares, self.timing.spec(), self.policy.spec()
-        )
+        return self.job.with_tables(self.timing, self.policy)
 
     def problems(self) -> Iterator[tuple[str, str]]:
         if len(self.coordinators) % 2 == 0:

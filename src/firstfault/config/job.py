@@ -12,9 +12,18 @@ from typing import Annotated, Literal
 from msgspec.structs import replace
 from pydantic import Field
 
-from firstfault.config.loading import Hostlist, Name, Table, read_toml, validate
+from firstfault.config.loading import Hostlist, Table, Title, read_toml, validate
 from firstfault.job import hostlist
-from firstfault.job.spec import CAUTIOUS_TIMING, MAX_RANKS, Job, Layout, Policy, Timing, slack_for
+from firstfault.job.spec import (
+    CAUTIOUS_TIMING,
+    MAX_RANKS,
+    NO_TIMER_S,
+    Job,
+    Layout,
+    Policy,
+    Timing,
+    slack_for,
+)
 
 MAX_SECONDS = 7 * 86_400
 
@@ -102,11 +111,20 @@ class ShapeTable(Table):
 
 
 class JobTable(ShapeTable):
-    name: Name = _JOB.name
+    name: Title = _JOB.name
     hosts: Hostlist
     spares: Hostlist = ()
     elastic: bool = False  # an unchanged script that is taken for elastic would look hung
     code: str = _JOB.code
+
+    def with_tables(self, timing: TimingTable, policy: PolicyTable) -> Job:
+        """As under torchrun, an unchanged script gets only the timer and restarts asked for."""
+        times, rules = timing.spec(), policy.spec()
+        if not self.elastic and "collective_timeout_s" not in timing.model_fields_set:
+            times = replace(times, collective_timeout_s=NO_TIMER_S)
+        if not self.elastic and "max_full_restarts" not in policy.model_fields_set:
+            rules = replace(rules, max_full_restarts=policy.max_restarts or 0)
+        return self.spec(self.hosts, self.spares, times, rules)
 
     def problems(self) -> Iterator[tuple[str, str]]:
         yield from super().problems()
@@ -126,9 +144,7 @@ class JobFile(Table):
     policy: PolicyTable = Field(default_factory=PolicyTable)
 
     def spec(self) -> Job:
-        return self.job.spec(
-            self.job.hosts, self.job.spares, self.timing.spec(), self.policy.spec()
-        )
+        return self.job.with_tables(self.timing, self.policy)
 
 
 def load_job(path: Path) -> Job:

@@ -24,6 +24,7 @@ from pydantic_core import ErrorDetails, InitErrorDetails, PydanticCustomError
 from firstfault.job import hostlist
 
 MAX_FILE_BYTES = 16 << 20
+MAX_TITLE_CHARS = 255
 
 # pydantic speaks of Python's types. The reader wrote TOML.
 _IN_TOML_TERMS = {
@@ -177,6 +178,12 @@ def _name(value: Any) -> Any:
     return value
 
 
+def _title(value: Any) -> Any:
+    if isinstance(value, str) and not (value.isprintable() and 0 < len(value) <= MAX_TITLE_CHARS):
+        raise ValueError(f"should be 1 to {MAX_TITLE_CHARS} printable characters")
+    return value
+
+
 def _path(value: Any, info: ValidationInfo) -> Path:
     if not isinstance(value, str | Path) or value == "" or "\0" in str(value):
         raise ValueError("should be a path")
@@ -185,4 +192,5 @@ def _path(value: Any, info: ValidationInfo) -> Path:
 
 Hostlist = Annotated[tuple[str, ...], BeforeValidator(_hosts)]
 Name = Annotated[str, BeforeValidator(_name)]
+Title = Annotated[str, BeforeValidator(_title)]  # only ever shown, so it may be in any script
 FilePath = Annotated[Path, BeforeValidator(_path)]

@@ -1,6 +1,7 @@
 """Where a rank and its agent meet: files in the host's run folder, which outlive both.
 
 job, view               the latest announced, each replaced whole
+store                   the process that serves an unchanged script's store, on rank 0's host
 bell                    a FIFO that a rank writes to, to make the agent look now
 rank-R-gG.board         the rank's progress (see firstfault.rank.board)
 rank-R-gG.bell          a FIFO that the agent writes to when there is a new view

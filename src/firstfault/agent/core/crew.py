@@ -16,9 +16,7 @@ from firstfault.job.view import View
 from firstfault.rank.progress import START_ALLOWANCE_S, Progress
 from firstfault.wire.messages import Duty, Orders, Phase
 
-_LEAST_ADVANCED_FIRST: tuple[Phase, ...] = (
-    "down", "terminated", "loading", "ready", "training", "finished",
-)  # fmt: skip
+_LEAST_ADVANCED_FIRST: tuple[Phase, ...] = ("down", "loading", "ready", "training", "finished")
 
 
 class Crew:
@@ -147,7 +145,7 @@ def _duty(replica: int, generation: int, processes: list[Process], now_s: float)
     return Duty(
         replica,
         generation,
-        phase=min(map(_phase, processes), key=_LEAST_ADVANCED_FIRST.index),
+        phase=_joint_phase(processes),
         view=min([at.view for at in published]),
         step=step,
         moving=not all(process.stall for process in processes),
@@ -158,10 +156,17 @@ def _duty(replica: int, generation: int, processes: list[Process], now_s: float)
     )
 
 
+def _joint_phase(processes: list[Process]) -> Phase:
+    """A scheduler's SIGTERM reaches most ranks. One that reaches a few is a failure like any."""
+    if 2 * sum([process.ended == "terminated" for process in processes]) > len(processes):
+        return "terminated"
+    return min(map(_phase, processes), key=_LEAST_ADVANCED_FIRST.index)
+
+
 def _phase(process: Process) -> Phase:
     state = process.state
-    if state in ("terminated", "finished"):
-        return "terminated" if state == "terminated" else "finished"
+    if state == "finished":
+        return "finished"
     if process.ended or process.missing or process.stopping:
         return "down"
     if state == "ready":

@@ -28,6 +28,7 @@ from firstfault.agent.shell.health import HealthCheck
 from firstfault.agent.shell.inventory import HostInventory
 from firstfault.agent.shell.launch import Launcher, SeesProcesses
 from firstfault.agent.shell.links import Links
+from firstfault.agent.shell.recall import recall
 from firstfault.agent.shell.seats import Key, Seats
 from firstfault.agent.shell.setup import Paths, Seams, settings_for
 from firstfault.agent.shell.spawn import boot_id
@@ -149,7 +150,7 @@ class HostAgent:
         later(self._seats.close)
         later(self._health.set_idle, False)
         later(self._disarm)
-        memory = self._spool.memory() or Memory()
+        memory = self._spool.memory() or recall(self._paths.run)
         found = self._adopt(memory)
         self._core = self._new_core(memory, found)
         self._follow_host_logs()

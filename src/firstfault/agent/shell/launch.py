@@ -1,23 +1,33 @@
-"""Starts, stops and adopts rank processes. What they run comes only from this host's settings."""
+"""Starts, stops and adopts rank processes. What they run comes only from this host's settings.
+
+Ranks are ended as torchrun ends them: a signal to the process group of each that still runs, and
+SIGKILL after the shutdown time-out. What a rank leaves behind when it exits is not touched. Two
+kinds of rank get SIGKILL at once, since the job goes on without them and they must save nothing:
+an elastic one, and one whose host has lost its place.
+"""
 
 import asyncio
 import os
 import signal
+import subprocess
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Protocol, runtime_checkable
 
+from firstfault.agent.shell import rendezvous
 from firstfault.agent.shell.datagrams import probe_address
 from firstfault.agent.shell.spawn import Spawned, exit_status, find, search, spawn, write_down
 from firstfault.config.cluster import Config
+from firstfault.job.spec import Job
+from firstfault.job.view import View
 from firstfault.rank import seat as files
 from firstfault.rank.seat import Seat
 from firstfault.rank.watch import with_hook
 
 OnExit = Callable[[int | None], None]  # negative for a signal; None if unknown
 
-# Each lineage meets on a port of its own, so that no new rank can reach a fenced rank's store.
-MASTER_PORTS = 8
+SHUTDOWN_S = 30.0  # torchrun's
 
 
 class Launcher(Protocol):
@@ -53,21 +63,42 @@ class Subprocesses:
     """Each rank has a waiter for its parent and writes to a file, so it outlives its agent."""
 
     def __init__(
-        self, config: Config, command: Sequence[str], environment: Mapping[str, str] | None = None
+        self,
+        config: Config,
+        command: Sequence[str],
+        environment: Mapping[str, str] | None = None,
+        shutdown_s: float = SHUTDOWN_S,
+        stdin: int | None = subprocess.DEVNULL,
     ) -> None:
+        self._shutdown_s, self._stdin = shutdown_s, stdin
         self._config = config
         self._command = command
         self._environment = {**os.environ, **(environment or {})}
         self._running: dict[Seat, tuple[Spawned, int]] = {}  # with the descriptor being watched
         self._pids: dict[Seat, int] = {}
+        self._kills: dict[Seat, asyncio.TimerHandle] = {}  # for ranks that have been signalled
         self._shutting_down = False
+        self._untold: list[tuple[Seat, OnExit]] = []  # exits during the shutdown
 
     def start(self, seat: Seat, on_exit: OnExit) -> None:
         if self._shutting_down:
             asyncio.get_running_loop().call_soon(on_exit, -signal.SIGTERM)
             return
-        environment = self._environment | self._torch_variables(seat) | seat.environment()
-        self._watch(seat, spawn(seat, self._command, environment), on_exit)
+        job, view = _orders(seat)
+        port = rendezvous.master_port(self._config.agent.master_port, job, view)
+        environment = self._environment | self._torch_variables(seat, job, view, port)
+        environment |= seat.environment()
+        command = [part.replace("${local_rank}", str(seat.local_rank)) for part in self._command]
+        has_store = seat.rank == 0 and rendezvous.agent_has_store(job)
+        with rendezvous.listen(seat, port) if has_store else nullcontext() as listener:
+            spawned = spawn(seat, command, environment, self._stdin, fenced_whole=job.elastic)
+            if listener:
+                try:
+                    rendezvous.serve(seat, listener, spawned.rank)
+                except OSError:
+                    spawned.rank.signal_group(signal.SIGKILL)
+                    raise
+        self._watch(seat, spawned, on_exit)
 
     def adopt(self, seat: Seat, on_exit: OnExit) -> bool:
         # An agent that died as it started the rank had yet to write the process down.
@@ -77,9 +108,12 @@ class Subprocesses:
         return spawned is not None
 
     def stop(self, seat: Seat) -> None:
-        # A fenced rank has nothing worth saving, and its successor is waiting for the device.
-        if seat in self._running:
-            self._running[seat][0].rank.signal_group(signal.SIGKILL)
+        if seat not in self._running:
+            return
+        if not _may_save(seat):
+            self._signal(seat, signal.SIGKILL)
+        elif seat not in self._kills:
+            self._signal(seat, signal.SIGTERM)
 
     def pid(self, seat: Seat) -> int | None:
         return self._pids.get(seat)
@@ -97,15 +131,42 @@ class Subprocesses:
     def running(self) -> bool:
         return bool(self._running)
 
-    def shut_down(self, number: int) -> None:
-        """From now on every exit counts as a termination, however it comes about."""
+    def shut_down(self, number: int | None = None) -> None:
+        """Sends this signal, or else SIGTERM to the ranks that have had none.
+
+        From now on every exit counts as a termination, however it comes about. They are told
+        together, so that a rank that is slow to save does not make the others look like failures.
+        """
         self._shutting_down = True
-        for spawned, _ in self._running.values():
-            spawned.rank.signal_group(number)
+        for seat in self._running:
+            if number or seat not in self._kills:
+                self._signal(seat, number or signal.SIGTERM)
 
     def close(self) -> None:
         for seat in list(self._running):
             self._unwatch(seat)
+        self._untold.clear()
+        while self._kills:
+            self._kills.popitem()[1].cancel()
+
+    def _signal(self, seat: Seat, number: int) -> None:
+        if seat not in self._running:
+            return
+        rank = self._running[seat][0].rank
+        rank.signal_group(signal.SIGKILL if rank.is_stopped() else number)  # it could not act
+        if seat not in self._kills:
+            later = asyncio.get_running_loop().call_later
+            self._kills[seat] = later(self._shutdown_s, self._signal, seat, signal.SIGKILL)
+
+    def _tell(self, seat: Seat, on_exit: OnExit) -> None:
+        if kill := self._kills.pop(seat, None):
+            kill.cancel()
+        self._untold.append((seat, on_exit))
+        while self._untold and not (self._shutting_down and self._running):
+            seat, on_exit = self._untold.pop()
+            on_exit(-signal.SIGTERM if self._shutting_down else exit_status(seat))
+            if seat not in self._running:  # or the next rank has been started in it already
+                self._pids.pop(seat, None)
 
     def _watch(self, seat: Seat, spawned: Spawned, on_exit: OnExit, waited: bool = False) -> None:
         """Waits for the waiter, and then for the rank, which is left only if that was killed."""
@@ -113,24 +174,18 @@ class Subprocesses:
         def ended() -> None:
             self._unwatch(seat)
             if waited:
-                spawned.rank.signal_group(signal.SIGKILL)  # as the waiter would have
-                tell()
+                self._tell(seat, on_exit)
             else:
                 if spawned.child:
                     spawned.child.wait()
                 self._watch(seat, spawned, on_exit, waited=True)
-
-        def tell() -> None:
-            on_exit(-signal.SIGTERM if self._shutting_down else exit_status(seat))
-            if seat not in self._running:  # or the next rank has been started in it already
-                self._pids.pop(seat, None)
 
         loop = asyncio.get_running_loop()
         if (descriptor := (spawned.rank if waited else spawned.waiter).open()) is not None:
             self._running[seat], self._pids[seat] = (spawned, descriptor), spawned.rank.number
             loop.add_reader(descriptor, ended)
         elif waited:
-            loop.call_soon(tell)
+            loop.call_soon(self._tell, seat, on_exit)
         else:
             self._watch(seat, spawned, on_exit, waited=True)
 
@@ -139,9 +194,8 @@ class Subprocesses:
         asyncio.get_running_loop().remove_reader(descriptor)
         os.close(descriptor)
 
-    def _torch_variables(self, seat: Seat) -> dict[str, str]:
+    def _torch_variables(self, seat: Seat, job: Job, view: View, port: int) -> dict[str, str]:
         """What torchrun gives its workers, and for an unchanged script, the way to watch it."""
-        job, view = files.read_job(Path(seat.run_dir)), files.read_view(Path(seat.run_dir))
         given, first = self._environment, seat.rank - seat.local_rank
         holders = (view.holder(job, place) for place in range(len(job.hosts)))
         cap = job.policy.max_restarts
@@ -156,13 +210,27 @@ class Subprocesses:
             "ROLE_WORLD_SIZE": job.ranks,
             "ROLE_NAME": given.get("ROLE_NAME", "default"),
             "MASTER_ADDR": probe_address(self._config, next(filter(None, holders))).host,
-            "MASTER_PORT": self._config.agent.master_port + view.lineage % MASTER_PORTS,
-            "TORCHELASTIC_RUN_ID": job.name,
+            "MASTER_PORT": port,
+            "TORCHELASTIC_RUN_ID": given.get("TORCHELASTIC_RUN_ID", job.name),
+            "TORCHELASTIC_ERROR_FILE": Path(seat.log_path).with_suffix(".error.json"),
             "TORCHELASTIC_RESTART_COUNT": seat.generation - view.first_epoch,
             "TORCHELASTIC_MAX_RESTARTS": job.policy.max_full_restarts if cap is None else cap,
-            "TORCHELASTIC_USE_AGENT_STORE": False,
+            "TORCHELASTIC_USE_AGENT_STORE": rendezvous.agent_has_store(job),
             "TORCH_NCCL_ASYNC_ERROR_HANDLING": given.get("TORCH_NCCL_ASYNC_ERROR_HANDLING", 1),
         }
         if not job.elastic:
             variables["PYTHONPATH"] = with_hook(given.get("PYTHONPATH", ""))
         return {name: str(value) for name, value in variables.items()}
+
+
+def _orders(seat: Seat) -> tuple[Job, View]:
+    return files.read_job(Path(seat.run_dir)), files.read_view(Path(seat.run_dir))
+
+
+def _may_save(seat: Seat) -> bool:
+    """Whether the next life has to wait for it, since it needs a rank on this host."""
+    try:
+        job, view = _orders(seat)
+    except OSError:
+        return False
+    return not job.elastic and seat.host in view.places(job)

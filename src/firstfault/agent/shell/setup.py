@@ -91,6 +91,8 @@ def host_name(config: Config, given: str | None) -> str:
 def _kernel_log(config: Config) -> Path | None:
     """One that was asked for must be readable. The default may need privileges."""
     path = config.agent.kernel_log
+    if path.resolve() == Path(os.devnull):
+        return None
     if "kernel_log" not in config.agent.model_fields_set:
         try:
             path.open("rb").close()

@@ -54,6 +54,9 @@ class Pid(NamedTuple):
         os.close(descriptor)
         return None
 
+    def exists(self) -> bool:
+        return self.born != "gone" and Pid.of(self.number) == self
+
     def is_stopped(self) -> bool:
         return _stat(self.number)[:1] in ([b"T"], [b"t"])
 
@@ -68,8 +71,17 @@ class Spawned(NamedTuple):
     child: subprocess.Popen[bytes] | None = None  # the waiter, if this agent must reap it
 
 
-def spawn(seat: Seat, command: Sequence[str], environment: Mapping[str, str]) -> Spawned:
-    """Raises OSError if the command cannot run."""
+def spawn(
+    seat: Seat,
+    command: Sequence[str],
+    environment: Mapping[str, str],
+    stdin: int | None,
+    fenced_whole: bool,
+) -> Spawned:
+    """Raises OSError if the command cannot run.
+
+    With `fenced_whole`, a rank that fails takes its process group with it.
+    """
     seat.path("exit").unlink(missing_ok=True)
     reading, writing = os.pipe()
     with open(reading, "rb") as pipe:
@@ -77,11 +89,11 @@ def spawn(seat: Seat, command: Sequence[str], environment: Mapping[str, str]) ->
             child = subprocess.Popen(
                 command,
                 env=environment,
-                stdin=subprocess.DEVNULL,
+                stdin=stdin,
                 stdout=log,
                 stderr=log,
                 start_new_session=True,
-                preexec_fn=partial(_split, writing, str(seat.path("exit"))),
+                preexec_fn=partial(_split, writing, str(seat.path("exit")), fenced_whole),
             )
         if not (told := pipe.read()):
             raise OSError(f"rank {seat.rank}'s waiter ended with status {child.wait()}")
@@ -152,7 +164,7 @@ def boot_id() -> str:
     return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
-def _split(pipe: int, exit_path: str) -> None:
+def _split(pipe: int, exit_path: str, fenced_whole: bool) -> None:
     """Runs between fork and exec. The half that returns becomes the rank, and the other waits.
 
     So the rank never waits for an interpreter to start, and the agent has its pid at once.
@@ -164,7 +176,8 @@ def _split(pipe: int, exit_path: str) -> None:
         try:
             os.write(pipe, b"%d" % pid)
             python = sys.executable
-            os.execv(python, [python, "-I", "-S", waiter.__file__, str(pid), exit_path])
+            arguments = (str(pid), exit_path, str(int(fenced_whole)))
+            os.execv(python, [python, "-I", "-S", waiter.__file__, *arguments])
         finally:
             os._exit(1)
     os.setsid()

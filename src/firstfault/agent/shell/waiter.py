@@ -11,13 +11,14 @@ SIGKILL = 9
 INHERITED_DESCRIPTORS = 1024
 
 
-def wait(pid: int, path: str) -> None:
+def wait(pid: int, path: str, fenced_whole: bool) -> None:
     """Writes the status to `path` as one line. It is negative for a signal."""
     os.closerange(3, INHERITED_DESCRIPTORS)
     # Until it is reaped, no other process can take its number, and so its group's.
-    os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+    ending = os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
     try:
-        os.killpg(pid, SIGKILL)  # such as data loaders, which would be orphans
+        if fenced_whole and ending and ending.si_status:
+            os.killpg(pid, SIGKILL)  # the job goes on, so what the rank began must not
     finally:
         code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
         folder = os.path.dirname(path)
@@ -28,6 +29,6 @@ def wait(pid: int, path: str) -> None:
 
 if __name__ == "__main__":
     try:
-        wait(int(sys.argv[1]), sys.argv[2])
+        wait(int(sys.argv[1]), sys.argv[2], sys.argv[3] == "1")
     finally:
         os._exit(0)  # at once, and with no traceback, which would be read as the rank's own

@@ -5,14 +5,17 @@ import shutil
 import socket
 import sys
 import tempfile
+import uuid
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import click
 import uvloop
 
+from firstfault.agent.shell.launch import Subprocesses
 from firstfault.agent.shell.setup import Paths, host_name
 from firstfault.cli.connect import connect
 from firstfault.cli.console import Console
@@ -27,12 +30,10 @@ from firstfault.config.cluster import Config, load_config
 from firstfault.config.loading import validate
 from firstfault.config.writing import dump_toml
 from firstfault.coordinator.api.errors import Rejected, Unreachable
-from firstfault.job.spec import Policy
+from firstfault.job.spec import CAUTIOUS_TIMING, MAX_RANKS, NO_TIMER_S, Policy
 from firstfault.store.disk import open_private
 
-NCCL_TIMEOUT_S, GLOO_TIMEOUT_S = 600.0, 1800.0  # PyTorch's defaults
-LONGEST_START_S = 7 * 86_400.0
-MAX_RESTARTS_IN_VAIN = 1000  # the most that `policy.max_full_restarts` may be
+ELASTIC_START_S = 1800.0
 
 
 @dataclass(frozen=True)
@@ -44,14 +45,14 @@ class Options:
     pp: int | None
     collective_timeout: float | None
     step_time: float
-    startup_timeout: float
+    startup_timeout: float | None
     sit_out: bool
     local_hosts: int
     spares: int
     kernel_log: Path | None
 
 
-_seconds = click.FloatRange(0, LONGEST_START_S, min_open=True)
+_seconds = click.FloatRange(0, NO_TIMER_S, min_open=True)
 
 
 @click.command(context_settings={"allow_interspersed_args": False, "show_default": True})
@@ -65,14 +66,14 @@ _seconds = click.FloatRange(0, LONGEST_START_S, min_open=True)
     "--collective-timeout",
     type=_seconds,
     help="Seconds of stall that the job rides out, in a group that the script gave no time-out."
-    "  [default: 1800, or 600 with --elastic]",
+    "  [default: PyTorch's own, or 600 with --elastic]",
 )
 @click.option("--step-time", type=_seconds, default=2.0, help="Seconds in a usual step.")
 @click.option(
     "--startup-timeout",
     type=_seconds,
-    default=1800.0,
-    help="Seconds that a rank may take to reach its first operation.",
+    help="Seconds that a rank may keep others waiting for its first operation."
+    "  [default: PyTorch's own, or 1800 with --elastic]",
 )
 @click.option(
     "--sit-out/--no-sit-out",
@@ -107,7 +108,9 @@ def run(script: str, arguments: tuple[str, ...], **given: Any) -> None:
             path, config = options.config, load_config(options.config)
             _check_agreement(config, flags, options)
             hosts = [host_name(config, options.host or _listed_host(config, flags))]
-            terms = Terms(lasting=True, shutdown_s=flags.shutdown_timeout)
+            terms = Terms(
+                lasting=True, shutdown_s=flags.shutdown_timeout, signals=flags.signals_to_handle
+            )
         else:
             path, hosts, terms = _own_cluster(flags, options, stack)
             config = load_config(path)
@@ -116,10 +119,11 @@ def run(script: str, arguments: tuple[str, ...], **given: Any) -> None:
             )
         console.ranks_per_host = config.job.ranks_per_host if config.job else 1
         environment = _environment(path, flags, len(hosts) * console.ranks_per_host)
+        if not options.config:
+            environment["TORCHELASTIC_RUN_ID"] = _run_id(flags)
+        launcher = partial(Subprocesses, config, command, environment, terms.shutdown_s, stdin=None)
         played = [
-            LocalHost(
-                config, host, _paths(config, host, options), command, environment, console.echo
-            )
+            LocalHost(config, host, _paths(config, host, options), launcher(), console.echo)
             for host in hosts
         ]
         try:
@@ -191,7 +195,7 @@ def _own_cluster(flags: Flags, options: Options, stack: ExitStack) -> tuple[Path
     local.keep_strangers_out(keeper / "credentials", [*hosts, *spares])
     with open_private(path, "wb") as file:
         file.write(dump_toml(data).encode())
-    terms = Terms(lasting=False, shutdown_s=flags.shutdown_timeout)
+    terms = Terms(lasting=False, shutdown_s=flags.shutdown_timeout, signals=flags.signals_to_handle)
     if node:
         return path, [hosts[node]], terms
     coordinator = stack.enter_context(local.coordinator(path, log))
@@ -209,7 +213,7 @@ def _tables(flags: Flags, options: Options, hosts: int, port: int | None) -> dic
         raise click.UsageError(f"--tp times --pp is {tp * pp}, which does not divide {ranks} ranks")
     alone = [socket.gethostname().partition(".")[0]]
     job = {
-        "name": flags.rdzv_id,
+        "name": flags.rdzv_id or "job",
         "tp": tp,
         "pp": pp,
         "dp": ranks // (tp * pp),
@@ -218,15 +222,19 @@ def _tables(flags: Flags, options: Options, hosts: int, port: int | None) -> dic
         "spares": [f"spare{index}" for index in range(options.spares)],
         "elastic": options.elastic,
     }
-    agent = {"kernel_log": str(options.kernel_log.absolute())} if options.kernel_log else {}
-    # A rank is allowed twice `resync_s`. A lone rank may never have an operation to reach.
-    start_s = options.startup_timeout / 2 if ranks > 1 else LONGEST_START_S
-    timeout_s = NCCL_TIMEOUT_S if options.elastic else GLOO_TIMEOUT_S
+    agent: dict[str, Any] = {}
+    if options.kernel_log:
+        agent["kernel_log"] = str(options.kernel_log.absolute())
+    if port and (flags.nnodes or 1) == 1:  # no other command has to find the rest of the ports
+        agent["master_port"], port = port, None
+    start_s, timeout_s = NO_TIMER_S, NO_TIMER_S
+    if options.elastic:
+        start_s, timeout_s = ELASTIC_START_S, CAUTIOUS_TIMING.collective_timeout_s
     return local.tables(job, port, agent) | {
         "timing": {
             "step_s": options.step_time,
             "collective_timeout_s": options.collective_timeout or timeout_s,
-            "resync_s": start_s,
+            "resync_s": (options.startup_timeout or start_s) / 2,  # a rank is allowed twice this
         },
         "policy": _restarts(flags, options) | {"sit_out": options.sit_out},
     }
@@ -237,7 +245,16 @@ def _restarts(flags: Flags, options: Options) -> dict[str, int]:
     if options.elastic:
         return {} if flags.max_restarts is None else {"max_full_restarts": flags.max_restarts}
     allowed = flags.max_restarts or 0
-    return {"max_restarts": allowed, "max_full_restarts": min(allowed, MAX_RESTARTS_IN_VAIN)}
+    if options.spares:
+        return {"max_restarts": allowed}
+    # With nowhere else to go, only a broken host is given up on. Each life strikes it once at most.
+    return {"max_restarts": allowed, "max_strikes": min(allowed + 2, MAX_RANKS)}
+
+
+def _run_id(flags: Flags) -> str:
+    """Scripts name their output after it, so it is new wherever torchrun's would be."""
+    meets_alone = (flags.nnodes or 1) == 1 and not flags.rdzv_endpoint and not flags.master_port
+    return flags.rdzv_id or (str(uuid.uuid4()) if flags.standalone or meets_alone else "none")
 
 
 def _paths(config: Config, host: str, options: Options) -> Paths:
@@ -251,6 +268,9 @@ def _paths(config: Config, host: str, options: Options) -> Paths:
 
 def _environment(path: Path, flags: Flags, ranks_here: int) -> dict[str, str]:
     environment = {CONFIG_VARIABLE: str(path.absolute()), "ROLE_NAME": flags.role}
+    environment["TORCHELASTIC_SIGNALS_TO_HANDLE"] = ",".join(
+        number.name for number in flags.signals_to_handle
+    )
     if "OMP_NUM_THREADS" not in os.environ and ranks_here > 1:
         environment["OMP_NUM_THREADS"] = "1"  # or each rank would start a thread for every core
     return environment

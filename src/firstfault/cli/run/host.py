@@ -1,7 +1,7 @@
 """One of the hosts that `firstfault run` plays: an agent, and the ranks that it starts."""
 
 import asyncio
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable
 from functools import partial
 
 from firstfault.agent.shell.host import HostAgent
@@ -16,12 +16,11 @@ class LocalHost:
         config: Config,
         host: str,
         paths: Paths,
-        command: Sequence[str],
-        environment: Mapping[str, str],
+        launcher: Subprocesses,
         echo: Callable[[int, list[str]], None],
     ) -> None:
         self.paths = paths
-        self.launcher = Subprocesses(config, command, environment)
+        self.launcher = launcher
         self._new_agent = partial(
             HostAgent, config, host, paths, self.launcher, seams=Seams(echo=echo)
         )

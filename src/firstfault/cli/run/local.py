@@ -20,7 +20,7 @@ from typing import Any
 
 import psutil
 
-from firstfault.agent.shell.launch import MASTER_PORTS
+from firstfault.agent.shell.rendezvous import MASTER_PORTS
 from firstfault.store.disk import open_private
 from firstfault.wire.credentials import write_credentials
 
@@ -34,12 +34,12 @@ _PR_SET_PDEATHSIG = 1
 
 
 def tables(
-    job: Mapping[str, Any], master_port: int | None, agent: Mapping[str, Any]
+    job: Mapping[str, Any], first_port: int | None, agent: Mapping[str, Any]
 ) -> dict[str, Any]:
     """The tables of a cluster's file that say where everything listens."""
     hosts = [*job["hosts"], *job["spares"]]
     stride = job["ranks_per_host"]  # firstfault.torch gives each rank the next port
-    base = master_port or free_ports(MASTER_PORTS + COORDINATOR_PORTS + len(hosts) * stride)
+    base = first_port or free_ports(MASTER_PORTS + COORDINATOR_PORTS + len(hosts) * stride)
     port = base + MASTER_PORTS
     probe_ports = itertools.count(port + COORDINATOR_PORTS, stride)
     ports = {"port": port, "bulk_ports": [port + 2], "urgent_ports": [port + 3]}
@@ -47,7 +47,7 @@ def tables(
         "coordinator": [{"name": COORDINATOR, **ports}],
         "job": dict(job),
         "network": {"addresses": {host: f"{LOOPBACK}:{next(probe_ports)}" for host in hosts}},
-        "agent": {**agent, "master_port": base},
+        "agent": {"master_port": base, **agent},
     }
 
 
@@ -116,6 +116,17 @@ def leaving_no_process() -> Iterator[None]:
         for process in left:
             with suppress(psutil.NoSuchProcess):
                 process.kill()
+
+
+def take_node(port: int, nodes: int) -> int:
+    """The first node of the job on this port that no other command has taken."""
+    for node in range(nodes):
+        claim = socket.socket(socket.AF_UNIX)
+        atexit.register(claim.close)
+        with suppress(OSError):
+            claim.bind(f"\0firstfault-node-{port}-{node}")
+            return node
+    raise OSError(f"the job on port {port} has all its {nodes} nodes already")
 
 
 def free_ports(count: int) -> int:

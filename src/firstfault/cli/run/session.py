@@ -1,7 +1,7 @@
 """Runs this machine's agents until the job ends, and tells what the ledger records meanwhile.
 
-Unlike `firstfault agent`, it takes its ranks with it: a signal is passed on to them as SIGTERM,
-and none is left when it returns. It never judges that a job is stuck. It gives up when the
+Unlike `firstfault agent`, it takes its ranks with it: a signal is passed on to them, and none
+is left when it returns. It never judges that a job is stuck. It gives up when the
 coordinator says that the job is held, or when it has no ranks left and no coordinator. If its own
 agents or coordinator fail, it starts them again, and the ranks train on meanwhile.
 """
@@ -27,7 +27,12 @@ from firstfault.recovery.records import Entry
 from firstfault.recovery.state import JobState
 
 FAILED = 1
-EXIT_STATUS = {"finished": 0, "stopped": 0, "terminated": 128 + signal.SIGTERM}  # by `End.reason`
+SUCCESSES = ("finished", "stopped")  # of `End.reason`
+# Any of these would end the launcher and orphan its ranks. Those not passed on become SIGTERM.
+ENDING_SIGNALS = (
+    signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2,
+    signal.SIGALRM, signal.SIGXCPU,
+)  # fmt: skip
 POLL_S = 0.5
 STATUS_READS_PER_S = 16  # by all the commands of a job together, however many hosts it has
 SPARE_PATIENCE_S = 5.0  # a spare may be a moment from ready
@@ -54,6 +59,7 @@ class Terms:
     lasting: bool  # the cluster outlives this run, and has an operator to end a hold
     serves_others: bool = False  # this command runs the coordinator of other commands
     shutdown_s: float
+    signals: Sequence[int] = ()  # that are passed on to the ranks as they are
     coordinator: Coordinator | None = None  # if this command runs it
 
 
@@ -76,7 +82,8 @@ class Session:
     async def run(self) -> int:
         """Returns the exit status."""
         loop = asyncio.get_running_loop()
-        for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT):
+        fatal = [each for each in ENDING_SIGNALS if signal.getsignal(each) != signal.SIG_IGN]
+        for number in {*fatal, *self._terms.signals}:
             loop.add_signal_handler(number, self._interrupt, number)
         loop.set_exception_handler(self._on_error)
         warm()
@@ -84,6 +91,7 @@ class Session:
             for host in self._hosts:
                 await host.start()
             status = await self._follow()
+            self._shut_down()
             if self._terms.serves_others or self._state.ended == "stopped":
                 await asyncio.sleep(LINGER_S)
             return status
@@ -91,9 +99,18 @@ class Session:
             await self._clear()
 
     def _interrupt(self, number: int) -> None:
+        """Schedulers repeat signals while ranks save, so only a second Ctrl-C cuts that short."""
+        if self._signal == number == signal.SIGINT:
+            self._shut_down(signal.SIGKILL)
+        elif self._signal or number not in self._terms.signals:
+            self._shut_down(signal.SIGTERM)
+        else:
+            self._shut_down(number)
+        self._signal = self._signal or number
+
+    def _shut_down(self, number: int | None = None) -> None:
         for host in self._hosts:
-            host.launcher.shut_down(signal.SIGKILL if self._signal else signal.SIGTERM)
-        self._signal = number
+            host.launcher.shut_down(number)
 
     def _on_error(self, _: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         error = context.get("exception")
@@ -105,12 +122,12 @@ class Session:
         while not self._signal:
             answered = await self._read()
             if self._took_part and self._state.ended:
-                return EXIT_STATUS.get(self._state.ended, FAILED)
+                return 0 if self._state.ended in SUCCESSES else FAILED
             reason = self._why_held() if answered else self._mend_coordinator()
             if reason := reason or await self._mend_agents():
                 self._console.say(f"giving up: {reason}")
                 return FAILED
-        await self._until_idle(self._terms.shutdown_s)
+        await self._until_idle()
         await self._read()
         return 128 + self._signal
 
@@ -194,15 +211,14 @@ class Session:
             await host.start()
         return ""
 
-    async def _until_idle(self, timeout_s: float) -> None:
-        deadline_s = time.monotonic() + timeout_s
+    async def _until_idle(self) -> None:
+        deadline_s = time.monotonic() + self._terms.shutdown_s + KILL_WAIT_S
         while time.monotonic() < deadline_s and any(h.launcher.running for h in self._hosts):
             await asyncio.sleep(0.02)
 
     async def _clear(self) -> None:
-        for host in self._hosts:
-            host.launcher.shut_down(signal.SIGKILL)
-        await self._until_idle(KILL_WAIT_S)
+        self._shut_down()
+        await self._until_idle()
         # A host that did not start may have found its folder in use by another agent.
         started = [host for host in self._hosts if host.has_started]
         if time.monotonic() - self._answered_at_s < RETURN_WAIT_S:

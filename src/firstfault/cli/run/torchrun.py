@@ -1,6 +1,7 @@
 """torchrun's flags, in both of its spellings and from its PET_ variables."""
 
 import os
+import signal
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -8,6 +9,8 @@ from typing import Any, TypeVar
 
 import click
 
+from firstfault.agent.shell.launch import SHUTDOWN_S
+from firstfault.cli.run.local import take_node
 from firstfault.wire.peers import is_loopback, parse_address
 
 DEFAULT_MASTER_PORT = 29_500
@@ -32,7 +35,7 @@ class Flags:
     master_port: int | None
     standalone: bool
     rdzv_endpoint: str | None
-    rdzv_id: str
+    rdzv_id: str | None
     max_restarts: int | None
     module: bool
     no_python: bool
@@ -40,6 +43,7 @@ class Flags:
     log_dir: Path | None
     local_ranks_filter: frozenset[int]
     shutdown_timeout: float
+    signals_to_handle: tuple[signal.Signals, ...]
 
     @classmethod
     def of(cls, given: dict[str, Any]) -> "Flags":
@@ -65,6 +69,8 @@ class Flags:
                 f"{host} is not a loopback address, and several machines need credentials: "
                 "run `firstfault init`, start the coordinators, and pass --config"
             )
+        if node is None and self.rdzv_endpoint:
+            return take_node(port, nodes), port
         if node is None:
             raise click.UsageError("with --nnodes above 1, give each command its --node-rank")
         return node, port
@@ -105,6 +111,14 @@ def _ranks(_: click.Context, __: click.Parameter, text: str | None) -> frozenset
         raise click.BadParameter("should be local ranks, such as 0,1") from None
 
 
+def _signals(_: click.Context, __: click.Parameter, text: str) -> tuple[signal.Signals, ...]:
+    names = [name.strip() for name in text.split(",")]
+    for name in names:
+        if name not in signal.Signals.__members__ or name in ("SIGKILL", "SIGSTOP"):
+            raise click.BadParameter(f"{name!r} is not a signal that can be handled, as SIGUSR1 is")
+    return tuple(signal.Signals[name] for name in names)
+
+
 def _option(name: str, *short: str, **settings: Any) -> Callable[[_Command], _Command]:
     key = name.replace("-", "_")
     spellings = dict.fromkeys([f"--{name}", f"--{key}", *short])
@@ -125,7 +139,7 @@ def torchrun_options(command: _Command) -> _Command:
         _option("master-port", type=click.IntRange(1, 65_000), help="The first of a row of ports."),
         _option("standalone", is_flag=True, help="One host, on any free ports."),
         _option("rdzv-endpoint", metavar="HOST:PORT", help="The same as the master's."),
-        _option("rdzv-id", default="job", help="The job's name."),
+        _option("rdzv-id", help="The job's name."),
         _option(
             "max-restarts",
             type=click.IntRange(0),
@@ -139,10 +153,17 @@ def torchrun_options(command: _Command) -> _Command:
         _option(
             "shutdown-timeout",
             type=click.FloatRange(0),
-            default=lambda: os.environ.get("TORCH_ELASTIC_SHUTDOWN_TIMEOUT", 30.0),
+            default=lambda: os.environ.get("TORCH_ELASTIC_SHUTDOWN_TIMEOUT", SHUTDOWN_S),
             show_default="30",
             help="Seconds from SIGTERM to SIGKILL.",
         ),
+        _option(
+            "signals-to-handle",
+            callback=_signals,
+            default="SIGTERM,SIGINT,SIGHUP,SIGQUIT",
+            help="Signals that are passed on to the ranks.",
+        ),
+        _option("run-path", is_flag=True, hidden=True, expose_value=False),
         *(_option(*names, hidden=True, expose_value=False) for names in _WITHOUT_EFFECT),
     ]
     for option in reversed(options):

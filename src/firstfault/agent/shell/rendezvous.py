@@ -1,0 +1,101 @@
+"""Where an unchanged script's ranks meet.
+
+As under torchrun, the store is the launcher's and not rank 0's, so it lasts until every rank has
+ended. Unlike there, each life gets an empty one: old keys would send Gloo to dead ports.
+"""
+
+import os
+import select
+import signal
+import socket
+import subprocess
+import sys
+from contextlib import suppress
+from functools import cache, partial
+from importlib.util import find_spec
+from pathlib import Path
+
+from firstfault.agent.shell import store_server
+from firstfault.agent.shell.spawn import Pid
+from firstfault.job.spec import Job
+from firstfault.job.view import View
+from firstfault.rank.seat import AGENT_BELL, Seat, replace_file
+from firstfault.store.disk import open_private
+
+MASTER_PORTS = 8
+BACKLOG = 1 << 16  # every rank may connect before the server has started; the kernel caps it
+EXIT_WAIT_S = 5.0
+
+
+def master_port(first: int, job: Job, view: View) -> int:
+    """Hosts restart at their own pace, so a life's port differs from the last one's."""
+    return first + (view.lineage % MASTER_PORTS if len(job.hosts) > 1 else 0)
+
+
+def agent_has_store(job: Job) -> bool:
+    """If this Python has no PyTorch to serve it with, rank 0 serves it."""
+    return not job.elastic and _has_torch()
+
+
+def listen(seat: Seat, port: int) -> socket.socket:
+    """Ends this host's last store, and binds the next one's port. Raises OSError if it is taken."""
+    _end_last(seat)
+    both = socket.has_dualstack_ipv6()
+    family = socket.AF_INET6 if both else socket.AF_INET
+    try:
+        return socket.create_server(("", port), family=family, backlog=BACKLOG, dualstack_ipv6=both)
+    except OSError as error:
+        cause = os.strerror(error.errno or 0)
+        raise OSError(
+            f"the ranks cannot meet on port {port} of {seat.host} ({cause}); "
+            "choose another with --master-port or agent.master_port"
+        ) from None
+
+
+def serve(seat: Seat, listener: socket.socket, rank: Pid) -> None:
+    """Starts the store beside the process of rank 0."""
+    if (ended := rank.open()) is None:
+        ended = os.open(os.devnull, os.O_RDONLY)  # readable, as that of an ended process is
+    descriptors = (listener.fileno(), ended)
+    paths = (seat.path("pid"), Path(seat.run_dir, AGENT_BELL))
+    try:
+        with open_private(Path(seat.log_path).with_name("store.log"), "wb") as log:
+            server = subprocess.Popen(
+                [sys.executable, "-P", store_server.__file__, *map(str, (*descriptors, *paths))],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                pass_fds=descriptors,
+                start_new_session=True,
+                # A scheduler signals every process, and ranks may then need the store to save.
+                preexec_fn=partial(
+                    signal.pthread_sigmask, signal.SIG_BLOCK, signal.valid_signals()
+                ),
+            )
+    finally:
+        os.close(ended)
+    with suppress(OSError):
+        replace_file(_record(seat), "{} {}".format(*Pid.of(server.pid)).encode())
+
+
+def _end_last(seat: Seat) -> None:
+    try:
+        number, born = _record(seat).read_text().split()
+    except (OSError, ValueError):
+        return
+    server = Pid(int(number), born)
+    if (ended := server.open()) is not None:
+        server.signal_group(signal.SIGKILL)
+        poll = select.poll()
+        poll.register(ended)
+        poll.poll(EXIT_WAIT_S * 1000)
+        os.close(ended)
+
+
+def _record(seat: Seat) -> Path:
+    return Path(seat.run_dir, "store")
+
+
+@cache
+def _has_torch() -> bool:
+    return find_spec("torch") is not None
