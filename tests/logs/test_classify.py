@@ -13,6 +13,7 @@ from hypothesis import strategies as st
 from firstfault.cli.main import main
 from firstfault.evidence.logs import patterns
 from firstfault.evidence.logs.classify import MAX_LINE_CHARS, Classifier, classify, signature
+from firstfault.evidence.logs.kernel import is_from_a_program
 
 FIELD = Path(__file__).parents[3] / "shared" / "field" / "lines.jsonl"
 OURS = [
@@ -128,7 +129,8 @@ def test_a_bad_pattern_file_is_refused_with_its_cause(tmp_path, old, new, cause)
 def test_the_built_in_files_pass_the_checks_for_a_site():
     folder = Path(patterns.__file__).with_name("data")
     assert sorted(path.stem for path in folder.iterdir()) == sorted(patterns.BUILT_IN)
-    assert all(patterns.parse(path.read_text()).line for path in folder.iterdir())
+    parsed = [patterns.parse(path.read_text()) for path in folder.iterdir()]
+    assert all(each.line or each.label for each in parsed)
 
 
 def test_signatures_ignore_prefixes_and_numbers():
@@ -188,3 +190,22 @@ def test_different_errors_have_different_signatures():
         sign("RuntimeError: CUDA error: unspecified launch failure"),
     ]
     assert len(set(signatures)) == len(signatures)
+
+
+@pytest.mark.parametrize(
+    ("line", "by_a_program"),
+    [
+        ("2025-01-02T03:04:05,000006+00:00 Memory failure: 0x12: recovery action for dirty", False),
+        ("2025-01-02T03:04:05,000006+00:00 mlx5_core mlx5_1: Port: 1 Link DOWN", False),
+        ("2025-01-02T03:04:05,000006+00:00 check[7]: GPU has fallen off the bus", True),
+        ("2025-01-02T03:04:05.000006+00:00 h1 check: GPU has fallen off the bus", True),
+        ("2025-01-02T03:04:05.000006+00:00 h1 kernel: GPU has fallen off the bus", False),
+    ],
+)
+def test_who_wrote_a_line_with_an_iso_stamp(line, by_a_program):
+    assert is_from_a_program(line) == by_a_program
+
+
+def test_only_the_kernels_own_record_is_a_fault():
+    roles = [classify(f"{n},7,5000,-;GPU has fallen off the bus").role for n in (4, 12)]
+    assert roles == ["hardware", "benign"]

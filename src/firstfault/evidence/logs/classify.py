@@ -14,6 +14,7 @@ from functools import cache, lru_cache
 from msgspec import Struct
 
 from firstfault.evidence.logs import patterns
+from firstfault.evidence.logs.kernel import has_a_programs_facility
 from firstfault.evidence.logs.patterns import LineRole, Meaning, Pattern
 from firstfault.evidence.logs.prefixes import message_start, strip_colour
 
@@ -28,6 +29,7 @@ Fields = dict[str, int | str | list[int]]
 
 _NUMBERS = frozenset(
     {"missing_ranks"}
+    | {"world_size"}
     | {"rank", "local_rank", "group_rank", "group_size", "step", "pid", "seq", "status"}
     | {"xid", "sxid", "timeout_ms", "last_enqueued", "last_completed", "exit_code", "signal"}
 )
@@ -51,6 +53,7 @@ _SIGNALS = {
 }
 _DIGITS = string.digits.encode()
 _TO_WORDS = bytes(byte | 32 if chr(byte) in string.ascii_letters else 32 for byte in range(256))
+_OWN_FAULTS = ("hardware", "software")
 _MIXED_KINDS = ("exception", "cuda_error")  # each holds many different errors
 _PATH = re.compile(r"""(?<!\w)(?:'[^'/]*/[^']*'|"[^"/]*/[^"]*")|(?<!\S)[^\s/]*/\S+""")
 _QUOTED = re.compile(r"""(?<!\w)(?:'[^']*'|"[^"]*")""")
@@ -85,6 +88,7 @@ class Classifier:
             for meaning, values in table.items()
             for value in values
         }
+        self.labels = [label.regex for source in sources for label in source.label]
         keys = {key for pattern in (*self._lines, *self._fields) for key in pattern.keys}
         self._words = frozenset(key for key in keys if " " not in key)
         self._phrases = sorted(keys - self._words)
@@ -116,6 +120,8 @@ class Classifier:
                 role, kind = pattern.meaning
                 if pattern.by and isinstance(value := fields.get(pattern.by), int):
                     role, kind = self._tables.get((pattern.by, value), pattern.meaning)
+                if role in _OWN_FAULTS and has_a_programs_facility(line):
+                    role, kind = "benign", "user_message"
                 return Reading(role, kind, fields)
         return Reading("benign", "unknown", fields)
 

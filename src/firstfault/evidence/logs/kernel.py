@@ -13,11 +13,19 @@ _LEVELS = 8
 _RECORD = re.compile(r"(\d{1,4}),(\d{1,20}),\d+,[^;]*;", re.ASCII)
 _RAW = re.compile(r"<(\d{1,4})>", re.ASCII)
 # Other formats drop the facility, and name the program instead.
+# `dmesg --time-format iso` names no host, and differs from syslog by the comma in its stamp.
 _PROGRAM = re.compile(
-    r"""(?:[A-Z][a-z]{2}\ +\d+\ [\d:.]+|\d{4}-\d\d-\d\dT\S+)\ [\w.-]+\ (?!kernel:|NVRM:)[^\s:]+:\ 
-      | \[[^\]]*\]\ [\w.@-]+\[\d+\]:\ (?!segfault)  # dmesg""",
+    r"""(?:[A-Z][a-z]{2}\ +\d+\ [\d:.]+|\d{4}-\d\d-\d\dT[^\s,]+)\ [\w.-]+\ 
+        (?!kernel:|NVRM:)[^\s:]+:\ 
+      | (?:\[[^\]]*\]|\d{4}-\d\d-\d\dT[\d:]+,\S+)\ [\w.@-]+\[\d+\]:\ (?!segfault)  # dmesg""",
     re.VERBOSE | re.ASCII,
 )
+
+
+def has_a_programs_facility(line: str) -> bool:
+    """Whether this is a record of /dev/kmsg that the kernel did not write."""
+    found = _RECORD.match(line)
+    return found is not None and int(found[1]) >= _LEVELS
 
 
 def is_from_a_program(line: str) -> bool:

@@ -1,7 +1,8 @@
 """Pattern files: their format, and the checks that a site's own must pass.
 
 A file holds `[[line]]` entries, which give a line its meaning, `[[field]]` entries, which only
-add fields, and `[table.FIELD]` tables, which refine a meaning by the value of a field.
+add fields, `[table.FIELD]` tables, which refine a meaning by the value of a field, and
+`[[label]]` entries, which say whose line it is in a file that many processes share.
 """
 
 import re
@@ -18,7 +19,11 @@ from firstfault.evidence.logs.prefixes import message_start
 
 FORMAT = 1
 # In the order that they are tried: a specific cause before the wrappers that may quote it.
-BUILT_IN = ("context", "gpu", "kernel", "nccl", "torch", "launchers", "python")
+BUILT_IN = (
+    *("context", "gpu", "kernel", "nccl", "torch"),
+    *("frameworks", "launchers", "python", "labels"),
+)
+LABEL_FIELDS = ("host", "rank", "local_rank", "task", "pid")
 
 LineRole = Literal["hardware", "software", "link", "symptom", "benign"]
 Meaning = tuple[LineRole, str]
@@ -63,10 +68,15 @@ class Pattern(Struct, forbid_unknown_fields=True, dict=True):
         return parse_meaning(self.means)
 
 
+class Label(Struct, forbid_unknown_fields=True):
+    regex: str  # matched at the start of a line; its groups are among LABEL_FIELDS
+
+
 class PatternFile(Struct, forbid_unknown_fields=True):
     format: int = FORMAT
     line: list[Pattern] = []
     field: list[Pattern] = []
+    label: list[Label] = []
     table: dict[str, dict[str, list[int]]] = {}  # field -> "role/kind" -> values
 
 
@@ -94,6 +104,11 @@ def parse(text: str) -> PatternFile:
                 _check(pattern, needs_meaning=section == "line")
             except (ValueError, OverflowError, RecursionError, re.error) as error:
                 raise PatternError(f"[[{section}]] number {number}: {error}") from error
+    for number, label in enumerate(parsed.label, 1):
+        try:
+            _check_label(label)
+        except (ValueError, OverflowError, RecursionError, re.error) as error:
+            raise PatternError(f"[[label]] number {number}: {error}") from error
     for table in parsed.table.values():
         for meaning in table:
             parse_meaning(meaning)
@@ -108,6 +123,12 @@ def _decode(text: str) -> PatternFile:
     if parsed.format != FORMAT:
         raise PatternError(f"it has format {parsed.format}, and this release reads {FORMAT}")
     return parsed
+
+
+def _check_label(label: Label) -> None:
+    groups = re.compile(f"(?:{label.regex})", re.ASCII).groupindex
+    if not groups or not set(groups) <= set(LABEL_FIELDS):
+        raise PatternError(f"its named groups must be among {', '.join(LABEL_FIELDS)}")
 
 
 def _check(pattern: Pattern, *, needs_meaning: bool) -> None:

@@ -17,7 +17,8 @@ _PREFIXES = re.compile(
       | [A-Z][a-z]{2}\ +\d+\ [\d:.]+\ \S+\ [^\s:]+: # syslog, journalctl
       | \d+,\d+,\d+,[^;]{1,40};                     # /dev/kmsg
       | \([^()]{0,120}\bpid=[^()]{0,80}\)           # Ray
-      | [a-z_.-]*\d[a-z\d_.-]*(?::|\ +\|)(?=\ )     # srun -l, pdsh, docker compose
+      | [a-z_.-]*\d[a-z\d_.-]*(?::|\ +\||\ \d+:)(?=\ )  # srun -l, pdsh, docker compose, PALS
+      | [a-z][a-z\d-]*-(?:worker|master|node|launcher)(?:-[a-z\d]+)+\ [a-z][a-z\d-]*(?=\ )  # stern
       | \{"log":"                                   # docker's json-file driver
     )*+
     """,
