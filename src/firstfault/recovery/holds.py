@@ -19,13 +19,15 @@ from math import inf
 from firstfault.attribution.case import Case, Claim
 from firstfault.attribution.verdict import Finding, Verdict
 from firstfault.evidence.positions import Snapshot
-from firstfault.job.spec import Timing
+from firstfault.job.spec import NO_TIMER_S, Timing
+from firstfault.recovery.ending import failed_hosts
 from firstfault.recovery.planner import RESTARTED_ANYWAY, Hold, Supply
 from firstfault.recovery.records import Close, Closing, Dismiss, Plan
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.sanctions import has_record, is_away
 from firstfault.recovery.state import Incident, JobState
 
+_NOT_A_WAIT = ("broken", "crashed", "lost", "raised")
 CALM_SETTLES = 2  # a new view hides a standing fault for up to one settle time
 
 
@@ -86,7 +88,13 @@ class Holds:
         left_s = timing.collective_timeout_s - timing.stall_limit_s - self._held_s(number, now_s)
         expired = [claim.hosts for claim in case.claims if _has_expired(claim)] if case else []
 
+        # With no timer set, a live script ends when PyTorch's own time-out makes a rank exit.
+        untimed = not self._state.job.elastic and timing.collective_timeout_s >= NO_TIMER_S
+        left_to_pytorch = untimed and not failed_hosts(self._state, self._roster)
+
         def is_over(finding: Finding) -> bool:
+            if left_to_pytorch and finding.trouble not in _NOT_A_WAIT:
+                return False
             hidden = self._is_hidden(finding, now_s)
             if is_away(finding):
                 out = hidden or _is_open(finding, case)

@@ -23,6 +23,10 @@ from firstfault.recovery.state import ENDED_FIRST, JobState
 MAX_REPEATS = 2
 RESTARTED_ANYWAY = "its ranks were restarted for another reason"
 _AFTER_A_FIX = "fix the cause, then run `firstfault resume`"
+_TO_ASK_FOR_RESTARTS = (
+    "if the script resumes from its own checkpoint, run `firstfault resume` to restart it once, "
+    "or start the job with policy.max_full_restarts = 3"
+)
 _WHY: dict[Escalation, str] = {
     "closure_is_whole_job": "every replica depends on the failed ranks",
     "no_live_holder": "no surviving replica holds the state",
@@ -127,6 +131,9 @@ class Planner:
 
     def for_operator(self, reason: str) -> Plan | Hold:
         return self._full("operator", "operator", reason)
+
+    def for_failed_life(self, reason: str) -> Plan | Hold:
+        return self._full("failure", "no_root", reason)
 
     def for_refill(self) -> Plan | None:
         """Starts the parked replicas that the pool can now complete."""
@@ -239,12 +246,16 @@ class Planner:
         if policy.max_restarts is not None and state.restarts >= policy.max_restarts:
             allowed = f"its {policy.max_restarts} restarts are used up"
             return Hold(f"{reason}, and {allowed if state.restarts else 'no restart is allowed'}")
-        in_vain = self._supply.checkpoint == state.checkpoint and not progressed
+        in_vain = not state.is_progress(self._supply.checkpoint) and not progressed
         repeats = state.full_restarts if in_vain else 0
         if repeats < policy.max_full_restarts:
             return None
-        tried = f"{repeats} full restarts have reached no new checkpoint"
-        return Hold(f"{reason}, and {tried if repeats else 'no restart is allowed'}", _AFTER_A_FIX)
+        if policy.max_full_restarts:
+            tried = f"{repeats} full restarts have reached no new checkpoint"
+            return Hold(f"{reason}, and {tried}", _AFTER_A_FIX)
+        if any(self._slot_of(number) < state.resumed for number in self._verdicts):
+            return None  # an operator has asked for this one
+        return Hold(f"{reason}, and no restart is allowed", _TO_ASK_FOR_RESTARTS)
 
     def _has_progressed(self) -> bool:
         """For a script whose checkpoints are not seen: it ran, and then met some other fault."""

@@ -99,6 +99,13 @@ class JobState:
         """Since every rank was last started."""
         return self._trained_lineage == self.view.lineage
 
+    def is_progress(self, checkpoint: Checkpoint | None) -> bool:
+        """Saving the same step again is none. A script that gives no steps saves at step 0."""
+        if checkpoint is None or checkpoint == self.checkpoint:
+            return False
+        stepless = not self.job.elastic and not checkpoint.step
+        return stepless or self.checkpoint is None or checkpoint.step > self.checkpoint.step
+
     def replicas_on(self, hosts: Iterable[str]) -> set[int]:
         places = (self.places[host] for host in hosts if host in self.places)
         return {replica for place in places for replica in self.topology.replicas_at(place)}
@@ -164,7 +171,9 @@ class JobState:
                 self._stop_sitting(record.replicas)
                 self._trained_lineage = self.view.lineage
             case records.Checkpointed():
-                self.checkpoint, self.full_restarts = record.checkpoint, 0
+                if self.is_progress(record.checkpoint):
+                    self.full_restarts = 0
+                self.checkpoint = record.checkpoint
                 self.checkpoint_folder = record.folder
             case records.AddSpares():
                 self.known.update(dict.fromkeys(record.hosts))
@@ -265,7 +274,7 @@ class JobState:
             "parked": _with(_without(view.parked, started), plan.parked),
         }
         if plan.scope == "full":
-            in_vain = plan.restore == self.checkpoint and not plan.follows_progress
+            in_vain = not self.is_progress(plan.restore) and not plan.follows_progress
             self.full_restarts = self.full_restarts + 1 if in_vain else 1
             self.restarts += plan.trigger != "operator"
             self.checkpoint = plan.restore

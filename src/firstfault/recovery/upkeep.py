@@ -1,12 +1,12 @@
-"""What to record when nothing has failed: the job's start and end, admissions, refills."""
+"""What to record when nothing has failed: the job's start, admissions, refills."""
 
-from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 
 from firstfault.effects import Now
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records, returns
+from firstfault.recovery.ending import phases_of
 from firstfault.recovery.planner import Hold, Planner, begin
 from firstfault.recovery.records import Plan, Record
 from firstfault.recovery.roster import Roster
@@ -21,8 +21,6 @@ class Upkeep:
     def __init__(self, state: JobState, roster: Roster, job: Job | None) -> None:
         self._state, self._roster, self._first_job = state, roster, job
         self.volunteers: dict[str, None] = {}  # unknown hosts that ask to be spares
-        self.exited: set[str] = set()  # hosts that report a finished or terminated replica
-        self.refusal = ""  # a rank's reason why the job cannot be run at all
         self.checkpointed_at_s = -CHECKPOINT_EVERY_S
         self.waiting_for = ""
         self._missing = list(job.hosts) if job else []
@@ -76,39 +74,8 @@ class Upkeep:
             return None
         return record
 
-    def end(self, now_s: float) -> Record | None:
-        state, roster = self._state, self._roster
-        if self.refusal:
-            return records.End("failed", roster.checkpoint, failure=self.refusal)
-        if not self.exited and not state.view.stopping:
-            return None
-        everyone = self._count_phases(state.view.members(state.job), now_s)
-        if 2 * everyone["terminated"] > everyone.total():
-            return records.End("terminated", roster.checkpoint)
-        # A replica that was admitted after the others' last vote never joins them.
-        phases = self._count_phases(state.holders_of_state(), now_s)
-        if phases["finished"] and phases["finished"] + phases["unheard"] == phases.total():
-            return records.End("stopped" if state.view.stopping else "finished", roster.checkpoint)
-        # The last checkpoint is all that a stop is for, however the processes then exit.
-        saved = roster.checkpoint is not None and roster.checkpoint.step >= roster.step
-        if state.view.stopping and saved and phases.keys() <= {"finished", "down", "unheard"}:
-            return records.End("stopped", roster.checkpoint)
-        return None
-
-    def _count_phases(self, replicas: Iterable[int], now_s: float) -> Counter[str]:
-        roster, phases = self._roster, Counter[str]()
-        for replica in replicas:
-            for host, phase in self._phases(replica).items():
-                gone = roster.silent_s(host, now_s) > roster.patience_s
-                exited = phase in ("finished", "terminated")
-                phases["unheard" if gone and not exited else phase] += 1
-        return phases
-
     def _phases(self, replica: int) -> dict[str, str]:
-        state = self._state
-        hosts = [state.view.holder(state.job, place) for place in state.topology.places_of(replica)]
-        duties = {host: self._roster.duty(host, replica, state) for host in hosts}
-        return {host: duty.phase if duty else "absent" for host, duty in duties.items()}
+        return phases_of(replica, self._state, self._roster)
 
     def _healed(self, now_s: float) -> Record | None:
         state = self._state

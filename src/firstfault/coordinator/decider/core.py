@@ -30,6 +30,7 @@ from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import Batch, unseal
 from firstfault.job.spec import Job
 from firstfault.recovery import records, returns
+from firstfault.recovery.ending import Ending
 from firstfault.recovery.fatal_records import FatalRecords
 from firstfault.recovery.incidents import Incidents
 from firstfault.recovery.records import Entry, Record, Request
@@ -65,6 +66,7 @@ class Decider:
         self._inquiry = Inquiry(self.state, self._docket)
         self._incidents = Incidents(self.state, self._roster)
         self._fatal_records = FatalRecords(self.state)
+        self._ending = Ending(self.state, self._roster)
         self._upkeep = Upkeep(self.state, self._roster, job)
         self._dispatcher = Dispatcher(self.state, coordinators.index(name) / len(coordinators))
         self._stopwatch = Stopwatch()
@@ -95,11 +97,10 @@ class Decider:
         if previous is None or (
             beat.duties != previous.duties and _phases(beat) != _phases(previous)
         ):
-            if not {"finished", "terminated"}.isdisjoint(_phases(beat)):
-                self._upkeep.exited.add(host)
+            self._ending.hear(host, beat)
             self._think_by(now_s + GATHER_S)
         if beat.refusal and self._runs_this_generation(beat):
-            self._upkeep.refusal = beat.refusal
+            self._ending.refusal = beat.refusal
             self._think_by(now_s)
         if beat.spare and host not in state.known:
             self._upkeep.volunteers[host] = None
@@ -146,8 +147,7 @@ class Decider:
         self._requests.pop(entry.request_id, None)
         if state.view.lineage != before.lineage or isinstance(entry.record, records.Begin):
             roster.begin_lineage(state.job.timing)
-            self._upkeep.exited.clear()
-            self._upkeep.refusal = ""
+            self._ending.begin_life()
             self._incidents.regrouped_at_step = None
         if state.view is not before:
             self._docket.on_new_view()
@@ -334,7 +334,8 @@ class Decider:
         now_s = now.mono_s
         record: Record | None = self._fatal_records.next_record(now.wall_ns)
         if self.state.running and not record:  # what a finished job's processes do is no fault
-            record = self._upkeep.end(now_s) or self._incidents.next_record(case, now)
+            record = self._ending.end(now_s) or self._incidents.next_record(case, now)
+            record = record or self._end_without_a_verdict(now)
         if case and isinstance(record, records.Ruling):
             spent_s = self._stopwatch.until_decided(case, record.verdict, now_s)
             record = replace(record, spent_s=spent_s)
@@ -354,6 +355,14 @@ class Decider:
         if record is None:
             return None
         return Entry(record=self._with_closings(record, now), by=self.name, wall_ns=0)
+
+    def _end_without_a_verdict(self, now: Now) -> Record | None:
+        if self._incidents.blocked:  # the job is held, for an operator
+            return None
+        unheard = not self.state.places.keys().isdisjoint(self._roster.overdue_s(now.mono_s))
+        inquiring = bool(self._suspected or self._docket.lagging_since_s or unheard)
+        planner = partial(self._incidents.planner, self._case, now)
+        return self._ending.last_resort(planner, inquiring, now.mono_s)
 
     def _resolve(self, request: Request, now: Now) -> Record:
         planner = partial(self._incidents.planner, self._case, now)

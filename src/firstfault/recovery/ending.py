@@ -1,0 +1,158 @@
+"""When a job ends: once every rank's script has ended. It fails if any of them did.
+
+A *life* is the job from one start of all its ranks to the next. A life has *failed* once one of
+its scripts has, and the rest cannot make up for that. For an unchanged script that is any failure.
+An elastic job replaces a replica that fails, unless no step is trained after it.
+
+A failed life is restarted if that is allowed. As a rule a verdict comes first, and its plan does
+so. But ending is decided from exits alone, so that a job never idles for want of a verdict.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterable
+
+from firstfault.job import hostlist
+from firstfault.recovery.planner import Hold, Planner
+from firstfault.recovery.records import End, Replan
+from firstfault.recovery.roster import Roster
+from firstfault.recovery.state import JobState
+from firstfault.wire.messages import Duty, Heartbeat
+
+VERDICT_WAIT_S = 5.0  # for a verdict on a failed life, when the rules are following nothing up
+INQUIRY_WAIT_S = 65.0  # and when they are: every verdict is due within a minute
+EXIT_BARRIER_S = 300.0  # for an unheard host, once the rest have finished. torchrun waits as long
+
+_FAILED = ("down", "terminated")
+
+
+def failed_hosts(state: JobState, roster: Roster) -> list[str]:
+    """Those on which a rank that should be running has ended badly."""
+    return [
+        host
+        for host in roster.phases
+        for duty in roster.beats[host].duties
+        if duty.phase in _FAILED and _is_current(duty, state)
+    ]
+
+
+class Ending:
+    def __init__(self, state: JobState, roster: Roster) -> None:
+        self._state, self._roster = state, roster
+        self.begin_life()
+
+    def begin_life(self) -> None:
+        self.refusal = ""  # a rank's reason why the job cannot be run at all
+        self._has_exits = False
+        self._unreplaced: dict[int, tuple[str, int]] = {}  # replica -> where, at which step
+        self._failed_at_s: float | None = None
+
+    def hear(self, host: str, beat: Heartbeat) -> None:
+        """For a heartbeat in which a phase has changed."""
+        state = self._state
+        for duty in beat.duties:
+            self._has_exits |= duty.phase in ("finished", "terminated")
+            failed = duty.phase in _FAILED and _is_current(duty, state)
+            if failed and state.job.elastic and self._had_joined(duty.replica):
+                self._unreplaced[duty.replica] = host, duty.step
+
+    def end(self, now_s: float) -> End | None:
+        """The ends that need no verdict. What processes do as they exit from these is no fault."""
+        state, roster = self._state, self._roster
+        if self.refusal:
+            return End("failed", roster.checkpoint, failure=self.refusal)
+        if not self._has_exits and not state.view.stopping:
+            return None
+        everyone = self._count_phases(state.view.members(state.job), now_s)
+        if 2 * everyone["terminated"] > everyone.total():
+            return End("terminated", roster.checkpoint)
+        # A replica that was admitted after the others' last vote never joins them.
+        phases = self._count_phases(state.holders_of_state(), now_s)
+        if state.view.stopping:
+            # The last checkpoint is all that a stop is for, however the processes then exit.
+            saved = roster.checkpoint is not None and roster.checkpoint.step >= roster.step
+            exited = phases["finished"] and phases.keys() <= {"finished", "unheard"}
+            if exited or (saved and phases.keys() <= {"finished", "down", "unheard"}):
+                return End("stopped", roster.checkpoint)
+        elif phases.keys() == {"finished"} and not self._failed_last() and not self._evaluates():
+            return End("finished", roster.checkpoint)
+        return None
+
+    def last_resort(
+        self, planner: Callable[[], Planner], inquiring: bool, now_s: float
+    ) -> Replan | End | None:
+        """For a failed life that has had no plan. `inquiring`: a verdict may be on its way."""
+        state = self._state
+        acts = not (state.paused or state.job.policy.observe_only)
+        if not (reason := self._why_failed(now_s) if acts else ""):
+            self._failed_at_s = None
+            return None
+        self._failed_at_s = now_s if self._failed_at_s is None else self._failed_at_s
+        if now_s - self._failed_at_s < (INQUIRY_WAIT_S if inquiring else VERDICT_WAIT_S):
+            return None
+        plan = planner().for_failed_life(reason)
+        if isinstance(plan, Hold):
+            return End("failed", self._roster.checkpoint, failure=plan.reason)
+        return Replan(plan)
+
+    def _why_failed(self, now_s: float) -> str:
+        state, roster = self._state, self._roster
+        if not state.job.elastic and (hosts := failed_hosts(state, roster)):
+            return f"a rank on {hostlist.brief(hosts)} has failed"
+        if not self._has_exits and not self._failed_last():
+            return ""
+        running = {
+            host
+            for replica in state.holders_of_state() - self._failed_last().keys()
+            for host, phase in phases_of(replica, state, roster).items()
+            if phase != "finished"
+        }
+        if not running and (last := self._failed_last()):
+            return f"a rank on {hostlist.brief(last.values())} failed after the last step"
+        if running and all(roster.silent_s(host, now_s) > EXIT_BARRIER_S for host in running):
+            return f"how the ranks on {hostlist.brief(running)} ended was never heard"
+        return ""
+
+    def _had_joined(self, replica: int) -> bool:
+        """One that is still copying the state has not begun its part of the script."""
+        state = self._state
+        first = state.view.generation(replica) == state.view.lineage
+        return first or replica in state.sitting or replica not in state.unproven
+
+    def _failed_last(self) -> dict[int, str]:
+        """The replicas that failed with no step trained since, each with the host where it did."""
+        state, roster = self._state, self._roster
+        self._unreplaced = {
+            replica: (host, step)
+            for replica, (host, step) in self._unreplaced.items()
+            if step >= roster.step and {*phases_of(replica, state, roster).values()} != {"finished"}
+        }
+        return {replica: host for replica, (host, _) in self._unreplaced.items()}
+
+    def _evaluates(self) -> bool:
+        """Whether a replica that sits out is in its script's own code, which must not be cut."""
+        state, beats = self._state, self._roster.beats
+        return any(
+            duty.between_steps and duty.phase == "training" and duty.replica in state.sitting
+            for host in (state.places if state.sitting else ())
+            for duty in (beats[host].duties if host in beats else ())
+        )
+
+    def _count_phases(self, replicas: Iterable[int], now_s: float) -> Counter[str]:
+        roster, phases = self._roster, Counter[str]()
+        for replica in replicas:
+            for host, phase in phases_of(replica, self._state, roster).items():
+                gone = roster.silent_s(host, now_s) > roster.patience_s
+                exited = phase in ("finished", "terminated")
+                phases["unheard" if gone and not exited else phase] += 1
+        return phases
+
+
+def phases_of(replica: int, state: JobState, roster: Roster) -> dict[str, str]:
+    """By host. One that has not reported since the replica last changed is "absent"."""
+    hosts = [state.view.holder(state.job, place) for place in state.topology.places_of(replica)]
+    duties = {host: roster.duty(host, replica, state) for host in hosts}
+    return {host: duty.phase if duty else "absent" for host, duty in duties.items()}
+
+
+def _is_current(duty: Duty, state: JobState) -> bool:
+    return duty.generation == state.view.generation(duty.replica)
