@@ -34,3 +34,6 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     stepped_at_s: float = 0.0  # when it applied `step`, on the same clock as `moved_at_s`
     gpu: str = ""  # the PCI address of the GPU that it computes on, once it has one
     checkpoint_folder: int = 0  # a hash of the path at which it saves
+    suspended: bool = False  # set by the agent: the kernel is not running the process
+    computed_s: float = 0.0  # in all, inside steps: not waiting in operations, nor between steps
+    step_computed_s: float = 0.0  # the same, for the step that it last applied

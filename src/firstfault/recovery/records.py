@@ -128,7 +128,8 @@ class SetAside(_Record, frozen=True):
 class SitOut(_Record, frozen=True):
     replicas: tuple[int, ...]
     reason: str
-    bundle: bytes
+    bundle: bytes = b""
+    hosts: tuple[str, ...] = ()  # where heartbeats showed the trouble. Nobody is blamed on this
 
 
 class Regroup(_Record, frozen=True):

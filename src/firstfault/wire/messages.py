@@ -10,13 +10,37 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from firstfault.evidence.events import Lane
+from firstfault.evidence.positions import Probe
 from firstfault.job import hostlist
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint, View
 
+PAST_STEP = 1 << 30
+
 # The least advanced of a replica's ranks on one host. "training" means that each has applied
 # a step with the others since it was last admitted; "down", that one has crashed or is lost.
 Phase = Literal["loading", "ready", "training", "down", "terminated", "finished"]
+
+# What a rank that holds still is doing. It is in no operation, in one of its own replica's, or in
+# one across replicas; or the kernel is not running its process, as after a SIGSTOP.
+Doing = Literal["idle", "inside", "across", "suspended"]
+
+
+class Late(Struct, frozen=True, array_like=True, gc=False):
+    """A rank that has held still for longer than it has lately needed to."""
+
+    rank: int
+    doing: Doing
+    for_s: float  # less what it declared in advance, and any time that the agent was paused
+    needed_s: float | None  # by its own history; None until it has been through a whole step
+
+
+class Lull(Struct, frozen=True, array_like=True, gc=False):
+    """A rank held still here for unusually long, waiting on no other replica, and moved on."""
+
+    step: int
+    point: int  # as in `Duty.points`
+    lasted_s: float
 
 
 class Duty(Struct, frozen=True, array_like=True, gc=False):
@@ -32,10 +56,18 @@ class Duty(Struct, frozen=True, array_like=True, gc=False):
     most_still_s: float = 0.0  # since all of them had
     between_steps: bool = False  # one of them is in the script's own code, between two steps
     stepped_s: float = 0.0  # since they had all applied `step`
+    # How far each, from `first_rank` on, is past `step`: twice the operations that it has
+    # completed, and one more while it is in another. A rank that is in a later step has PAST_STEP.
+    first_rank: int = 0
+    points: tuple[int, ...] = ()
+    waits_across: bool = False  # every one of them is in an operation across replicas
+    late: tuple[Late, ...] = ()
+    lulls: tuple[Lull, ...] = ()  # in `step` and the one before it
+    usual_s: float = 0.0  # their longest stillness in a typical step, but for waits across replicas
 
 
 class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat"):
-    """Sent to every coordinator each `heartbeat_s`, and at once when a phase changes."""
+    """Sent to every coordinator each `heartbeat_s`, and at once with news that a drop waits on."""
 
     incarnation: int
     slot: int  # of the latest orders; 0 before any
@@ -53,6 +85,8 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     checkpoint_trouble: str = ""  # why a rank's latest checkpoint could not be saved
     refusal: str = ""  # why a rank gave up, where no restart could help
     checkpoint_folder: int = 0  # a hash of the path at which `checkpoint` was saved
+    unplugged: bool = False  # a port that the job may use is down
+    probes: tuple[Probe, ...] = ()  # how the hosts that it has been asked to probe respond
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

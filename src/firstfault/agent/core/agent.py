@@ -36,6 +36,7 @@ from firstfault.agent.core.recorder import Recorder
 from firstfault.agent.core.reporter import Reporter
 from firstfault.agent.core.stillness import Pauses
 from firstfault.agent.core.triage import Triage
+from firstfault.agent.core.vitals import Vitals
 from firstfault.effects import Now
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Event, Fault, Lane
@@ -88,7 +89,11 @@ class Agent:
         self._from_first_release = adopted if old is None else old
         # None: the check has not run since the host last had ranks.
         self._passed_check: bool | None = None if settings.checks_health else True
-        self._pulse = Pulse(settings, self._crew, self._recorder, now.mono_s)
+        self._vitals = Vitals(self._crew, self._pauses)
+        self._pulse = Pulse(
+            settings, self._crew, self._recorder, self._vitals, self._prober, self._ports,
+            now.mono_s,
+        )  # fmt: skip
         self._pulse.ledger = memory.ledger
         self.wake_at = now.mono_s
         self._set_job(memory.job)
@@ -251,7 +256,7 @@ class Agent:
         now_s, reporter = now.mono_s, self._reporter
         if self._prober.wake_at <= now_s and self._prober.tick(now_s):
             reporter.want("probe")
-        look = look or self._pulse.due_at_s <= now_s or reporter.look_at <= now_s
+        look = look or self._pulse.look_at <= now_s or reporter.look_at <= now_s
         if look:
             reporter.look(now_s)
         reporter.send_if_due(now)
@@ -265,7 +270,7 @@ class Agent:
             self._pulse.broken = self._hardware.broken or failed_check
             self._out += self._pulse.beat(self._orders, healthy, self._triage.errors, now_s)
         self.wake_at = min(
-            self._pulse.due_at_s,
+            self._pulse.look_at,
             reporter.look_at,
             reporter.report_at,
             self._prober.wake_at,
@@ -280,6 +285,7 @@ class Agent:
         self._job, self._pulse.period_s = job, timing.heartbeat_s
         self._ports.job = job
         self._reporter.set_job(job)
+        self._vitals.set_job(job or Job(hosts=()))
         self._triage.hosts = job.hosts if job else ()
 
     def _on_orders(self, orders: Orders, now: Now) -> bool:

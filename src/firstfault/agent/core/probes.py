@@ -57,6 +57,10 @@ class Prober:
     def any_silent(self) -> bool:
         return any(target.result == "silent" for target in self._targets.values())
 
+    @property
+    def silent(self) -> frozenset[str]:
+        return frozenset(host for host, each in self._targets.items() if each.result == "silent")
+
     def ask(self, host: str, relay: bool, now_s: float) -> None:
         target = self._targets.get(host)
         if target is None:

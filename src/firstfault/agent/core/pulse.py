@@ -1,31 +1,56 @@
 """Heartbeats: one each period, and one at once for news that a decision may be waiting on."""
 
+from math import inf
+
 from firstfault.agent.core.contract import Effect, Settings
 from firstfault.agent.core.crew import Crew
+from firstfault.agent.core.ports import Ports
+from firstfault.agent.core.probes import Prober
 from firstfault.agent.core.recorder import Recorder
+from firstfault.agent.core.vitals import Vitals
 from firstfault.effects import Broadcast
 from firstfault.job.spec import Timing
 from firstfault.wire.messages import Heartbeat, Orders
 
 
 class Pulse:
-    def __init__(self, settings: Settings, crew: Crew, recorder: Recorder, now_s: float) -> None:
+    def __init__(
+        self,
+        settings: Settings,
+        crew: Crew,
+        recorder: Recorder,
+        vitals: Vitals,
+        prober: Prober,
+        ports: Ports,
+        now_s: float,
+    ) -> None:
         self._settings, self._crew, self._recorder = settings, crew, recorder
+        self._vitals, self._prober, self._ports = vitals, prober, ports
+        self._unreached: frozenset[str] = frozenset()  # as the latest heartbeat said
         self._standing: object = None  # what the latest heartbeat said, less its counters
         self.period_s = Timing().heartbeat_s
         self.due_at_s = now_s
         self.ledger = 0
         self.broken = False
 
+    @property
+    def look_at(self) -> float:
+        """When there may next be something to send."""
+        if self._prober.silent != self._unreached:
+            return -inf
+        return min(self.due_at_s, self._vitals.wake_at)
+
     def beat(self, orders: Orders | None, healthy: bool, errors: int, now_s: float) -> list[Effect]:
         crew, settings = self._crew, self._settings
-        duties = crew.duties(now_s)
+        duties = self._vitals.complete(crew.duties(now_s), now_s)
         slot, begun = (orders.slot, orders.begun) if orders else (0, 0)
         phases = [(duty.replica, duty.generation, duty.phase) for duty in duties]
         refusal = max([process.progress.refusal for process in crew.current], default="")
         standing = (healthy, self.broken, begun, phases, refusal)
-        if now_s < self.due_at_s and standing == self._standing:
+        is_news = standing != self._standing or self._prober.silent != self._unreached
+        if now_s < self.due_at_s and not is_news and not self._vitals.has_news:
             return []
+        self._unreached = self._prober.silent
         self._standing, self.due_at_s = standing, now_s + self.period_s
         published = [process.progress for process in crew.processes.values()]
         latest = self._recorder.latest
@@ -46,5 +71,7 @@ class Pulse:
             checkpoint_trouble=max([at.checkpoint_trouble for at in published], default=""),
             refusal=refusal,
             checkpoint_folder=max([at.checkpoint_folder for at in published], default=0),
+            unplugged=bool(self._ports.down_at_s),
+            probes=self._prober.results(now_s),
         )
         return [Broadcast(settings.coordinators, heartbeat)]

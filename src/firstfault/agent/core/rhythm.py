@@ -32,13 +32,20 @@ class Rhythm:
         self._round_began_s = now_s
         self._saw_its_start = at.state != "running"  # an agent may take a rank over in mid-step
         self._usual_s: dict[str, float] = {}
+        self._needed_s: dict[str, float] = {}
         self._pauses: deque[tuple[float, Pause]] = deque(maxlen=MAX_PAUSES)  # with their ends
 
     def usual_s(self, at: Progress) -> float:
         """Until a round has been seen, any stillness may last a whole step."""
         if at.state != "running":
             return 0.0
-        return self._usual_s.get(_kind(at), 0.0) if self._rounds else self._timing.step_s
+        return self._usual_s.get(kind_of(at), 0.0) if self._rounds else self._timing.step_s
+
+    def needed_s(self, at: Progress) -> float | None:
+        """The longest such stillness in its latest rounds, pauses aside. None before a round."""
+        if at.state != "running" or not self._rounds:
+            return None
+        return self._needed_s.get(kind_of(at), 0.0)
 
     def step(self, at: Progress) -> int:
         """For comparing with twins. An unchanged script may hint its steps on some ranks only."""
@@ -56,7 +63,7 @@ class Rhythm:
     def moved(self, before: Progress, after: Progress, still_s: float) -> None:
         """The rank was seen at `before`, and `still_s` after that move it had got to `after`."""
         if before.state == "running" and not before.allowed_s:
-            kind, usual_s = _kind(before), self._usual_s.get(_kind(before), 0.0)
+            kind, usual_s = kind_of(before), self._usual_s.get(kind_of(before), 0.0)
             if kind in self._longest_s or len(self._longest_s) < MAX_KINDS:
                 self._longest_s[kind] = max(still_s, self._longest_s.get(kind, 0.0))
             # Anything shorter is within what any rank is allowed, or has been learned already.
@@ -75,6 +82,12 @@ class Rhythm:
                 kind: median_low([each.get(kind, 0.0) for each in self._rounds])
                 for kind in set[str]().union(*self._rounds)
             }
+            self._needed_s = {kind: self._longest_but_pauses_s(kind) for kind in self._usual_s}
+
+    def _longest_but_pauses_s(self, kind: str) -> float:
+        """A late round shows how uneven the work is. A much longer one held a pause."""
+        times_s = (each.get(kind, 0.0) for each in self._rounds)
+        return max(each for each in times_s if each <= STOPPED_FACTOR * self._usual_s[kind])
 
     def _ends_round(self, before: Progress, after: Progress) -> bool:
         if self._has_steps:
@@ -83,5 +96,5 @@ class Rhythm:
         return after.moved_at_s - self._round_began_s >= length_s
 
 
-def _kind(at: Progress) -> str:
+def kind_of(at: Progress) -> str:
     return channels.label(at.pending[0].channel) if at.pending else ""

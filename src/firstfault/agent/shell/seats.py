@@ -64,11 +64,12 @@ class Seats:
     def progress(self, rank: int, generation: int) -> Progress | None:
         held = self._held.get((rank, generation))
         found = held.board.read() if held else None
-        excused = found and (found.pending or found.allowed_s)
-        if held and found and excused and self._is_stopped(held.seat, found):
+        if held and found and self._is_stopped(held.seat, found):
             # Whatever it last published, a stopped process is neither waiting nor working.
             entered = max(0, found.enqueued - len(found.pending))
-            return replace(found, pending=(), enqueued=entered, awaits=(), allowed_s=0.0)
+            return replace(
+                found, pending=(), enqueued=entered, awaits=(), allowed_s=0.0, suspended=True
+            )
         return found
 
     def _is_stopped(self, seat: Seat, progress: Progress) -> bool:

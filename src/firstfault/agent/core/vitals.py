@@ -1,0 +1,154 @@
+"""What heartbeats say of each rank, so that coordinators can tell late from stopped.
+
+The agent knows its ranks' own history (see `rhythm`), and nothing of their twins. So it says how
+far each rank has got, which ranks are late by their own history, and where any had to pause. A
+heartbeat goes at once when a rank that waits on no other replica has been late for so long that
+only its twins could excuse it. firstfault.recovery.sit_out decides.
+"""
+
+from collections.abc import Sequence
+from functools import lru_cache
+from math import inf
+
+from msgspec.structs import replace
+
+from firstfault.agent.core.crew import Crew
+from firstfault.agent.core.process import Process
+from firstfault.agent.core.rhythm import Rhythm, kind_of
+from firstfault.agent.core.stillness import PAST_S, Pauses
+from firstfault.job import channels
+from firstfault.job.spec import Job
+from firstfault.job.topology import Topology
+from firstfault.rank.progress import Progress
+from firstfault.recovery.sit_out_limits import Limits
+from firstfault.wire.messages import PAST_STEP, Doing, Duty, Late, Lull
+
+MAX_LULLS = 8  # in one heartbeat; the longest are kept
+
+
+class _Rank:
+    def __init__(self, job: Job, at: Progress, now_s: float) -> None:
+        self.rhythm = Rhythm(job, at, now_s)
+        self.at = at
+        self.since_s = at.moved_at_s  # since when it has been at this point, doing this
+        self.own_s: dict[str, float] = {}  # what it has lately needed, but for waits across
+        self.has_stopped = False
+
+
+class Vitals:
+    def __init__(self, crew: Crew, pauses: Pauses) -> None:
+        self._crew, self._pauses = crew, pauses
+        self._ranks: dict[Process, _Rank] = {}
+        self._lulls: dict[tuple[int, int, int], float] = {}  # by replica, step and point
+        self.wake_at = inf
+        self.has_news = False
+        self.set_job(Job(hosts=()))
+
+    def set_job(self, job: Job) -> None:
+        self._job, self._topology, self._limits = job, Topology(job), Limits(job.timing)
+        self._is_across = lru_cache(maxsize=1024)(self._spans_replicas)
+        self._ranks, self._lulls = {}, {}
+
+    def complete(self, duties: tuple[Duty, ...], now_s: float) -> tuple[Duty, ...]:
+        """Looks at every rank, and adds what it finds to the duties."""
+        self.wake_at, self.has_news = inf, False
+        current = self._crew.current
+        if not self._job.elastic or not current:
+            return duties
+        known = self._ranks
+        self._ranks = {p: known.get(p) or _Rank(self._job, p.progress, now_s) for p in current}
+        return tuple(
+            self._complete(duty, [p for p in current if _is_part_of(p, duty)], now_s)
+            for duty in duties
+        )
+
+    def _complete(self, duty: Duty, processes: Sequence[Process], now_s: float) -> Duty:
+        if not processes:
+            return duty
+        first = processes[0].rank
+        points = [0] * (processes[-1].rank - first + 1)
+        late, waits_across, usual_s = [], True, 0.0
+        for process in processes:
+            rank, at = self._ranks[process], process.progress
+            if at is not rank.at:
+                self._follow(rank, at, duty.replica, now_s)
+            points[process.rank - first] = _point(at) if at.step == duty.step else PAST_STEP
+            doing = self._doing(at)
+            waits_across &= doing == "across"
+            usual_s = max([usual_s, *rank.own_s.values()])
+            if not process.ended and (found := self._late(process.rank, rank, doing, now_s)):
+                late.append(found)
+        return replace(
+            duty,
+            first_rank=first,
+            points=tuple(points),
+            waits_across=waits_across,
+            late=tuple(late),
+            lulls=self._latest_lulls(duty) if self._lulls else (),
+            usual_s=usual_s,
+        )
+
+    def _follow(self, rank: _Rank, at: Progress, replica: int, now_s: float) -> None:
+        before, rank.at = rank.at, at
+        if at.moved_at_s != before.moved_at_s:
+            still_s = self._pauses.awake_s(before.moved_at_s, at.moved_at_s)
+            doing, needed_s = self._doing(before), rank.rhythm.needed_s(before)
+            if doing in ("idle", "inside") and before.state == "running":
+                if needed_s is not None:
+                    rank.own_s[kind_of(before)] = needed_s
+                if (over_s := still_s - before.allowed_s) >= self._limits.late_s(needed_s or 0.0):
+                    key = replica, before.step, _point(before)
+                    self._lulls[key] = max(over_s, self._lulls.get(key, 0.0))
+            if not before.suspended:
+                rank.rhythm.moved(before, at, still_s)
+            rank.since_s, rank.has_stopped = at.moved_at_s, False
+        elif self._doing(at) != self._doing(before):  # its wait ended, or it was stopped or woken
+            rank.since_s, rank.has_stopped = now_s, False
+
+    def _late(self, number: int, rank: _Rank, doing: Doing, now_s: float) -> Late | None:
+        at, limits = rank.at, self._limits
+        if at.state == "finished":
+            return None
+        # The allowance for loading does not cover waiting for other ranks.
+        allowed_s = 0.0 if at.state == "loading" and doing == "across" else at.allowed_s
+        for_s = self._pauses.awake_s(rank.since_s, now_s) - allowed_s
+        needed_s = rank.rhythm.needed_s(at)
+        if doing != "across" and not rank.has_stopped:
+            limit_s = limits.suspended_s if at.suspended else limits.stopped_s(needed_s or 0.0)
+            if for_s >= limit_s:
+                rank.has_stopped = self.has_news = True
+            else:
+                self.wake_at = min(self.wake_at, now_s + limit_s - for_s + PAST_S)
+        is_late = at.suspended or for_s >= limits.late_s(needed_s or 0.0)
+        return Late(number, doing, for_s, needed_s) if is_late else None
+
+    def _latest_lulls(self, duty: Duty) -> tuple[Lull, ...]:
+        lulls = []
+        for key, lasted_s in list(self._lulls.items()):
+            replica, step, point = key
+            if replica == duty.replica and abs(step - duty.step) <= 1:
+                lulls.append(Lull(step, point, lasted_s))
+            elif replica == duty.replica:
+                del self._lulls[key]
+        return tuple(sorted(lulls, key=lambda lull: -lull.lasted_s)[:MAX_LULLS])
+
+    def _doing(self, at: Progress) -> Doing:
+        if at.suspended:
+            return "suspended"
+        if not at.pending:
+            return "idle"
+        return "across" if self._is_across(at.pending[0].channel) else "inside"
+
+    def _spans_replicas(self, channel: str) -> bool:
+        if not channels.is_within(channel, self._job.ranks):
+            return False
+        members = channels.members(channel)
+        return self._topology.replica(members[0]) != self._topology.replica(members[-1])
+
+
+def _is_part_of(process: Process, duty: Duty) -> bool:
+    return process.replica == duty.replica and process.generation == duty.generation
+
+
+def _point(at: Progress) -> int:
+    return 2 * max(0, at.enqueued - len(at.pending)) + bool(at.pending)
