@@ -141,6 +141,7 @@ class Regroup(_Record, frozen=True):
 
 class Admit(_Record, frozen=True):
     replicas: tuple[int, ...]
+    at_once: bool = False  # they have missed no step, so they come back within this one
 
 
 class Healed(_Record, frozen=True):

@@ -51,6 +51,7 @@ class SitOuts:
         self._entered_at_s: dict[int, float] = {}  # later views: when members first acted in each
         self._has_news = False
         self._looked_at_s = self._most_suspended_at_s = -inf
+        self._behind: tuple[int, int, float] | None = None  # a replica, its step, and since when
         self._causes: dict[int, Cause] = {}
 
     @property
@@ -63,8 +64,16 @@ class SitOuts:
 
     def hear(self, host: str, beat: Heartbeat, now_s: float) -> bool:
         """Returns whether it calls for a look."""
-        view, is_news = self._state.view, self._reach.hear(host, beat, now_s)
-        for duty in beat.duties:
+        is_news = self._reach.hear(host, beat, now_s) | self._take(host, beat.duties, now_s)
+        for other in beat.overheard:
+            if not self._reach.is_heard(other.host) and other.host in self._state.places:
+                is_news |= self._take(other.host, other.duties, now_s - other.age_s)
+        self._has_news |= is_news
+        return is_news
+
+    def _take(self, host: str, duties: tuple[Duty, ...], now_s: float) -> bool:
+        view, is_news = self._state.view, False
+        for duty in duties:
             if duty.generation != view.generation(duty.replica):
                 continue
             key = duty.replica, host
@@ -73,12 +82,11 @@ class SitOuts:
             if duty.phase == "down" or (duty.late and not self._roster.may_be_backlog(host, now_s)):
                 self._troubled[key] = part
                 is_news = is_news or view.trains(duty.replica)
-            elif self._troubled and self._troubled.pop(key, None):
+            elif key in self._troubled:
+                del self._troubled[key]
                 is_news = is_news or duty.replica in self._causes
             if duty.phase == "training" and duty.view > view.regroup:
                 self._entered_at_s.setdefault(duty.view, now_s)
-        if is_news:
-            self._has_news = True
         return is_news
 
     def on_record(self, now_s: float) -> None:
@@ -94,7 +102,7 @@ class SitOuts:
         """Works out who should sit out. Returns the asks for the probes that would tell more."""
         self._looked_at_s, self._has_news = now_s, False
         asks = self._reach.look(now_s)
-        self._causes = self._find() if self._troubled else {}
+        self._causes = self._find() if self._troubled or self._reach.cut_off else {}
         return asks
 
     def next_record(self) -> records.SitOut | None:
@@ -123,7 +131,7 @@ class SitOuts:
         for key, part in list(self._troubled.items()):
             if not self._is_current(part.duty):
                 del self._troubled[key]
-            elif state.view.trains(key[0]) and reach.is_heard(part.host):
+            elif state.view.trains(key[0]) and self._is_fresh(part):
                 troubled.setdefault(key[0], []).append(part)
         cut_off = {
             replica: Cause(host, why)
@@ -142,6 +150,7 @@ class SitOuts:
             causes = {r: c for r, c in cut_off.items() if not any(self._parts_of(r))} | causes
         if not causes and not cut_off and not reach.in_doubt:
             return self._left_behind(troubled, twins)
+        self._behind = None
         return causes
 
     def _suspended(self, troubled: dict[int, list[Part]]) -> dict[int, Cause]:
@@ -196,13 +205,22 @@ class SitOuts:
     def _left_behind(self, troubled: dict[int, list[Part]], twins: Twins) -> dict[int, Cause]:
         """The one replica that is stuck in an operation across replicas that the rest completed."""
         behind = {
-            replica: Cause(part.host, f"rank {late.rank} is stuck where its twins got through")
+            replica: (part, late)
             for replica, parts in troubled.items()
             if replica not in self._state.unproven  # one that joins has run no passes
             for part, late in _late(parts, "across")
-            if self._has_stopped(part, late, twins)
+            if (found := twins.compare(part, late)).past > found.alike
         }
-        return behind if len(behind) == 1 else {}
+        if len(behind) != 1:
+            self._behind = None
+            return {}
+        ((replica, (part, late)),) = behind.items()
+        if not self._behind or self._behind[:2] != (replica, part.duty.step):
+            self._behind = replica, part.duty.step, self._looked_at_s
+        # Until they got through, it was waiting for the slowest of them.
+        if min(late.for_s, part.heard_at_s - self._behind[2]) < self._limits.stopped_s(0.0):
+            return {}
+        return {replica: Cause(part.host, f"rank {late.rank} is stuck where its twins got through")}
 
     def _has_stopped(self, part: Part, late: Late, twins: Twins) -> bool:
         limits, still_s = self._limits, self._still_s(part, late)
@@ -211,7 +229,8 @@ class SitOuts:
         if late.needed_s is None and still_s < limits.warm_up_s:
             return False
         found = twins.compare(part, late)
-        return found.past > found.alike and still_s >= limits.stopped_s(found.needed_s)
+        needed_s = max(found.needed_s, found.unmatched_s)
+        return found.past > found.alike and still_s >= limits.stopped_s(needed_s)
 
     def _is_held_up(self, part: Part, late: Late, twins: Twins) -> bool:
         found = twins.compare(part, late)
@@ -251,7 +270,14 @@ class SitOuts:
     def _heard_part(self, replica: int, place: int) -> Part | None:
         host = self._state.view.holder(self._state.job, place)
         part = self._parts.get((replica, host))
-        return part if part and self._reach.is_heard(host) and self._is_current(part.duty) else None
+        return part if part and self._is_fresh(part) and self._is_current(part.duty) else None
+
+    def _is_fresh(self, part: Part) -> bool:
+        """An unheard host that answers probes is known at second hand."""
+        if self._reach.is_heard(part.host):
+            return True
+        age_s = self._looked_at_s - part.heard_at_s
+        return part.host in self._reach.reached and age_s <= self._roster.timing.settle_s
 
     def _is_held_for_its_data(self) -> bool:
         """Each replica that left would hand the same batch to the next."""

@@ -14,6 +14,7 @@ class Limits:
     def __init__(self, timing: Timing) -> None:
         self._floor_s = min(timing.settle_s, MAX_FLOOR_S)
         self.suspended_s = self._floor_s / 2  # a profiler stops a process for less
+        self.lull_s = self._floor_s / 2  # a shorter stillness is not worth telling twins of
         self.warm_up_s = timing.step_s  # for a process that has not yet been through a step
 
     def late_s(self, needed_s: float) -> float:

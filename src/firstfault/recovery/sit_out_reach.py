@@ -41,6 +41,7 @@ class Reach:
         self._probes: dict[str, tuple[Probe, ...]] = {}  # by prober
         self._asked_at_s: dict[str, float] = {}  # by target
         self.cut_off: dict[str, str] = {}  # host -> why
+        self.reached: set[str] = set()  # hosts that respond to a probe
         self.in_doubt = False  # a host is being probed, and may turn out to be cut off
         self.is_outage = False  # several hosts have gone silent together
 
@@ -91,7 +92,7 @@ class Reach:
             self.in_doubt = self.is_outage = False
             return []
         failed, reached = self._results()
-        step, trains = self._roster.step, self._trains
+        self.reached, step, trains = reached, self._roster.step, self._trains
         for host, since in self._unheard.items():
             if host in reached or since > step or not trains(host):
                 self._unheard[host] = step
@@ -110,7 +111,8 @@ class Reach:
         open_ends = [host for ends, _ in paths for host in ends]
         missing = set(unheard) - reached - served
         self.in_doubt, self.is_outage = bool(paths or missing), len(missing) >= OUTAGE_HOSTS
-        return self._ask([*self._one_of_each_replica(unheard, reached), *open_ends], now_s)
+        first = self._one_of_each_replica(unheard, reached)
+        return self._ask(list(dict.fromkeys([*first, *open_ends, *unheard])), now_s)
 
     def _trains(self, host: str) -> bool:
         state = self._state
@@ -162,7 +164,7 @@ class Reach:
         return chosen
 
     def _one_of_each_replica(self, unheard: list[str], reached: set[str]) -> list[str]:
-        """One is enough to drop it. A host that has just responded takes its turn last."""
+        """One is enough to drop it, so these come first if there are too many to probe."""
         covered: set[int] = set()
         chosen = []
         for host in sorted(unheard, key=reached.__contains__):

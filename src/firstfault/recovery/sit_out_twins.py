@@ -25,7 +25,8 @@ class Part(NamedTuple):
 class Comparison(NamedTuple):
     past: int  # twins that have got further
     alike: int  # twins that stand at the same point
-    needed_s: float
+    needed_s: float  # by its own history, or by theirs at this very point
+    unmatched_s: float  # the longest that one of them took at any point that may be this one
 
 
 class _Shard(NamedTuple):
@@ -48,7 +49,8 @@ class Twins:
         end = bisect_right(shard.spots, spot)
         alike = end - bisect_left(shard.spots, spot) - (duty.replica in shard.replicas)
         own_s = shard.usual_s if late.needed_s is None else late.needed_s
-        return Comparison(len(shard.spots) - end, alike, max(own_s, _lull_s(shard, duty, spot)))
+        needed_s = max(own_s, shard.lulls_s.get(spot, 0.0))
+        return Comparison(len(shard.spots) - end, alike, needed_s, _unmatched_s(shard, duty, spot))
 
     def _gather(self, number: int) -> _Shard:
         state, topology = self._state, self._state.topology
@@ -71,7 +73,8 @@ class Twins:
 def _has_a_say(state: JobState, duty: Duty, rank: int) -> bool:
     has_joined_late = duty.replica in state.unproven and state.view.under_way
     is_listed = 0 <= rank - duty.first_rank < len(duty.points)
-    return is_listed and duty.phase != "down" and not has_joined_late
+    is_current = duty.view >= state.view.regroup
+    return is_listed and is_current and duty.phase != "down" and not has_joined_late
 
 
 def _spot(duty: Duty, rank: int) -> Spot:
@@ -80,14 +83,18 @@ def _spot(duty: Duty, rank: int) -> Spot:
     return (duty.step + 1, 0) if point == PAST_STEP else (duty.step, point)
 
 
-def _lull_s(shard: _Shard, duty: Duty, spot: Spot) -> float:
-    """How long twins paused here.
+def _unmatched_s(shard: _Shard, duty: Duty, spot: Spot) -> float:
+    """Replicas may count a few operations more or less, as when only one of them logs.
 
-    Replicas may count a few operations more or less, as when only one of them logs. So unless this
-    host has had a pause of its own in this step, any like pause of theirs in it may be this one.
+    So any like lull of theirs in this step may be this one, unless this host has had it already.
     """
     step, point = spot
-    if any(lull.step == step and lull.point != point for lull in duty.lulls):
-        return shard.lulls_s.get(spot, 0.0)
-    alike = (each for each in shard.lulls_s if each[0] == step and each[1] % 2 == point % 2)
-    return max((shard.lulls_s[each] for each in alike), default=0.0)
+    had = {lull.point for lull in duty.lulls if lull.step == step}
+    return max(
+        (
+            lasted_s
+            for (at_step, at_point), lasted_s in shard.lulls_s.items()
+            if at_step == step and at_point % 2 == point % 2 and at_point not in had
+        ),
+        default=0.0,
+    )

@@ -36,7 +36,7 @@ class Late(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Lull(Struct, frozen=True, array_like=True, gc=False):
-    """A rank held still here for unusually long, waiting on no other replica, and moved on."""
+    """A rank held still here for a while, waiting on no other replica, and moved on."""
 
     step: int
     point: int  # as in `Duty.points`
@@ -62,8 +62,16 @@ class Duty(Struct, frozen=True, array_like=True, gc=False):
     points: tuple[int, ...] = ()
     waits_across: bool = False  # every one of them is in an operation across replicas
     late: tuple[Late, ...] = ()
-    lulls: tuple[Lull, ...] = ()  # in `step` and the one before it
+    lulls: tuple[Lull, ...] = ()  # the longest in `step`, and in the one before it
     usual_s: float = 0.0  # their longest stillness in a typical step, but for waits across replicas
+
+
+class Overheard(Struct, frozen=True, array_like=True, gc=False):
+    """What another host's latest heartbeat said, as it told the sender in answer to a probe."""
+
+    host: str
+    duties: tuple[Duty, ...]
+    age_s: float
 
 
 class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat"):
@@ -87,6 +95,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     checkpoint_folder: int = 0  # a hash of the path at which `checkpoint` was saved
     unplugged: bool = False  # a port that the job may use is down
     probes: tuple[Probe, ...] = ()  # how the hosts that it has been asked to probe respond
+    overheard: tuple[Overheard, ...] = ()
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

@@ -5,12 +5,12 @@ from math import inf
 from firstfault.agent.core.contract import Effect, Settings
 from firstfault.agent.core.crew import Crew
 from firstfault.agent.core.ports import Ports
-from firstfault.agent.core.probes import Prober
+from firstfault.agent.core.probes import MAX_TARGETS, Prober
 from firstfault.agent.core.recorder import Recorder
 from firstfault.agent.core.vitals import Vitals
 from firstfault.effects import Broadcast
 from firstfault.job.spec import Timing
-from firstfault.wire.messages import Heartbeat, Orders
+from firstfault.wire.messages import Duty, Heartbeat, Orders, Overheard
 
 
 class Pulse:
@@ -28,6 +28,8 @@ class Pulse:
         self._vitals, self._prober, self._ports = vitals, prober, ports
         self._unreached: frozenset[str] = frozenset()  # as the latest heartbeat said
         self._standing: object = None  # what the latest heartbeat said, less its counters
+        self._overheard: dict[str, tuple[tuple[Duty, ...], float]] = {}  # since then, and when
+        self.duties: tuple[Duty, ...] = ()
         self.period_s = Timing().heartbeat_s
         self.due_at_s = now_s
         self.ledger = 0
@@ -40,6 +42,11 @@ class Pulse:
             return -inf
         return min(self.due_at_s, self._vitals.wake_at)
 
+    def overhear(self, host: str, duties: tuple[Duty, ...], now_s: float) -> None:
+        """A probe's answer. It is passed on, since that host may be cut off from coordinators."""
+        if duties and len(self._overheard) < MAX_TARGETS:
+            self._overheard[host] = duties, now_s
+
     def beat(self, orders: Orders | None, healthy: bool, errors: int, now_s: float) -> list[Effect]:
         crew, settings = self._crew, self._settings
         duties = self._vitals.complete(crew.duties(now_s), now_s)
@@ -50,7 +57,8 @@ class Pulse:
         is_news = standing != self._standing or self._prober.silent != self._unreached
         if now_s < self.due_at_s and not is_news and not self._vitals.has_news:
             return []
-        self._unreached = self._prober.silent
+        self._unreached, self.duties = self._prober.silent, duties
+        overheard, self._overheard = self._overheard, {}
         self._standing, self.due_at_s = standing, now_s + self.period_s
         published = [process.progress for process in crew.processes.values()]
         latest = self._recorder.latest
@@ -73,5 +81,8 @@ class Pulse:
             checkpoint_folder=max([at.checkpoint_folder for at in published], default=0),
             unplugged=bool(self._ports.down_at_s),
             probes=self._prober.results(now_s),
+            overheard=tuple(
+                Overheard(host, theirs, now_s - at_s) for host, (theirs, at_s) in overheard.items()
+            ),
         )
         return [Broadcast(settings.coordinators, heartbeat)]

@@ -23,7 +23,7 @@ from firstfault.rank.progress import Progress
 from firstfault.recovery.sit_out_limits import Limits
 from firstfault.wire.messages import PAST_STEP, Doing, Duty, Late, Lull
 
-MAX_LULLS = 8  # in one heartbeat; the longest are kept
+MAX_LULLS = 3  # for each step; the longest are kept
 
 
 class _Rank:
@@ -39,7 +39,7 @@ class Vitals:
     def __init__(self, crew: Crew, pauses: Pauses) -> None:
         self._crew, self._pauses = crew, pauses
         self._ranks: dict[Process, _Rank] = {}
-        self._lulls: dict[tuple[int, int, int], float] = {}  # by replica, step and point
+        self._lulls: dict[int, tuple[Lull, ...]] = {}  # by replica
         self.wake_at = inf
         self.has_news = False
         self.set_job(Job(hosts=()))
@@ -78,13 +78,14 @@ class Vitals:
             usual_s = max([usual_s, *rank.own_s.values()])
             if not process.ended and (found := self._late(process.rank, rank, doing, now_s)):
                 late.append(found)
+        lulls = self._lulls.get(duty.replica, ())
         return replace(
             duty,
             first_rank=first,
             points=tuple(points),
             waits_across=waits_across,
             late=tuple(late),
-            lulls=self._latest_lulls(duty) if self._lulls else (),
+            lulls=tuple(each for each in lulls if abs(each.step - duty.step) <= 1),
             usual_s=usual_s,
         )
 
@@ -96,9 +97,8 @@ class Vitals:
             if doing in ("idle", "inside") and before.state == "running":
                 if needed_s is not None:
                     rank.own_s[kind_of(before)] = needed_s
-                if (over_s := still_s - before.allowed_s) >= self._limits.late_s(needed_s or 0.0):
-                    key = replica, before.step, _point(before)
-                    self._lulls[key] = max(over_s, self._lulls.get(key, 0.0))
+                if (over_s := still_s - before.allowed_s) >= self._limits.lull_s:
+                    self._note(replica, Lull(before.step, _point(before), over_s))
             if not before.suspended:
                 rank.rhythm.moved(before, at, still_s)
             rank.since_s, rank.has_stopped = at.moved_at_s, False
@@ -122,15 +122,12 @@ class Vitals:
         is_late = at.suspended or for_s >= limits.late_s(needed_s or 0.0)
         return Late(number, doing, for_s, needed_s) if is_late else None
 
-    def _latest_lulls(self, duty: Duty) -> tuple[Lull, ...]:
-        lulls = []
-        for key, lasted_s in list(self._lulls.items()):
-            replica, step, point = key
-            if replica == duty.replica and abs(step - duty.step) <= 1:
-                lulls.append(Lull(step, point, lasted_s))
-            elif replica == duty.replica:
-                del self._lulls[key]
-        return tuple(sorted(lulls, key=lambda lull: -lull.lasted_s)[:MAX_LULLS])
+    def _note(self, replica: int, lull: Lull) -> None:
+        known = self._lulls.get(replica, ())
+        in_step = sorted((lull, *(each for each in known if each.step == lull.step)), key=_length_s)
+        longest = list({each.point: each for each in in_step}.values())
+        longest = sorted(longest, key=_length_s)[-MAX_LULLS:]
+        self._lulls[replica] = (*(each for each in known if each.step == lull.step - 1), *longest)
 
     def _doing(self, at: Progress) -> Doing:
         if at.suspended:
@@ -152,3 +149,7 @@ def _is_part_of(process: Process, duty: Duty) -> bool:
 
 def _point(at: Progress) -> int:
     return 2 * max(0, at.enqueued - len(at.pending)) + bool(at.pending)
+
+
+def _length_s(lull: Lull) -> float:
+    return lull.lasted_s
