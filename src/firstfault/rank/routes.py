@@ -10,9 +10,10 @@ So a replica that leaves or joins costs new connections only to its own neighbou
 
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from firstfault.job.channels import group_channel, pair_channel
 from firstfault.job.topology import Topology
@@ -34,6 +35,10 @@ class Route(Struct, frozen=True, gc=False):
     up: tuple[Address, ...] = ()  # the parent, if any
     down: tuple[Address, ...] = ()
 
+    @property
+    def ends(self) -> tuple[Address, ...]:
+        return self.first + self.up + self.down
+
 
 @lru_cache(maxsize=16)
 def _members(dp: int, out: tuple[int, ...]) -> tuple[int, ...]:
@@ -54,6 +59,9 @@ def donor_for(topology: Topology, view: View, rank: int, attempt: int) -> Addres
     twins = [twin for twin in topology.twins(rank) if view.trains(topology.replica(twin))]
     turn = topology.stage(rank) + attempt
     return address(topology, view, twins[turn % len(twins)]) if twins else None
+
+
+twin_for = donor_for
 
 
 def informs_store(topology: Topology, view: View, rank: int) -> bool:
@@ -90,30 +98,86 @@ def _branch_round_gaps(view: View, dp: int, replica: int) -> tuple[list[int], li
 
 
 class Routes:
-    """One rank's routes in one view."""
+    """One rank's routes in one view. A replica that is out of it regroups by itself."""
 
     def __init__(self, topology: Topology, view: View, rank: int) -> None:
         self._topology, self._rank = topology, rank
         self.view = view
         self.members = members_of(topology, view)
-        self.tensor = self._tensor()
-        self.data = self._data()
-        parent, children = self._job_branch()
-        everyone = range(topology.job.ranks)
-        self.vote = self._tree(group_channel("vote", everyone), parent, children)
-        self.regroup = self._tree(group_channel("regroup", everyone), parent, children)
-        self.from_previous, self.to_previous = self._pipe(-1)
-        self.from_next, self.to_next = self._pipe(+1)
+
+    @cached_property
+    def tensor(self) -> Route | None:
+        group, place = self._topology.tensor_group(self._rank), self._topology.place
+        channel = group_channel("tp", group)
+        if len(group) == 1:
+            return None
+        if len(group) <= MAX_ALL_TO_ALL and place(group[0]) != place(group[-1]):
+            return self._all_to_all(channel, group)
+        return self._tree(channel, *_branch(group, self._rank))
+
+    @cached_property
+    def data(self) -> Route:
+        twins = self._topology.data_group(self._rank)
+        channel = group_channel("dp", twins)
+        if len(self.members) <= MAX_ALL_TO_ALL:
+            return self._all_to_all(channel, (twins[replica] for replica in self.members))
+        return replace(self.form, channel=channel)
+
+    @cached_property
+    def form(self) -> Route:
+        """Over which twins introduce themselves."""
+        twins = self._topology.data_group(self._rank)
+        replica = self._topology.replica(self._rank)
+        parent, children = _branch_round_gaps(self.view, len(twins), replica)
+        channel = group_channel("form", twins)
+        return self._tree(channel, [twins[r] for r in parent], [twins[r] for r in children])
+
+    @cached_property
+    def vote(self) -> Route:
+        topology = self._topology
+        parent, children = self._replica_branch()
+        if not parent:
+            replica = topology.replica(self._rank)
+            above, below = _branch_round_gaps(self.view, topology.job.dp, replica)
+            parent = [topology.rank(other, 0) for other in above]
+            children += [topology.rank(other, 0) for other in below]
+        return self._tree(group_channel("vote", range(topology.job.ranks)), parent, children)
+
+    @cached_property
+    def leave(self) -> Route:
+        return replace(self.vote, channel=group_channel("leave", range(self._topology.job.ranks)))
+
+    @cached_property
+    def regroup(self) -> Route:
+        if not self.view.trains(self._topology.replica(self._rank)):
+            return self._within_replica("regroup")
+        return replace(self.vote, channel=group_channel("regroup", range(self._topology.job.ranks)))
+
+    @property
+    def copied(self) -> Route:
+        return self._within_replica("copied")
+
+    @cached_property
+    def previous(self) -> tuple[Route | None, Route | None]:
+        """From and to the stage before this one."""
+        return self._pipe(-1)
+
+    @cached_property
+    def next(self) -> tuple[Route | None, Route | None]:
+        return self._pipe(+1)
+
+    def neighbours(self) -> tuple[Address, ...]:
+        """Every rank that this one's driver holds a connection to."""
+        return tuple(dict.fromkeys(self.form.ends + self.vote.ends))
 
     def peers(self) -> tuple[Address, ...]:
         """Every rank that this one holds a connection to."""
-        routes = (self.tensor, self.data, self.vote, self.to_previous, self.to_next)
-        ends = (route.first + route.up + route.down for route in routes if route)
-        return tuple(dict.fromkeys(peer for end in ends for peer in end))
+        routes = (self.tensor, self.data, self.vote, self.previous[1], self.next[1])
+        return tuple(dict.fromkeys(peer for route in routes if route for peer in route.ends))
 
     def gossips_to(self, told_host: str) -> tuple[Address, ...]:
         """Who is passed a new view. Not ranks on `told_host`, whose agent tells them all."""
-        return tuple(peer for peer in self.regroup.up + self.regroup.down if peer[0] != told_host)
+        return tuple(peer for peer in self.regroup.ends if peer[0] != told_host)
 
     def _addresses(self, ranks: Iterable[int]) -> tuple[Address, ...]:
         return tuple(address(self._topology, self.view, rank) for rank in ranks)
@@ -127,25 +191,6 @@ class Routes:
         others = tuple(rank for rank in group if rank != self._rank)
         return Route(channel, self._addresses(others), others)
 
-    def _tensor(self) -> Route | None:
-        group, place = self._topology.tensor_group(self._rank), self._topology.place
-        channel = group_channel("tp", group)
-        if len(group) == 1:
-            return None
-        if len(group) <= MAX_ALL_TO_ALL and place(group[0]) != place(group[-1]):
-            return self._all_to_all(channel, group)
-        return self._tree(channel, *_branch(group, self._rank))
-
-    def _data(self) -> Route:
-        twins = self._topology.data_group(self._rank)
-        channel = group_channel("dp", twins)
-        if len(self.members) <= MAX_ALL_TO_ALL:
-            return self._all_to_all(channel, (twins[replica] for replica in self.members))
-        parent, children = _branch_round_gaps(
-            self.view, len(twins), self._topology.replica(self._rank)
-        )
-        return self._tree(channel, [twins[r] for r in parent], [twins[r] for r in children])
-
     def _pipe(self, direction: int) -> tuple[Route | None, Route | None]:
         topology, rank = self._topology, self._rank
         shard = topology.shard(rank) + direction * topology.width
@@ -157,7 +202,11 @@ class Routes:
             Route(pair_channel("pp", rank, peer), first=self._addresses([peer])),
         )
 
-    def _job_branch(self) -> tuple[list[int], list[int]]:
+    def _within_replica(self, label: str) -> Route:
+        ranks = self._topology.ranks_of(self._topology.replica(self._rank))
+        return self._tree(group_channel(label, ranks), *self._replica_branch())
+
+    def _replica_branch(self) -> tuple[list[int], list[int]]:
         topology, rank = self._topology, self._rank
         replica = topology.replica(rank)
         local = [
@@ -168,8 +217,4 @@ class Routes:
             heads = {topology.place(r): r for r in reversed(topology.ranks_of(replica))}
             parent, hosts = _branch(sorted(heads.values()), rank)
             children += hosts
-        if not parent:
-            above, below = _branch_round_gaps(self.view, topology.job.dp, replica)
-            parent = [topology.rank(other, 0) for other in above]
-            children += [topology.rank(other, 0) for other in below]
         return parent, children

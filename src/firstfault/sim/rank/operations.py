@@ -34,14 +34,14 @@ class StepOperations(Struct, frozen=True):
 def plan_step(
     routes: Routes, rank: int, schedule: Schedule, *, traced: bool, votes: bool
 ) -> StepOperations:
-    first, last = routes.from_previous is None, routes.from_next is None
+    first, last = routes.previous[0] is None, routes.next[0] is None
     # Without this, a pass with no peer to talk to, or none after its input, would show no move.
     always_reduces = traced or (first and last)
     passes = _legs(schedule, first, last, routes.tensor is not None, always_reduces)
     tensor = routes.tensor or Route(group_channel("tp", [rank]))
     pipes = {
-        True: (routes.from_previous, routes.to_next),
-        False: (routes.from_next, routes.to_previous),
+        True: (routes.previous[0], routes.next[1]),
+        False: (routes.next[0], routes.previous[1]),
     }
     steps: list[tuple[Route, str, bool]] = []  # with whether each opens a pass
     for legs in passes:

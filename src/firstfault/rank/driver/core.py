@@ -1,0 +1,409 @@
+"""The step driver: one rank's part in training with its twins, whatever happens to them.
+
+The shell owns the tensors, and runs two threads. The *training thread* runs the script's passes,
+and then waits in `offer` or `leave`. Nothing interrupts it. All else happens in the background.
+
+1. A rank keeps its own gradient until its step is decided. A new view repeats only the reduction.
+2. A rank that holds a finished sum is *prepared*. A step is *decided* by a vote of every rank in
+   the view, and *applied* once the script has stepped its optimizer. Only applied state is served
+   or saved.
+3. A view with a new `regroup` ends the old one at once. It opens with a reduction of claims, which
+   settles the step in flight, while the new group across replicas forms.
+4. Any other view rides on the vote, so that all enter it at the same step boundary.
+5. A replica that is out of the view runs on to its next offer, and is then *ready*. Once admitted,
+   it copies the state while the others compute, takes their sum, and counts from the step after.
+   If it has missed no step, it has nothing to copy and its gradient counts at once.
+
+    starting ──► regrouping ──► stepping          (any) ──► ended
+                   ▲   └──► out ───┘│
+                   └─────────┴──────┘
+"""
+
+from typing import Literal
+
+from msgspec.structs import replace
+
+from firstfault.evidence.positions import Op, RankState
+from firstfault.job.topology import Topology
+from firstfault.job.view import Checkpoint, View
+from firstfault.rank.driver import effects, messages
+from firstfault.rank.driver.absence import Absence
+from firstfault.rank.driver.effects import Effect, Post
+from firstfault.rank.driver.group import Group
+from firstfault.rank.driver.messages import Check, Checked, Message, News, Word
+from firstfault.rank.driver.regroup import (
+    NOTHING,
+    NOWHERE,
+    UNALIGNED,
+    Claims,
+    Mark,
+    Settlement,
+    settle,
+)
+from firstfault.rank.driver.script import Script
+from firstfault.rank.driver.stepping import Stepping
+from firstfault.rank.driver.tree import Exchange, Reduction
+from firstfault.rank.fence import Fence, Sender, outdated
+from firstfault.rank.progress import Progress
+from firstfault.rank.routes import Routes
+
+RESEND_S = 0.5
+MAX_EARLY_MESSAGES = 1024
+MAX_AWAITS = 8
+
+Phase = Literal["starting", "regrouping", "stepping", "out", "ended"]
+
+
+def opening(view: View) -> View:
+    """The view that `view` grew from by admissions. Ranks that skipped it regroup in it too."""
+    if view.number == view.regroup:
+        return view
+    healing = tuple(sorted({*view.healing, *view.admitted}))
+    return replace(view, number=view.regroup, healing=healing, admitted=())
+
+
+class Driver:
+    """Calls must not overlap. Each returns effects, which the shell carries out in order."""
+
+    def __init__(
+        self, topology: Topology, sender: Sender, view: View, host: str, checkpoint_steps: int
+    ) -> None:
+        self.topology, self.sender, self._host = topology, sender, host
+        self.replica, self._checkpoint_steps = topology.replica(sender.rank), checkpoint_steps
+        self.fence = Fence(topology, view)
+        self.latest = view  # the highest view known
+        self._exchange = Exchange(sender)
+        self._script = Script(self._exchange)
+        self._state = self._script.state
+        self._stepping = self._part_in(view)
+        fenced = outdated(view, self.replica, sender.generation)
+        self.phase: Phase = "ended" if fenced else "starting"
+        # After a reboot a rank has no state, even if it needs no peer.
+        loads = sender.generation == view.lineage and not view.under_way
+        self.restores = loads and self.view.trains(self.replica)
+        self.moves = 0  # rises when the training thread's wait gets further
+        self._shown: tuple[int, tuple[Op, ...]] = NOTHING, ()  # that wait, and its view
+        self._claims: Reduction | None = None
+        self._absence: Absence | None = None
+        self._word: Word | None = None
+        self._early: list[Message] = []
+
+    @property
+    def routes(self) -> Routes:
+        return self._stepping.routes
+
+    @property
+    def view(self) -> View:
+        """The one that it acts in."""
+        return self._stepping.routes.view
+
+    @property
+    def step(self) -> int:
+        """Steps applied."""
+        return max(self._state.applied, 0)
+
+    @property
+    def decided(self) -> int:
+        return max(self._state.decided.step, 0)
+
+    @property
+    def trained(self) -> bool:
+        return self._state.trained
+
+    @property
+    def checkpoint(self) -> Checkpoint | None:
+        """The latest that it knows to be complete."""
+        return self._script.saves.complete
+
+    @property
+    def writes_checkpoints(self) -> bool:
+        return self._stepping.writes_checkpoints
+
+    @property
+    def is_overtaken(self) -> bool:
+        """Whether the job has left the loop that the script is in, or is about to enter."""
+        return self._script.is_overtaken
+
+    @property
+    def unanswered(self) -> bool:
+        """While this holds, call `resend` every `RESEND_S`."""
+        unchecked = self._absence is not None and not self._absence.is_checked
+        waits = self._script.waits == "start" or self._stepping.leave_is_put_off or unchecked
+        return waits and self.phase != "ended"
+
+    # From the training thread.
+
+    def start(self, step: int | None, alike: bool = True) -> list[Effect]:
+        """The script is about to train. `step` is what it has loaded, if it `restores`."""
+        if self.phase == "starting":
+            self._script.wait_in("start")
+            if step is not None:
+                self._state.load(Mark(step if alike else UNALIGNED, NOTHING), NOTHING)
+                self._state.fresh = True
+            self._regroup(self._stepping)
+        return self._advance()
+
+    def offer(self) -> list[Effect]:
+        """The rank has its own gradient, and keeps it until it is answered."""
+        self._script.wait_in("offer")
+        return self._advance()
+
+    def applied(self) -> list[Effect]:
+        self._script.applied()
+        if self.writes_checkpoints and self.step % self._checkpoint_steps == 0:
+            self._exchange.effects += self._script.saves.ask(self.step)
+        return self._advance()
+
+    def leave(self, save: bool, digest: int | None = None, gather: bool = False) -> list[Effect]:
+        """Waits until all leave the loop. With `gather`, that includes replicas that are out."""
+        self._script.leave(save, digest, gather)
+        return self._advance()
+
+    def saved(self, step: int, durable: bool) -> list[Effect]:
+        self._script.saves.answer(step, durable)
+        return self._advance()
+
+    # From the group across replicas.
+
+    def introduce(self, group: int, card: bytes) -> list[Effect]:
+        if current := self._group(group):
+            current.introduce(card)
+        return self._advance()
+
+    def formed(self, group: int) -> list[Effect]:
+        if current := self._group(group):
+            current.connected()
+        return self._advance()
+
+    def served(self, group: int, to: int) -> list[Effect]:
+        if current := self._group(group):
+            current.served(to)
+        return self._advance()
+
+    def fetched(self, group: int) -> list[Effect]:
+        if current := self._group(group):
+            self._stepping.fetched(current)
+        return self._advance()
+
+    def reduced(self, group: int, digest: int | None = None) -> list[Effect]:
+        """`digest` is of the state before this step. A replica's ranks all give one, or none."""
+        if current := self._group(group):
+            self._stepping.prepare(current, digest, self.latest)
+        return self._advance()
+
+    def failed(self, group: int) -> list[Effect]:
+        """The rank becomes a victim, which keeps all that it has until the next view."""
+        if current := self._group(group):
+            current.failed = True
+        return self._advance()
+
+    def lacks(self, group: int, ranks: tuple[int, ...]) -> None:
+        """A shell that knows which twins its reduction waits for may say so."""
+        if current := self._group(group):
+            current.lacking = ranks
+
+    # From the agent and from other ranks.
+
+    def learn(self, view: View, told_host: str = "") -> list[Effect]:
+        """`told_host` is a host whose agent tells all its ranks, so that this one need not."""
+        self._learn(view, told_host)
+        return self._advance()
+
+    def receive(self, message: Message) -> list[Effect]:
+        self._receive(message)
+        return self._advance()
+
+    def resend(self) -> list[Effect]:
+        self._stepping.leave_is_put_off = False
+        if self._absence:
+            self._absence.ask()
+        if self._claims and self._script.waits == "start":
+            self._claims.resend(self._exchange)
+        return self._advance()
+
+    # For the agent.
+
+    def progress(self, own: Progress) -> Progress:
+        """Adds the driver's part to what the shell knows of its training thread."""
+        view, pending = self.latest if self._absence else self.view, self.pending()
+        state, is_prepared = self.state(own.state), self._state.held is not None
+        return replace(
+            own,
+            view=view.number,
+            epoch=view.epoch,
+            regroup=view.regroup,
+            step=self.step,
+            # Twins compare this, so a repeated reduction adds nothing to it.
+            enqueued=own.enqueued + (len(pending) + is_prepared if pending else 0),
+            state=state,
+            pending=own.pending + pending,
+            done=own.done | self._exchange.done,
+            noticed=own.noticed or state == "failed",
+            trained=self.trained,
+            checkpoint=self.checkpoint,
+            refused=self.fence.refused,
+            awaits=self.awaits()[:MAX_AWAITS] if pending else own.awaits,
+            familiar=pending[0].channel in self._exchange.familiar if pending else own.familiar,
+        )
+
+    def state(self, own: RankState) -> RankState:
+        """The rank's, given the shell's own."""
+        if own not in ("loading", "running"):
+            return own
+        group, waits = self._stepping.group, self._script.waits
+        if group and group.failed and waits:
+            return "failed"
+        if self._is_ready:
+            return "ready"
+        is_stranded = self.phase == "stepping" and not self._stepping.working
+        lacks_state = self._absence is not None and self._state.decided == NOWHERE
+        return "loading" if lacks_state or is_stranded or waits == "start" else own
+
+    def pending(self) -> tuple[Op, ...]:
+        """What the training thread waits for, if it waits for the driver."""
+        if self._script.waits is None:
+            return ()
+        if self._claims:
+            return (self._claims.op,)
+        return self._absence.pending() if self._absence else self._stepping.pending()
+
+    def awaits(self) -> tuple[int, ...]:
+        """The ranks whose messages that lacks, where the driver can know."""
+        return self._claims.awaits if self._claims else self._stepping.awaits()
+
+    # Views and messages.
+
+    @property
+    def _is_ready(self) -> bool:
+        absence = self._absence
+        return bool(absence and absence.settled and absence.is_checked and self._script.is_parked)
+
+    def _part_in(self, view: View) -> Stepping:
+        routes = Routes(self.topology, opening(view), self.sender.rank)
+        return Stepping(self.topology, routes, self._script, self._exchange)
+
+    def _group(self, number: int) -> Group | None:
+        group = self._stepping.group
+        return group if group and group.number == number and self.phase != "ended" else None
+
+    def _learn(self, view: View, told_host: str = "") -> None:
+        if view.number <= self.latest.number:
+            return
+        self.latest, out = view, self._exchange.effects
+        self.fence.learn(view)
+        out.append(effects.Learned(view))
+        if self.phase == "ended":
+            return
+        if outdated(view, self.replica, self.sender.generation):
+            self.phase = "ended"  # it keeps its position, which may be evidence
+            out.append(effects.Fenced())
+            return
+        if view.regroup != self.view.regroup:
+            stepping = self._part_in(view)
+            if peers := stepping.routes.gossips_to(told_host):
+                out.append(Post(peers, News(self.sender, view)))
+            if self.phase == "starting":
+                self._stepping = stepping
+            else:
+                self._regroup(stepping)
+        elif self._absence:
+            self._absence.learn(view)
+        early, self._early = self._early, []
+        for message in early:
+            self._receive(message)
+
+    def _receive(self, message: Message) -> None:
+        if isinstance(message, News):
+            return self._learn(message.view)
+        if isinstance(message, Word):
+            self._learn(message.view)
+        elif not isinstance(message, Check | Checked) and message.view > self.latest.number:
+            # Only that view can say whether its sender may act.
+            if len(self._early) < MAX_EARLY_MESSAGES:
+                self._early.append(message)
+            return None
+        if reason := self.fence.refuse(message.sender):
+            return self._exchange.effects.append(effects.Refused(message, reason))
+        match message:
+            case messages.Part() if message.view >= self.view.number:
+                self._exchange.take(message)
+            case Word() if message.view.number > (self._word or self).view.number:
+                self._word = message
+            case Check():
+                answer = Checked(self.sender, self.decided, self._script.trained_laps)
+                self._exchange.effects.append(Post(((message.host, message.sender.rank),), answer))
+            case Checked() if self._absence:
+                self._absence.hear(message)
+            case messages.Leaving():
+                self._script.leavers.add((message.view, message.seq, message.sender.rank))
+            case messages.Staying():
+                self._stepping.hear_stayer(message)
+        return None
+
+    def _advance(self) -> list[Effect]:
+        """Does all that can be done now."""
+        if self._stepping.group and self.phase != "ended":
+            self._stepping.group.advance()
+        if self.phase == "regrouping":
+            self._settle()
+        if self.phase == "out":
+            self._stay_out()
+        while self.phase == "stepping" and (result := self._stepping.advance(self.latest)):
+            if result.split:
+                self.phase = "ended"
+            elif result.view:
+                self._learn(result.view)
+        if self._absence is None and (shown := (self.view.number, self.pending())) != self._shown:
+            self.moves += bool(shown[1])
+            self._shown = shown
+        done, self._exchange.effects = self._exchange.effects, []
+        return done
+
+    def _regroup(self, stepping: Stepping) -> None:
+        left, state = self._stepping, self._state
+        blocked_on = (self.awaits() or left.may_lack()) if self._script.is_parked else ()
+        left.abort()
+        self._stepping, self.phase, self._claims = stepping, "regrouping", None
+        self._exchange.enter(self.view.number)
+        if self.view.trains(self.replica):
+            self._absence = None
+            state.regroups += (self.view.regroup,) if state.regroups else ()
+            if self._script.waits != "start":  # or a twin's process may not be there to hear it
+                stepping.form()
+            return
+        state.regroups, state.trained = (), False
+        if self._absence is None:
+            self._absence = Absence(self.topology, self._exchange, self._host, self.latest)
+            self._absence.was_blocked_on(blocked_on, left.routes.view)
+        self._absence.learn(self.latest)
+        self._absence.ask()
+
+    def _settle(self) -> None:
+        if self._claims is None:
+            is_new = self._script.waits == "start"
+            heard = self._absence.heard if self._absence and is_new else None
+            if self._absence and is_new and heard is None:
+                return  # it first asks where the job is
+            claims = Claims(frozenset([self._script.claim(self.replica, heard)]))
+            self._claims = Reduction(self.view.number, self.routes.regroup, 1, claims)
+        settlement: Settlement | None = self._claims.advance(self._exchange, settle)
+        if settlement is None:
+            return
+        self._claims = None
+        self._script.follow(settlement, self.replica)
+        if self._absence:
+            self.phase, self._absence.settled, self._state.trained = "out", True, False
+            self._script.passed_laps = settlement.laps
+        else:
+            self.phase = "stepping"
+            self._stepping.open(settlement)
+
+    def _stay_out(self) -> None:
+        word, self._word = self._word, None
+        self._script.release()
+        if word and word.view.regroup == self.view.regroup:
+            self.phase, self._absence = "stepping", None
+            self._stepping.enter(word.view)
+            self._stepping.open(word.settlement)
+        elif self._absence and self._is_ready:
+            self._absence.connect_ahead()

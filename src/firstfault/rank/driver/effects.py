@@ -1,0 +1,172 @@
+"""What the step driver asks of its shell. The shell carries these out in order.
+
+An effect with a `group` concerns the group across replicas with that number, which is equal on all
+twins. Its answer names the same group. The driver ignores an answer for a group that it has given
+up, so a shell need not race.
+"""
+
+from msgspec import Struct
+
+from firstfault.job.view import View
+from firstfault.rank.driver.messages import Message
+from firstfault.rank.routes import Address
+
+
+class _Effect(Struct, frozen=True, gc=False):
+    pass
+
+
+# For the network.
+
+
+class Post(_Effect, frozen=True):
+    """A message may arrive twice or out of order, and is lost only with its sender or receiver."""
+
+    to: tuple[Address, ...]
+    message: Message
+
+
+class Refused(_Effect, frozen=True):
+    """The fence turned a message away."""
+
+    message: Message
+    reason: str
+
+
+class Learned(_Effect, frozen=True):
+    """A later view is known, from whatever source. It needs no answer."""
+
+    view: View
+
+
+# For the group across replicas, off the training thread.
+
+
+class Form(_Effect, frozen=True):
+    """Begin a group of these twins. Answer `introduce` with how this rank is reached."""
+
+    group: int
+    ranks: tuple[int, ...]  # in the group's order, this rank included
+
+
+class Connect(_Effect, frozen=True):
+    """Every twin's introduction, less the empty ones. Answer `formed` or `failed`."""
+
+    group: int
+    cards: dict[int, bytes]  # by rank
+
+
+class Abort(_Effect, frozen=True):
+    """Give up the group and all that runs in it. Keep the own gradient and any finished sum."""
+
+    group: int
+
+
+class Align(_Effect, frozen=True):
+    """Overwrite the state with that of `source`, before step 0. Answer `reduced` or `failed`."""
+
+    group: int
+    source: int  # a rank
+
+
+class Reduce(_Effect, frozen=True):
+    """Sum a copy of the offered gradient over the group. Answer `reduced` or `failed`.
+
+    It comes again, for the same offer, if the view ends before the step is decided.
+    """
+
+    group: int
+    step: int  # steps applied before this one
+    members: tuple[int, ...]  # the replicas whose gradients count; any other rank adds zeros
+    contributes: bool
+    compare: bool  # a replica has just copied its state, so `reduced` should be given a digest
+
+
+class Serve(_Effect, frozen=True):
+    """Send a share of the applied state to a twin, while computing. Answer `served` or `failed`.
+
+    The step cannot be decided before that twin has it all, unless an `Abort` comes first. So no
+    optimizer step overlaps a copy that is used.
+    """
+
+    group: int
+    step: int
+    to: int  # a rank
+    share: int  # which of `shares`, from 0
+    shares: int
+
+
+class Fetch(_Effect, frozen=True):
+    """Receive the state in place, a share from each donor. Answer `fetched` or `failed`.
+
+    It comes only while the training thread waits in `offer` or `leave`.
+    """
+
+    group: int
+    step: int
+    donors: tuple[int, ...]  # ranks, in the order of their shares
+
+
+# For the training thread.
+
+
+class Begin(_Effect, frozen=True):
+    """Answers `start`: the script may run its first passes."""
+
+    step: int
+    warm_up: bool  # the rank lacks the job's state, so the gradient will not count
+
+
+class Decided(_Effect, frozen=True):
+    """Answers `offer`: the latest finished sum is the step's. Apply it, then call `applied`."""
+
+    step: int  # steps decided, this one included
+    view: int  # in which it was reduced
+    members: tuple[int, ...]  # the replicas whose gradients are in the sum
+    present: tuple[int, ...]  # the replicas that are to be dealt a batch for the next step
+    stop: bool  # an operator has stopped the job, so leave the loop after this step
+
+
+class Overtaken(_Effect, frozen=True):
+    """Answers `offer`: the job has left this loop. Drop the attempt, and call `leave`."""
+
+
+class Again(_Effect, frozen=True):
+    """Answers `offer`: run the step from its top, dealing a batch to every replica of the job.
+
+    The rank has just copied the state, and every replica that had a gradient for it is lost.
+    """
+
+    step: int
+
+
+class Left(_Effect, frozen=True):
+    """Answers `leave`: every rank that trains has left the loop too."""
+
+
+class Alone(_Effect, frozen=True):
+    """Answers `leave`: another rank trains on."""
+
+
+class Differs(_Effect, frozen=True):
+    """Twins' digests differ. Every rank that sees the vote's result is told."""
+
+    step: int  # of the states that were compared
+    replicas: tuple[int, ...]  # they are healed from the rest
+    split: bool  # no majority can heal them: nothing more is decided, and the job must fail
+
+
+class Save(_Effect, frozen=True):
+    """Write this rank's shard of the state, which is as of `step`. Answer `saved`."""
+
+    step: int
+
+
+class Fenced(_Effect, frozen=True):
+    """The rank has been replaced. Nothing more will be answered, and its agent will end it."""
+
+
+Effect = (
+    Post | Refused | Learned | Form | Connect | Abort | Align | Reduce | Serve | Fetch
+    | Begin | Decided | Overtaken | Again | Left | Alone | Differs | Save | Fenced
+)  # fmt: skip

@@ -1,0 +1,103 @@
+"""The group across replicas, from one rank's side: forming it, copying state, and reducing.
+
+Twins introduce themselves over a tree, so forming costs each rank a few messages. In a formed
+group all ranks run their copies in the order of the receivers, and then the reduction.
+"""
+
+from collections.abc import Sequence
+
+from firstfault.evidence.positions import Op
+from firstfault.job.channels import pair_channel
+from firstfault.job.topology import Topology
+from firstfault.rank.driver.effects import Connect, Fetch, Form, Serve
+from firstfault.rank.driver.messages import Cards
+from firstfault.rank.driver.tree import Exchange, Reduction
+from firstfault.rank.routes import Routes
+
+MAX_DONORS = 4
+_VOTE_BITS = 32  # of a group's number, below its view's
+
+
+def donors_of(topology: Topology, rank: int, working: Sequence[int]) -> tuple[int, ...]:
+    """The twins that a rank copies from. Each joining replica starts at others."""
+    holds = set(working)
+    twins = [twin for twin in topology.twins(rank) if topology.replica(twin) in holds]
+    first = MAX_DONORS * topology.replica(rank) + topology.stage(rank)
+    return tuple(twins[(first + n) % len(twins)] for n in range(min(MAX_DONORS, len(twins))))
+
+
+class Group:
+    def __init__(self, topology: Topology, routes: Routes, votes: int, exchange: Exchange) -> None:
+        """It begins once so many votes of the routes' view have passed."""
+        self._topology, self._exchange, self._route = topology, exchange, routes.form
+        self._rank = exchange.sender.rank
+        self._view, self._seq = routes.view.number, votes + 1
+        self.number, self.members = (self._view << _VOTE_BITS) + votes, routes.members
+        self._introductions: Reduction | None = None
+        self.formed = self.failed = False
+        self.serving: list[int] = []  # the ranks that still wait for its share
+        self.fetching: tuple[int, ...] = ()  # its donors
+        self.reducing = False
+        self.lacking: tuple[int, ...] = ()  # the twins that the shell's own operation waits for
+        self._copied_at: int | None = None  # the step at which it last began its copies
+        twins = topology.data_group(self._rank)
+        exchange.effects.append(Form(self.number, tuple([twins[r] for r in self.members])))
+
+    @property
+    def is_free(self) -> bool:
+        return self.formed and not (self.failed or self.serving or self.fetching)
+
+    def introduce(self, card: bytes) -> None:
+        own = Cards({self._rank: card} if card else {})
+        self._introductions = Reduction(self._view, self._route, self._seq, own)
+
+    def advance(self) -> None:
+        if self._introductions and (cards := self._introductions.advance(self._exchange)):
+            self._introductions = None
+            del self._exchange.done[self._route.channel]  # until the shell has connected
+            self._exchange.effects.append(Connect(self.number, cards.by_rank))
+
+    def connected(self) -> None:
+        self.formed = True
+        self._exchange.complete(self._route.channel, self._seq)
+
+    def copy_again(self) -> None:
+        self._copied_at = None
+
+    def serve(self, step: int, stale: Sequence[int], working: Sequence[int]) -> None:
+        if self._copied_at == step:
+            return
+        self._copied_at, twins = step, self._topology.data_group(self._rank)
+        for to in (twins[replica] for replica in stale):
+            donors = donors_of(self._topology, to, working)
+            if self._rank in donors:
+                self.serving.append(to)
+                share = donors.index(self._rank)
+                self._exchange.effects.append(Serve(self.number, step, to, share, len(donors)))
+
+    def served(self, to: int) -> None:
+        self.serving.remove(to)
+        self._exchange.complete(pair_channel("copy", self._rank, to), 1)
+
+    def fetch(self, step: int, working: Sequence[int]) -> None:
+        self.fetching = donors_of(self._topology, self._rank, working)
+        self._exchange.effects.append(Fetch(self.number, step, self.fetching))
+
+    def fetched(self) -> None:
+        for donor in self.fetching:
+            self._exchange.complete(pair_channel("copy", donor, self._rank), 1)
+        self.fetching = ()
+
+    def pending(self) -> tuple[Op, ...]:
+        """What must end before it can reduce."""
+        if not self.formed:
+            return (Op(self._route.channel, self._seq, "all_reduce"),)
+        return (
+            *(Op(pair_channel("copy", donor, self._rank), 1, "recv") for donor in self.fetching),
+            *(Op(pair_channel("copy", self._rank, to), 1, "send") for to in self.serving),
+        )
+
+    def awaits(self) -> tuple[int, ...]:
+        if self._introductions:
+            return self._introductions.awaits
+        return self.lacking or self.fetching or tuple(self.serving)
