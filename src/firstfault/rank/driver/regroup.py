@@ -41,6 +41,7 @@ class Claim(Struct, frozen=True, array_like=True):
     since: int  # the step from which its script has run every one
     stop: bool  # its last step's vote said so
     laps: int  # how often it knows the job to have left a loop
+    trained_laps: int  # the same, when the job last trained. A new process begins there
     heard_step: int  # the job's, as a twin told it
     checkpoint: Checkpoint | None
 
@@ -65,6 +66,7 @@ class Settlement(Struct, frozen=True, array_like=True, omit_defaults=True, tag=T
     eldest: int = NOTHING  # the least `since` among the rest
     stop: bool = False
     laps: int = 0
+    trained_laps: int = 0
     heard_step: int = 0
     checkpoint: Checkpoint | None = None
 
@@ -99,6 +101,7 @@ def settle(claims: Claims) -> Settlement:
         min((claim.since for claim in everyone if claim.replica in working), default=NOTHING),
         any(claim.stop and claim.at == mark for claim in everyone),
         max(claim.laps for claim in everyone),
+        max(claim.trained_laps for claim in everyone),
         max(claim.heard_step for claim in everyone),
         max((claim.checkpoint for claim in everyone if claim.checkpoint), default=None),
     )

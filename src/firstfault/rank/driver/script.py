@@ -74,7 +74,8 @@ class Script:
             fresh=state.fresh,
             since=state.since,
             stop=state.stop,
-            laps=max(self.passed_laps, heard.laps if heard else 0),
+            laps=self.passed_laps,
+            trained_laps=max(self.trained_laps, heard.laps if heard else 0),
             heard_step=heard.step if heard else 0,
             checkpoint=self.saves.complete,
         )
@@ -89,7 +90,7 @@ class Script:
         self.saves.learn(settlement.checkpoint)
         if self.waits == "start" and replica in settlement.idle:
             state.void()
-            self._laps = self.passed_laps = settlement.laps
+            self._laps = settlement.trained_laps
             step = max(settlement.mark.step, settlement.heard_step)
             self.answer(effects.Begin(step, warm_up=True))
 
