@@ -1,0 +1,192 @@
+"""One moment of a shard's state, in the form in which it is saved, sent and compared.
+
+A snapshot refers to the script's own tensors, and a load goes straight into them, so the state is
+never in memory twice. As a stream it is a format byte, the manifest's length, the manifest, and
+then each tensor's bytes in the order in which they lie in memory.
+"""
+
+import io
+import struct
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from typing import Any, BinaryIO, NamedTuple
+
+import msgspec
+import torch
+import xxhash
+from msgspec import Struct
+
+from firstfault.torch import skeleton
+
+FORMAT = 2
+PIECE_BYTES = 4 << 20  # small enough to stay in a core's cache between two passes over it
+HASHING_THREADS = 4
+
+_LENGTH = struct.Struct("<Q")
+
+
+class Slot(Struct, frozen=True, array_like=True):
+    """A tensor without its bytes."""
+
+    path: str
+    dtype: str
+    shape: tuple[int, ...]
+    order: tuple[int, ...]  # its dimensions, from the largest stride to the smallest
+    device: str
+
+    @classmethod
+    def of(cls, path: str, tensor: torch.Tensor) -> "Slot":
+        dtype = str(tensor.dtype).removeprefix("torch.")
+        return cls(path, dtype, tuple(tensor.shape), _order(tensor), tensor.device.type)
+
+    def empty(self) -> torch.Tensor:
+        dtype = vars(torch).get(self.dtype)
+        if not isinstance(dtype, torch.dtype):
+            raise ValueError(f"{self.path} has the unknown type {self.dtype!a}")
+        device = self.device if torch.cuda.is_available() else "cpu"
+        return torch.empty_permuted(self.shape, self.order, dtype=dtype, device=device)
+
+
+class Manifest(Struct, frozen=True):
+    header: bytes  # for the caller, who can read it without the rest
+    skeleton: bytes
+    slots: tuple[Slot, ...]
+
+    def allocate(self, reusable: Mapping[str, torch.Tensor]) -> list[torch.Tensor]:
+        """Tensors to read into: the one at the same path where that fits, or else a new one."""
+        tensors, taken = [], set()
+        for slot in self.slots:
+            own = reusable.get(slot.path)
+            if own is not None and _fits(own, slot) and own.data_ptr() not in taken:
+                taken.add(own.data_ptr())
+                tensors.append(own.detach())
+            else:
+                tensors.append(slot.empty())
+        return tensors
+
+
+class Snapshot(NamedTuple):
+    manifest: Manifest
+    tensors: list[torch.Tensor]
+
+    @classmethod
+    def of(cls, tree: object, header: bytes = b"") -> "Snapshot":
+        bones, tensors = skeleton.split(tree)
+        paths = {skeleton.identity(each): path for path, each in reversed(dense(tree).items())}
+        slots = (Slot.of(paths.get(skeleton.identity(each), ""), each) for each in tensors)
+        return cls(Manifest(header, bones, tuple(slots)), tensors)
+
+    def tree(self, like: object = None) -> Any:
+        return skeleton.rebuild(self.manifest.skeleton, self.tensors, like)
+
+    def write(self, file: BinaryIO) -> None:
+        head = msgspec.msgpack.encode(self.manifest)
+        file.write(bytes([FORMAT]) + _LENGTH.pack(len(head)) + head)
+        for piece in pieces(self.tensors):
+            file.write(readable(piece))
+
+
+def read_manifest(file: BinaryIO) -> Manifest:
+    if (found := file.read(1)[0]) != FORMAT:
+        raise ValueError(f"this state has format {found}, and this release reads up to {FORMAT}")
+    (length,) = _LENGTH.unpack(file.read(_LENGTH.size))
+    return msgspec.msgpack.decode(file.read(length), type=Manifest)
+
+
+def read_tensors(file: Any, tensors: Sequence[torch.Tensor]) -> None:
+    for piece in pieces(tensors):
+        with writable(piece) as memory:
+            if file.readinto(memory) != len(memory):
+                raise ValueError("the state ends in the middle of a tensor")
+
+
+def pack(tree: object) -> bytes:
+    """For a small tree."""
+    Snapshot.of(tree).write(file := io.BytesIO())
+    return file.getvalue()
+
+
+def unpack(data: bytes) -> Any:
+    manifest = read_manifest(file := io.BytesIO(data))
+    read_tensors(file, tensors := manifest.allocate({}))
+    return Snapshot(manifest, tensors).tree()
+
+
+def dense(tree: object) -> dict[str, torch.Tensor]:
+    """This rank's dense tensors in a tree, by path."""
+    found = (
+        (path, skeleton.local(leaf))
+        for path, leaf in skeleton.leaves(tree)
+        if isinstance(leaf, torch.Tensor)
+    )
+    return {path: tensor for path, tensor in found if skeleton.is_dense(tensor)}
+
+
+def pieces(tensors: Sequence[torch.Tensor]) -> Iterator[torch.Tensor]:
+    """Bytes, which are views of each tensor unless its elements have gaps or overlap."""
+    for tensor in tensors:
+        if tensor.numel():
+            flat = tensor.detach().resolve_conj().permute(_order(tensor)).contiguous()
+            yield from flat.as_strided([flat.numel()], [1]).view(torch.uint8).split(PIECE_BYTES)
+
+
+def readable(piece: torch.Tensor) -> memoryview:
+    return memoryview(piece.cpu().numpy())
+
+
+@contextmanager
+def writable(piece: torch.Tensor) -> Iterator[memoryview]:
+    on_host = piece if piece.is_cpu else torch.empty_like(piece, device="cpu", pin_memory=True)
+    yield memoryview(on_host.numpy())
+    if on_host is not piece:
+        piece.copy_(on_host)
+
+
+def digests(tree: object) -> dict[str, bytes]:
+    """One for each leaf, by path. Equal values have equal digests, in any process."""
+    found = dict(skeleton.leaves(tree))
+    large = [
+        path
+        for path, leaf in found.items()
+        if isinstance(leaf, torch.Tensor) and leaf.numel() >= PIECE_BYTES // 16
+    ]
+    with ThreadPoolExecutor(HASHING_THREADS) as pool:  # which starts none until it has work
+        later = {path: pool.submit(_digest, found[path]) for path in large}
+        return {
+            path: later[path].result() if path in later else _digest(leaf)
+            for path, leaf in found.items()
+        }
+
+
+def combined(by_path: Mapping[str, bytes]) -> bytes:
+    return xxhash.xxh3_128_digest(msgspec.msgpack.encode(sorted(by_path.items())))
+
+
+def _digest(leaf: Any) -> bytes:
+    hasher = xxhash.xxh3_128()
+    if isinstance(leaf, torch.Tensor):
+        leaf = skeleton.local(leaf)
+        parts = [leaf._indices(), leaf._values()] if leaf.is_sparse else [leaf]
+        hasher.update(repr((leaf.dtype, tuple(leaf.shape))).encode())
+    elif isinstance(leaf, set | frozenset):  # whose order depends on the process
+        parts = []
+        hasher.update(b"".join(sorted(map(_digest, leaf))))
+    elif hasattr(leaf, "__dict__") and not callable(leaf):
+        parts = []
+        hasher.update(combined(digests(vars(leaf))))
+    else:
+        bones, parts = skeleton.split(leaf)
+        hasher.update(bones)
+    for piece in pieces(parts):
+        hasher.update(readable(piece))
+    return hasher.digest()
+
+
+def _order(tensor: torch.Tensor) -> tuple[int, ...]:
+    strides = tensor.stride()
+    return tuple(sorted(range(tensor.dim()), key=lambda dimension: -strides[dimension]))
+
+
+def _fits(tensor: torch.Tensor, slot: Slot) -> bool:
+    return Slot.of(slot.path, tensor) == slot and tensor.permute(slot.order).is_contiguous()
