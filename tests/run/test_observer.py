@@ -57,7 +57,7 @@ class Rank:
 def rank(monkeypatch):
     rank = Rank()
     event = SimpleNamespace(record=id, query=lambda: rank.stream_is_idle)
-    publisher = SimpleNamespace(claim=int, tracker=rank.tracker, rank=0, ranks=3)
+    publisher = SimpleNamespace(claim=int, tracker=rank.tracker, rank=0, ranks=3, world=range(3))
     for owner, name, value in (
         (torch._C, "_cuda_isCurrentStreamCapturing", lambda: rank.capturing),
         (torch._C, "_cuda_getCurrentStream", lambda device: ()),
@@ -69,6 +69,7 @@ def rank(monkeypatch):
         (groups.dist, "get_process_group_ranks", lambda group: [0, 1, 2]),
         (observer.dist.Work, "unbox", lambda work: work),
         (observer, "publisher", lambda: publisher),
+        (groups, "publisher", lambda: publisher),
         (observer.Observer, "_sweep", lambda _: None),  # each test sweeps when it wants to look
         (observer.Observer, "_exit", lambda _: None),
     ):

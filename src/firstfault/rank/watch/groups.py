@@ -8,6 +8,7 @@ import torch.distributed as dist
 from torch.distributed.constants import default_pg_nccl_timeout, default_pg_timeout
 
 from firstfault.job.channels import group_channel, pair_channel
+from firstfault.rank.watch.publisher import publisher
 from firstfault.rank.watch.tracker import Part
 
 PAIRED = ("send", "recv", "recv_any_source")
@@ -57,8 +58,8 @@ def note_timeout(group: Any, timeout: timedelta | None) -> None:
 
 def _channel(group: Any, name: str, peer: int, rank: int) -> str:
     try:
-        ranks = dist.get_process_group_ranks(group)
-    except (KeyError, ValueError):  # a group made behind torch.distributed's back
+        ranks = [publisher().world[each] for each in dist.get_process_group_ranks(group)]
+    except (LookupError, ValueError):  # a group made behind torch.distributed's back
         return group_channel("private", [rank])
     own, label = ranks[group.rank()], f"pg{group.group_name}"
     if name == "send":

@@ -188,7 +188,11 @@ def _split_group(plain: Any, parent: Any, *arguments: Any, **options: Any) -> An
 
 def _join(ranks: list[int], timeout: Any, join: Callable[[], Any]) -> Any:
     """A new group's members wait for each other outside any operator, which looks like a hang."""
-    if not _has_communicated() or publisher().rank not in ranks:
+    if not _has_communicated():
+        return join()
+    world = publisher().world
+    ranks = [world[each] for each in ranks if 0 <= each < len(world)]
+    if publisher().rank not in ranks:
         return join()
     tracker = _observer().tracker
     part = Part(group_channel("join", sorted(ranks)), "new_group")

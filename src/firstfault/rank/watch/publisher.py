@@ -9,6 +9,7 @@ agent started may write, so that a long section can come before the first operat
 import fcntl
 import os
 import time
+from collections.abc import Callable, Sequence
 from functools import cache
 
 from firstfault.rank.client import RankClient
@@ -19,16 +20,18 @@ from firstfault.rank.watch.tracker import Tracker
 
 class Publisher:
     def __init__(self) -> None:
-        self._client = RankClient(Seat.from_environment())
-        job, view = self._client.orders()
-        self.rank, self.ranks, self.lineage = self._client.seat.rank, job.ranks, view.lineage
+        self.client = RankClient(Seat.from_environment())
+        job, view = self.client.orders()
+        self.rank, self.ranks, self.lineage = self.client.seat.rank, job.ranks, view.lineage
+        self.world: Sequence[int] = range(job.ranks)  # the job's rank for each of torch's
+        self._pass_on = self.client.publish
         start = Progress(
             view.number, 0, 0, "loading", (), {}, time.monotonic(),
             allowed_s=2 * job.timing.resync_s + START_ALLOWANCE_S,
-            epoch=self._client.seat.generation, regroup=view.regroup,
+            epoch=self.client.seat.generation, regroup=view.regroup,
         )  # fmt: skip
         self.tracker = Tracker(self._publish, time.monotonic, start)
-        self._board = os.open(self._client.seat.path("board"), os.O_RDWR)  # closing it would unlock
+        self._board = os.open(self.client.seat.path("board"), os.O_RDWR)  # closing it would unlock
         self._writes = os.getsid(0) == os.getpid()  # the agent gives each rank its own session
         os.register_at_fork(after_in_child=self._disown)
 
@@ -40,6 +43,11 @@ class Publisher:
         except (BlockingIOError, PermissionError):  # fcntl(2) allows either for a held lock
             self._writes = False
 
+    def hand_over(self, world: Sequence[int], pass_on: Callable[[Progress], None]) -> None:
+        """For `firstfault.torch`, whose default world is one replica. It adds to each position."""
+        self.claim()
+        self.world, self._pass_on = world, pass_on
+
     def _disown(self) -> None:
         """Another thread may have held the tracker's lock at the fork, so the child starts anew."""
         self._writes = False
@@ -47,7 +55,7 @@ class Publisher:
 
     def _publish(self, progress: Progress) -> None:
         if self._writes:
-            self._client.publish(progress)
+            self._pass_on(progress)
 
 
 publisher = cache(Publisher)
