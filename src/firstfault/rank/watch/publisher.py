@@ -24,7 +24,7 @@ class Publisher:
         job, view = self.client.orders()
         self.rank, self.ranks, self.lineage = self.client.seat.rank, job.ranks, view.lineage
         self.world: Sequence[int] = range(job.ranks)  # the job's rank for each of torch's
-        self._pass_on = self.client.publish
+        self._pass_on: Callable[[Progress], None] = self.client.publish
         start = Progress(
             view.number, 0, 0, "loading", (), {}, time.monotonic(),
             allowed_s=2 * job.timing.resync_s + START_ALLOWANCE_S,
