@@ -8,11 +8,15 @@ from collections.abc import Callable
 
 import msgspec
 
+from firstfault.agent.core.outbox import Outbox
 from firstfault.effects import Broadcast, Now, Send
 from firstfault.ledger.core import Ledger
 from firstfault.ledger.member import Member
 from firstfault.ledger.messages import Envelope, Write
+from firstfault.wire.messages import Ack
+from tests.store.batches import batch
 
+_BATCH = batch(lane="urgent")
 _decoder = msgspec.msgpack.Decoder(Envelope)
 
 
@@ -26,6 +30,19 @@ class NoEvidence:
 
     def covers(self, inventory: bytes) -> bool:
         return True
+
+
+def is_acknowledged(replies: list[tuple[str, dict[str, int]]], names: tuple[str, ...]) -> bool:
+    """Whether an agent's real outbox would call a batch acknowledged, given some of these acks."""
+    for some in itertools.combinations(replies, len(names) // 2 + 1):
+        effects: list = []
+        outbox = Outbox(names, 1.0, 1 << 20, effects)
+        outbox.submit(_BATCH, 0.0)
+        for sender, lives in some:
+            outbox.on_ack(sender, Ack(_BATCH.incarnation, "urgent", (_BATCH.first,), lives), 0.0)
+        if not outbox.busy:
+            return True
+    return False
 
 
 class Cluster:

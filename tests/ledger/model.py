@@ -12,17 +12,19 @@ import sys
 import time
 from collections import deque
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import msgspec
 
 from firstfault.effects import Broadcast
 from firstfault.ledger import messages
-from firstfault.ledger.member import NONCE_BITS, Member
+from firstfault.ledger.member import Member
 from firstfault.ledger.memory import Memory
 from firstfault.ledger.messages import Envelope, Write
-from tests.ledger.cluster import NoEvidence
+from firstfault.wire.lives import EXCUSAL, NONCE_BITS
+from tests.ledger.cluster import is_acknowledged
 
+AGENT = "agent"
 FIRST_LIFE = 1 << NONCE_BITS | 50
 
 
@@ -37,6 +39,9 @@ class World:
     reach: dict[str, tuple[str, ...]] = field(default_factory=dict)  # whom a proposer can reach
     slots: int = 1
     own_vote_lags: bool = False  # messages to itself take the network, as they never really do
+    excuses: dict[str, str] = field(default_factory=dict)  # member -> whom it may excuse, once
+    away: str = ""  # never hears of its excusal, and goes on voting and acknowledging
+    batch: bool = False  # an agent offers one batch of evidence to everyone
 
 
 @dataclass
@@ -45,6 +50,20 @@ class Node:
     disk: tuple[bytes, ...] = ()
     proposed: int = 0
     restarted: int = 0
+    excused: bool = False
+
+
+class OneBatch:
+    """A store that holds the world's one batch, or does not."""
+
+    def __init__(self, held: bool = False) -> None:
+        self.held = held
+
+    def inventory(self) -> bytes:
+        return b"held" * self.held
+
+    def covers(self, inventory: bytes) -> bool:
+        return self.held or not inventory
 
 
 @dataclass
@@ -79,7 +98,8 @@ class Search:
         self.names = tuple(f"c{i}" for i in range(world.size))
         self.nodes: list[Node] = []
         self.messages: list[tuple[str, Envelope]] = []
-        self.inbox = dict.fromkeys(self.names, 0)  # as bit masks of message numbers
+        self.inbox = dict.fromkeys((*self.names, AGENT), 0)  # as bit masks of message numbers
+        self._acknowledged: dict[int, bool] = {}
         self._numbers: dict[object, int] = {}
         self._local: dict[int, list[tuple[str, int, int]]] = {}
         self._delivered: dict[tuple[int, int], tuple[str, int, int]] = {}
@@ -97,6 +117,8 @@ class Search:
             nodes, history = state
             decided.add(history)
             network, moves = self._saturate(nodes, network)
+            if self._has_lost_the_batch(nodes, network):
+                return Result(states, decided, _unwind(("the batch is lost", trail)))
             for index, steps in enumerate(moves):
                 for label, node, sent in steps:
                     chosen = tuple(self.nodes[node].member.memory.chosen)
@@ -108,6 +130,16 @@ class Search:
                         seen[after] = [other for other in known if grown | other != grown] + [grown]
                         queue.append((after, grown, (label, trail)))
         return Result(states, decided, None)
+
+    def _has_lost_the_batch(self, nodes: tuple[int, ...], network: int) -> bool:
+        """Once acknowledged, a majority holds it, but for those that have yet to catch up."""
+        acks = network & self.inbox[AGENT]
+        if acks not in self._acknowledged:
+            replies = [(self.messages[ack][0], self.messages[ack][1].lives) for ack in bits(acks)]
+            self._acknowledged[acks] = is_acknowledged(replies, self.names)
+        members = [self.nodes[node].member for node in nodes]
+        keepers = sum(member._evidence.held or not member.caught_up for member in members)
+        return self._acknowledged[acks] and keepers < members[0].majority
 
     def _saturate(self, nodes: tuple[int, ...], network: int) -> tuple[int, list]:
         """Sends all that members can send without changing, then lists the steps that change one."""
@@ -150,12 +182,27 @@ class Search:
     def _choices(self, before: Node) -> Iterator[tuple[Node, str]]:
         world, name = self.world, before.member.name
         undecided = len(before.member.memory.chosen) < world.slots
-        if not before.member.caught_up:
+        if before.member.wants_reports:
             node = copy.deepcopy(before)
             node.member.send(node.member.peers, messages.Hello())
             node.member.send(node.member.peers, messages.Want())
             yield node, "says hello"
-        elif undecided and before.proposed < world.proposals.get(name, 0):
+        if name in world.excuses and not before.excused:
+            node = copy.deepcopy(before)
+            node.excused = True
+            node.member.excuse(world.excuses[name])
+            yield node, f"excuses {world.excuses[name]}"
+        if world.batch and not before.member._evidence.held:
+            node = copy.deepcopy(before)
+            node.member._evidence.held = True
+            node.member.check_caught_up()
+            yield node, "stores the batch"
+        elif world.batch and before.member.caught_up:
+            node = copy.deepcopy(before)
+            node.member.send((AGENT,), messages.Want())  # any body: only its lives are read
+            yield node, "acknowledges the batch"
+        may_propose = undecided and before.proposed < world.proposals.get(name, 0)
+        if before.member.caught_up and may_propose:
             node = copy.deepcopy(before)
             node.proposed += 1
             node.member.propose(f"{name}.{node.proposed}".encode())
@@ -175,10 +222,9 @@ class Search:
                 # With an empty disk, its first guess at a life can fall either side of the last.
                 for guess in (-1, 1) if not disk else (1,):
                     life = FIRST_LIFE + guess * (before.restarted + 1)
-                    member = self.member(
-                        name, self.names, Memory(self.names, disk), NoEvidence(), life
-                    )
-                    node = Node(member, disk, before.proposed, before.restarted + 1)
+                    store = OneBatch(damage == "intact" and before.member._evidence.held)
+                    member = self.member(name, self.names, Memory(self.names, disk), store, life)
+                    node = Node(member, disk, before.proposed, before.restarted + 1, before.excused)
                     yield node, f"restarts with {kept} of {whole} records"
 
     def _sync(self, node: Node) -> None:
@@ -199,7 +245,7 @@ class Search:
         # A disk matters only to a later restart, and the order of its records only to an old one.
         ahead = world.restarts.get(member.name, ())[node.restarted :]
         disk = node.disk if "old" in ahead else "intact" in ahead and Memory(self.names, node.disk)
-        key = freeze((member, disk, node.proposed, node.restarted))
+        key = freeze((member, disk, node.proposed, node.restarted, node.excused))
         if key not in self._numbers:
             self._numbers[key] = len(self.nodes)
             self.nodes.append(node)
@@ -208,6 +254,9 @@ class Search:
     def _post(self, sender: str, to: str, envelope: Envelope) -> int:
         leads = isinstance(envelope.body, messages.Prepare | messages.Accept | messages.Chosen)
         if leads and to not in self.world.reach.get(sender, self.names):
+            return 0
+        tells = EXCUSAL in envelope.lives or isinstance(envelope.body, messages.Hello)
+        if tells and to == self.world.away:
             return 0
         key = (sender, to, freeze(envelope))
         if key not in self._numbers:
@@ -218,7 +267,7 @@ class Search:
 
     def _settled(self, name: str) -> int:
         """A member of a new cluster that has heard from all the others."""
-        node = Node(self.member(name, self.names, Memory(self.names), NoEvidence(), FIRST_LIFE))
+        node = Node(self.member(name, self.names, Memory(self.names), OneBatch(), FIRST_LIFE))
         report = messages.Report(False, (), b"")
         lives = dict.fromkeys(self.names, FIRST_LIFE)
         for peer in node.member.peers:
@@ -267,9 +316,27 @@ LARGE = {
         3, {"c0": 2}, {"c0": ("empty",), "c1": ("intact",)}, ("c1",), THROUGH_C1
     ),
 }
+# In each, c0 may catch up from c1 alone, while c2 has been excused.
+_LOST = World(3, {}, {"c0": ("empty",)}, excuses={"c1": "c2"}, away="c2", batch=True)
+EXCUSING = {
+    "a batch, an excusal and a lost disk": _LOST,
+    "a value, an excusal and a lost disk": replace(
+        _LOST,
+        batch=False,
+        proposals={"c1": 1, "c2": 1},
+        reach={"c1": ("c0", "c1"), "c2": ("c0", "c2")},
+    ),
+    "a batch, and an old disk at the one that excuses": replace(
+        _LOST, restarts={"c0": ("old",)}, excuses={"c0": "c2"}
+    ),
+    "a batch, and both of the rest lose their disks in turn": replace(
+        _LOST, restarts={"c0": ("empty",), "c1": ("empty",)}
+    ),
+    "a batch, and the excused comes back": replace(_LOST, away=""),
+}
 
 if __name__ == "__main__":
-    for title, world in (SMALL | LARGE).items():
+    for title, world in (SMALL | LARGE | EXCUSING).items():
         began_s, result = time.monotonic(), check(world)
         print(
             f"{title}: {result.states:,} states in {time.monotonic() - began_s:.0f} s", flush=True

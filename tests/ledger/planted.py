@@ -3,6 +3,7 @@
 from firstfault.effects import Send
 from firstfault.ledger import messages
 from firstfault.ledger.member import Member
+from firstfault.wire.lives import excusal
 
 
 class TrustsItsDisk(Member):
@@ -22,3 +23,33 @@ class NoCrashVector(Member):
 
     def is_current(self, name: str, life: int) -> bool:
         return True
+
+
+class CoversWithoutCopying(Member):
+    """The voters simply shrink: what only the absent and one other held is never copied."""
+
+    def check_caught_up(self) -> None:
+        self.covers = excusal(self.memory.lives) if self.caught_up else 0
+        super().check_caught_up()
+
+
+class CoversAfterItsReturn(Member):
+    """Any cover counts, though the excused is known to be back, or another has been excused."""
+
+    def are_enough(self, covers: list[int]) -> bool:
+        return len(covers) + any(covers) >= self.majority
+
+
+class CountsEveryCover(Member):
+    """Keeps no order among excusals, so each member's own latest one counts."""
+
+    def are_enough(self, covers: list[int]) -> bool:
+        covered = set(covers) & set(self.memory.lives.values())
+        return len(covers) + len(covered) >= self.majority
+
+
+class CopiesAllAtAnyMoments(Member):
+    """As released at first: any one report from each peer will do, however far apart they are."""
+
+    def has_copied_all(self, copied: dict) -> bool:
+        return len(copied) == len(self.peers)

@@ -5,7 +5,8 @@ import pytest
 from tests.ledger import planted
 from tests.ledger.chaos import Chaos
 from tests.ledger.cluster import Contradiction
-from tests.ledger.model import SMALL, check
+from tests.ledger.excusals import Walk
+from tests.ledger.model import EXCUSING, SMALL, check
 
 
 @pytest.mark.parametrize("title", SMALL)
@@ -42,3 +43,30 @@ def test_the_random_search_catches(bug):
     with pytest.raises(Contradiction):
         for seed in range(300):
             Chaos(5, seed, bug).run()
+
+
+@pytest.mark.parametrize("title", list(EXCUSING)[:3])
+def test_catching_up_past_an_excusal_loses_nothing_unless_the_cover_was_not_earned(title):
+    assert check(EXCUSING[title]).trace is None
+    assert check(EXCUSING[title], planted.CoversWithoutCopying).trace
+
+
+@pytest.mark.parametrize("size", [3, 5])
+def test_no_walk_through_excusals_and_lost_disks_loses_a_batch(size):
+    assert sum(Walk(size, seed).run().shortcuts for seed in range(200)) > 20
+
+
+@pytest.mark.parametrize(
+    "bug",
+    [
+        planted.CoversWithoutCopying,
+        planted.CoversAfterItsReturn,
+        planted.CountsEveryCover,
+        planted.CopiesAllAtAnyMoments,
+        planted.NoCrashVector,
+    ],
+)
+def test_the_walks_catch(bug):
+    with pytest.raises(Contradiction):
+        for seed in range(1000):
+            Walk(5, seed, bug).run()

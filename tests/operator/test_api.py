@@ -228,3 +228,27 @@ def test_a_held_job_has_no_replica_training_and_its_root_is_not_in_service(tmp_p
         assert httpx.get(f"{url}/v1/status").json()["training"] == 0
         assert "still open" in httpx.get(f"{url}/v1/hosts/h2").json()["answer"]
         assert 'firstfault_replicas{state="waiting"} 3.0' in httpx.get(f"{url}/metrics").text
+
+
+def test_a_coordinator_that_cannot_store_is_not_healthy(http, ledger):
+    until(lambda: http.get("/healthz").status_code == 200)
+    ledger.stores = (StoreStatus(folder="urgent", trouble="No space left on device"),)
+    until(lambda: "No space left" in http.get("/healthz").text)
+    assert http.get("/healthz").status_code == 503
+
+
+@pytest.mark.parametrize(
+    "wrong",
+    [
+        {"groups": [["x"] * 1_500_000]},
+        {"groups": [["x"]] * 500_000},
+        {"groups": [[-1]] * 500_000},
+        {f"k{number}": 1 for number in range(500_000)},
+        {"k" * 5_000_000: 1},
+    ],
+    ids=["items", "groups", "strays", "keys", "long key"],
+)
+def test_a_huge_bad_job_gets_a_short_refusal(http, wrong):
+    answer = http.post("/v1/actions/start", json={"job": {"hosts": "a", **wrong}}, timeout=60)
+    assert answer.status_code == 400
+    assert len(answer.text) < 10_000

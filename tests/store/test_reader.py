@@ -143,3 +143,9 @@ def test_one_agents_garbage_hides_nobody_elses_events(tmp_path, lanes):
 def test_a_bad_cursor_is_refused(tmp_path, cursor):
     with pytest.raises(BadCursor):
         EvidenceReader(tmp_path).page(Query(), cursor)
+
+
+def test_a_record_of_many_small_batches_still_fills_a_page(tmp_path):
+    posts = [batch(incarnation=number) for number in range(30_000)]  # as a repair writes them
+    Segments(tmp_path / "bulk-0", 600, 1 << 30, 60).append(posts)
+    assert len(EvidenceReader(tmp_path).page(Query(), "", 1000).events) == 1000

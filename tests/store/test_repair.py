@@ -1,5 +1,6 @@
 from firstfault.effects import Send
 from firstfault.store.repair import Repair, RepairMessage, Survey
+from firstfault.wire.lives import excusing
 from tests.store.test_core import BATCHES, Group
 
 
@@ -76,3 +77,20 @@ def test_a_majority_of_repaired_peers_is_enough_and_each_start_begins_again():
 def test_no_inventory_is_given_to_a_life_that_acks_do_not_yet_carry():
     group = Gateways({"c0": [], "c1": []})
     assert group.repairs["c1"].on_message("c0", Survey(2, False), group.now) == []
+
+
+def test_one_peer_repairs_a_lost_disk_once_it_covers_for_the_absent():
+    group = Gateways({"c0": [], "c1": [], "c2": []})
+    group.settle()
+    group.disks["c0"] += BATCHES  # acknowledged by c0 and c2, just before c2 is lost
+    for each in BATCHES:
+        group.stores["c0"].held.add(each)
+    group.absent = {"c2"}
+    group.lives = group.lives | excusing("c2", list(group.disks), group.lives)
+    group.start()
+    group.settle()
+    group.disks["c0"].clear()
+    group.start("c0")
+    group.settle()
+    assert group.repairs["c0"].unrepaired() == ("c2",)
+    assert len(group.disks["c0"]) == len(BATCHES)

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 from msgspec.structs import replace
-from pydantic import Field
+from pydantic import FailFast, Field
 
 from firstfault.config.loading import Hostlist, Table, Title, read_toml, validate
 from firstfault.job import hostlist
@@ -72,7 +72,7 @@ class ShapeTable(Table):
     cp: Count = _JOB.cp
     ep: Count = _JOB.ep
     shard: Count = _JOB.shard
-    groups: tuple[tuple[int, ...], ...] = ()
+    groups: Annotated[tuple[Annotated[tuple[int, ...], FailFast()], ...], FailFast()] = ()
     layout: Layout = _JOB.layout
     ranks_per_host: Count = _JOB.ranks_per_host
     hosts_per_rack: Count = _JOB.hosts_per_rack

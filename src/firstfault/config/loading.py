@@ -7,6 +7,7 @@ run whenever its own values are sound, whatever is wrong in other tables.
 import tomllib
 from collections.abc import Iterable, Mapping
 from difflib import get_close_matches
+from itertools import islice
 from pathlib import Path
 from typing import Annotated, Any, Self, TypeVar, get_args, get_origin
 
@@ -24,6 +25,8 @@ from pydantic_core import ErrorDetails, InitErrorDetails, PydanticCustomError
 from firstfault.job import hostlist
 
 MAX_FILE_BYTES = 16 << 20
+MAX_PROBLEMS = 100  # more would be slow to find, and of no help
+MAX_PROBLEM_LENGTH = 1000
 MAX_TITLE_CHARS = 255
 
 # pydantic speaks of Python's types. The reader wrote TOML.
@@ -45,8 +48,10 @@ class ConfigError(ValueError):
     def __init__(self, source: str, problems: list[str]) -> None:
         self.problems = problems
         noun = "error" if len(problems) == 1 else "errors"
-        heading = f"{source or 'the configuration'} has {len(problems)} {noun}:"
-        super().__init__("\n  ".join([heading, *problems]))
+        count = f"at least {MAX_PROBLEMS}" if len(problems) >= MAX_PROBLEMS else len(problems)
+        heading = f"{source or 'the configuration'} has {count} {noun}:"
+        listed = (problem[:MAX_PROBLEM_LENGTH] for problem in problems[:MAX_PROBLEMS])
+        super().__init__("\n  ".join([heading, *listed]))
 
 
 class Table(BaseModel):
@@ -64,7 +69,8 @@ class Table(BaseModel):
         if not isinstance(data, dict):
             return handler(data)
         fields = {field.alias or name: field for name, field in cls.model_fields.items()}
-        found = [((key,), _unknown(key, fields)) for key in data if key not in fields]
+        strangers = islice((key for key in data if key not in fields), MAX_PROBLEMS)
+        found = [((key,), _unknown(key[:MAX_PROBLEM_LENGTH], fields)) for key in strangers]
         known = {
             key: _as_tuples(value) if _wants_tuple(fields[key].annotation) else value
             for key, value in data.items()
@@ -73,7 +79,7 @@ class Table(BaseModel):
         errors: list[tuple[tuple[int | str, ...], str]] = [*found]
         try:
             table = handler(known)
-            errors += [((key,), message) for key, message in table.problems()]
+            errors += [((key,), message) for key, message in islice(table.problems(), MAX_PROBLEMS)]
         except ValidationError as invalid:
             errors += [(error["loc"], _message(error)) for error in _telling(invalid.errors())]
         if errors:

@@ -24,12 +24,13 @@ from firstfault.evidence.events import Lane
 from firstfault.job.spec import Job
 from firstfault.ledger.core import Ledger
 from firstfault.ledger.member import Member
-from firstfault.ledger.messages import Envelope, Lives, Ping, Report, Write
+from firstfault.ledger.messages import Envelope, Ping, Report, Write
 from firstfault.ledger.status import Quorum
 from firstfault.recovery import records
 from firstfault.store.core import EvidenceStore, Load, Store
 from firstfault.store.holdings import Holdings, Inventory
 from firstfault.store.messages import Fetch, Fill, Have
+from firstfault.wire.lives import Lives
 from firstfault.wire.messages import Heartbeat, Unheard
 
 FromHost = Heartbeat | Batch
@@ -141,7 +142,7 @@ class CoordinatorCore:
 
     def on_stored(self, stored: Store, ok: bool, now: Now) -> list[Effect]:
         effects: list[Effect] = [*self._store_of(stored.lane).on_stored(ok)]
-        if not self.caught_up:
+        if self.ledger.member.wants_reports:
             effects += self._follow(self.ledger.tick(now), now)
         return effects
 

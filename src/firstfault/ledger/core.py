@@ -13,14 +13,16 @@ from msgspec.structs import replace
 
 from firstfault.effects import Now
 from firstfault.ledger import messages as m
-from firstfault.ledger.member import NONCE_BITS, Evidence, Member
+from firstfault.ledger.member import Evidence, Member
 from firstfault.ledger.memory import Memory
 from firstfault.ledger.messages import Envelope, Write
 from firstfault.ledger.status import Quorum, Standing, describe
 from firstfault.ledger.write_ahead import Effect
+from firstfault.wire.lives import NONCE_BITS, excused
 
 PING_S = 0.5
 UNREACHABLE_S = 2.0
+EXCUSE_AFTER_S = 4.0  # longer than a coordinator takes to restart
 BUSY_PING_S = 0.025  # while proposing
 PATIENCE_S = 0.08  # with a proposer that has gone quiet
 STAGGER_S = 0.02  # more for each place in line, so that successors do not collide
@@ -75,7 +77,7 @@ class Ledger:
         life = max(1, now.wall_ns // 10**9) << NONCE_BITS | nonce % (1 << NONCE_BITS)
         self.member = member(name, members, Memory(members, log), evidence, life)
         self.chosen = self.member.memory.chosen
-        self.wake_at = now.mono_s
+        self.wake_at = self._began_s = now.mono_s
         self._seen = {peer: _Sighting() for peer in self.member.peers}
         self._announced: m.Ping | None = None
         self._ping_at_s = self._fetch_at_s = self._quiet_until_s = -math.inf
@@ -182,6 +184,7 @@ class Ledger:
         if now_s >= self._rewrite_at_s and member.write_ahead.writing:
             self._rewrite_at_s = math.inf
             effects.append(member.write_ahead.writing)
+        self._excuse(now)
         member.check_caught_up()
         self.wake_at = min(
             self._catch_up(now_s),
@@ -193,15 +196,37 @@ class Ledger:
         )
         return self._stamp(effects + member.take_effects(), now)
 
+    def _excuse(self, now: Now) -> None:
+        """Only once the members that are up are a bare majority, and none of them hears the absent.
+
+        Until then any of them can restart as it is, and an absent one votes as soon as it is back.
+        """
+        member, now_s = self.member, now.mono_s
+        missed = self._misses(now_s)
+        if not missed or not member.caught_up or excused(member.memory.lives) or self.turn(now):
+            return
+        up = [seen.ping for peer, seen in self._seen.items() if self._is_up(peer, now_s)]
+        agreed = [peer for peer in missed if all(peer in ping.misses for ping in up)]
+        if len(up) + 1 == member.majority == len(member.members) - len(agreed):
+            member.excuse(min(agreed, key=lambda peer: self._seen[peer].at_s))
+
+    def _misses(self, now_s: float) -> tuple[str, ...]:
+        heard_s = {peer: max(seen.at_s, self._began_s) for peer, seen in self._seen.items()}
+        return tuple(peer for peer, at_s in heard_s.items() if now_s - at_s >= EXCUSE_AFTER_S)
+
     def _catch_up(self, now_s: float) -> float:
         member = self.member
-        if member.caught_up:
+        if not member.wants_reports:
+            self._hello = _Retry()
             return math.inf
         if self._hello.fire(now_s):
             stale = [
                 peer
                 for peer, seen in self._seen.items()
-                if not (source := member.source(peer)) or seen.ping.caught_up > source.caught_up
+                if not (source := member.source(peer))
+                or seen.ping.caught_up > source.caught_up
+                or seen.ping.covers > source.covers
+                or source.knew != member.memory.lives
             ]
             member.send(tuple(stale), m.Hello())
         return self._hello.at_s
@@ -258,7 +283,10 @@ class Ledger:
 
     def _ping(self, now_s: float) -> m.Ping:
         member = self.member
-        return m.Ping(member.caught_up, bool(member.attempt), self._trouble(now_s), member.waiver)
+        return m.Ping(
+            member.caught_up, bool(member.attempt), self._trouble(now_s), member.waiver,
+            member.covers, self._misses(now_s),
+        )  # fmt: skip
 
     def _hold_back(self, now: Now, wait_s: float) -> None:
         until_s = now.mono_s + wait_s + STAGGER_S * self.turn(now)
@@ -300,7 +328,11 @@ class Ledger:
         seen = self._seen | {member.name: mine}
         standings = {name: _standing(name, seen[name], now_s) for name in member.members}
         proposer = next((name for name in member.members if self._is_up(name, now_s)), "")
-        quorum = describe(standings[member.name], tuple(standings.values()), proposer)
+        covers = [seen[name].ping.covers for name in member.members if self._is_up(name, now_s)]
+        quorum = describe(
+            standings[member.name], tuple(standings.values()), proposer,
+            can_catch_up=member.are_enough(covers), excused=excused(member.memory.lives),
+        )  # fmt: skip
         return replace(quorum, caught_up=member.caught_up)
 
 

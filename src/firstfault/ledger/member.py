@@ -5,6 +5,7 @@ There is no time in here. Any order, loss or repetition of calls is safe, by the
 1. A reply that vouches for this member's state leaves only after that state is synced.
 2. A disk cannot show that it is old, so every start begins a new *life*, which votes only once it
    has caught up: from enough caught-up peers to make a majority without it, or else from all.
+   A peer that covers for an excused member counts for both (see `firstfault.wire.lives`).
 3. Every message carries the latest known life of each member. A reply from a life that is known
    to be over does not count. So a vote that a member forgot either reached it again while it
    caught up, or is struck out by whoever else votes after that.
@@ -19,10 +20,10 @@ from msgspec.structs import replace
 from firstfault.effects import Broadcast, Send
 from firstfault.ledger import messages as m
 from firstfault.ledger.memory import Confirmed, Fact, Learned, Memory, Met, Voted, encode
-from firstfault.ledger.messages import Ballot, Envelope, Lives, Vote
+from firstfault.ledger.messages import Ballot, Envelope, Vote
 from firstfault.ledger.write_ahead import Effect, WriteAhead
+from firstfault.wire.lives import NONCE_BITS, Lives, are_enough, excusal, excusing, show_one_moment
 
-NONCE_BITS = 30  # a life is a rising number, then random bits that tell equal numbers apart
 MAX_VALUES_BYTES = 4 << 20  # in one message, unless a single value is larger
 
 
@@ -45,12 +46,19 @@ class Attempt(Struct):
 
 
 class Source(Struct, frozen=True):
-    """A peer's report, while this member catches up."""
+    """A peer's report, while this member catches up or comes to cover for another."""
 
     life: int
-    count: int
     caught_up: bool
+    knew: Lives
+    covers: int
+    count: int
     inventory: bytes | None  # None once it is copied
+
+    @property
+    def worth(self) -> tuple[int, bool, int, int]:
+        """A later report replaces this one only if it is worth more, or the goal would recede."""
+        return self.life, self.caught_up, sum(self.knew.values()), self.covers
 
 
 class Member:
@@ -72,6 +80,7 @@ class Member:
             self.life += ((known >> NONCE_BITS) + 1 - (self.life >> NONCE_BITS)) << NONCE_BITS
         self.caught_up = False
         self.rebuilt = False  # caught up from members that had all started afresh too
+        self.covers = 0  # the excusal of the member that it covers for
         self.attempt: Attempt | None = None
         self.waiver: Lives | None = None
         self._sources: dict[str, Source] = {}
@@ -133,9 +142,10 @@ class Member:
                     self._note(Learned(slot, value))
             case m.Hello():
                 votes = tuple(sorted(self.memory.votes.items()))
-                self.vouch(sender, m.Report(self.caught_up, votes, self._evidence.inventory()))
-            case m.Report() if meant_for_this_life and not self.caught_up:
-                self._adopt(sender, life, envelope.count, body)
+                inventory = self._evidence.inventory()
+                self.vouch(sender, m.Report(self.caught_up, votes, inventory, self.covers))
+            case m.Report() if meant_for_this_life and self.wants_reports:
+                self._adopt(sender, envelope, body)
             case m.Query() if self.caught_up:
                 self.send((sender,), m.Answer(body.ticket, self.memory.frontier))
             case m.Answer() if meant_for_this_life and body.frontier <= len(self.memory.chosen):
@@ -219,12 +229,24 @@ class Member:
         source = self._sources.get(peer)
         return source if source and self.is_current(peer, source.life) else None
 
-    def _adopt(self, peer: str, life: int, count: int, report: m.Report) -> None:
-        known = self.source(peer)
-        if known is None or known.life < life or (report.caught_up and not known.caught_up):
+    @property
+    def wants_reports(self) -> bool:
+        return not self.caught_up or excusal(self.memory.lives) not in (0, self.covers)
+
+    def _adopt(self, peer: str, envelope: Envelope, report: m.Report) -> None:
+        lives, known = envelope.lives, self.source(peer)
+        source = Source(
+            lives[peer], report.caught_up, lives, report.covers, envelope.count,
+            report.inventory,
+        )  # fmt: skip
+        if known is None or source.worth > known.worth:
             for slot, vote in report.votes:
                 self._note(Voted(slot, vote))
-            self._sources[peer] = Source(life, count, report.caught_up, report.inventory)
+            self._sources[peer] = source
+
+    def excuse(self, peer: str) -> None:
+        """Always safe. It costs the peer a catching up, and lets one of the rest restart."""
+        self._note(Met(excusing(peer, self.members, self.memory.lives)))
 
     def waive(self, present: Lives) -> None:
         """Lets exactly these lives catch up from each other alone. Only an operator may ask."""
@@ -234,7 +256,7 @@ class Member:
 
     def check_caught_up(self) -> None:
         """Call also when evidence has been synced."""
-        if self.caught_up:
+        if not self.wants_reports:
             return
         copied: dict[str, Source] = {}
         for peer in self.peers:
@@ -243,12 +265,23 @@ class Member:
                 continue
             if source.inventory is None or self._evidence.covers(source.inventory):
                 copied[peer] = self._sources[peer] = replace(source, inventory=None)
-        if sum(source.caught_up for source in copied.values()) >= self.majority:
-            self.caught_up = True
-        elif len(copied) == len(self.peers) or self._waiver_is_met(copied):
+        sound, lives = [each for each in copied.values() if each.caught_up], self.memory.lives
+        if not self.caught_up:
+            self.caught_up = self.are_enough([each.covers for each in sound])
+        if not self.caught_up and (self.has_copied_all(copied) or self._waiver_is_met(copied)):
             self.caught_up = self.rebuilt = True
-        if self.caught_up:
+        informed = sum(excusal(each.knew) == excusal(lives) for each in sound)
+        if self.caught_up and 1 + informed >= self.majority:
+            self.covers = excusal(lives)
+        if not self.wants_reports:
             self._sources = {}
+
+    def are_enough(self, covers: list[int]) -> bool:
+        return are_enough(covers, self.memory.lives, self.majority)
+
+    def has_copied_all(self, copied: dict[str, Source]) -> bool:
+        knew = {peer: source.knew for peer, source in copied.items()}
+        return len(copied) == len(self.peers) and show_one_moment(knew, self.memory.lives)
 
     def _waiver_is_met(self, copied: dict[str, Source]) -> bool:
         lives = {peer: source.life for peer, source in copied.items()} | {self.name: self.life}

@@ -10,7 +10,8 @@ from collections.abc import Iterable
 import msgspec
 from msgspec import Struct
 
-from firstfault.ledger.messages import NO_BALLOT, Ballot, Lives, Vote
+from firstfault.ledger.messages import NO_BALLOT, Ballot, Vote
+from firstfault.wire.lives import Lives
 
 FORMAT = 1
 DIGEST_BYTES = 12

@@ -4,8 +4,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-# For each member, the latest of its lives that is known: a crash vector. Never changed in place.
-Lives = dict[str, int]
+from firstfault.wire.lives import Lives
 
 
 class Ballot(NamedTuple):
@@ -76,7 +75,7 @@ class Values(_Body, frozen=True):
 
 
 class Hello(_Body, frozen=True):
-    """A member has started, and cannot trust its disk."""
+    """A member has started, and cannot trust its disk; or it is to cover for an excused one."""
 
 
 class Report(_Body, frozen=True):
@@ -85,6 +84,7 @@ class Report(_Body, frozen=True):
     caught_up: bool
     votes: tuple[tuple[int, Vote], ...]  # by slot, for those not yet decided
     inventory: bytes  # of the urgent evidence, which the ledger does not look into
+    covers: int = 0  # the excusal that the sender covers, if any
 
 
 class Query(_Body, frozen=True):
@@ -101,6 +101,8 @@ class Ping(_Body, frozen=True):
     proposing: bool = False  # in the slot that the envelope's count names
     trouble: str = ""  # why it cannot vote although it is up
     waiver: Lives | None = None  # an operator let these lives catch up from each other alone
+    covers: int = 0
+    misses: tuple[str, ...] = ()  # the members that it has not heard for long enough to excuse
 
 
 Body = (

@@ -29,22 +29,33 @@ class Quorum(Struct, frozen=True, kw_only=True):
     risk: str  # of `recover`, when that is needed
     proposer: str  # who would propose next; "" if nobody can
     members: tuple[Standing, ...]
+    excused: str = ""  # an absent member that the rest cover for, so that one of them can restart
 
 
-def describe(me: Standing, members: tuple[Standing, ...], proposer: str) -> Quorum:
+def describe(
+    me: Standing,
+    members: tuple[Standing, ...],
+    proposer: str,
+    *,
+    can_catch_up: bool = False,
+    excused: str = "",
+) -> Quorum:
+    """`can_catch_up` says whether those that vote are enough for a member that has started."""
+
     def named(*states: str) -> list[str]:
         return [member.name for member in members if member.state in states]
 
     majority = len(members) // 2 + 1
     voting, stale, absent = named("voting"), named("catching_up"), named("unreachable")
     has_quorum = len(voting) >= majority
-    needs_recover = not has_quorum and bool(absent) and len(voting + stale) >= majority
+    is_stuck = not (has_quorum or can_catch_up)
+    needs_recover = is_stuck and bool(absent) and len(voting + stale) >= majority
     reasons = [f"{member.name} {member.trouble}" for member in members if member.trouble]
     if absent:
         reasons.append(f"{', '.join(absent)} cannot be reached")
     if needs_recover:
         reasons.append(
-            f"{', '.join(stale)} started afresh, and with so few peers caught up, catching up"
+            f"{', '.join(stale)} must catch up, and with so few peers caught up, that"
             " takes every coordinator: bring back the absent, or run `firstfault recover`"
         )
     elif stale:
@@ -68,4 +79,5 @@ def describe(me: Standing, members: tuple[Standing, ...], proposer: str) -> Quor
         risk=RECOVER_RISK if needs_recover else "",
         proposer=proposer if has_quorum else "",
         members=members,
+        excused=excused,
     )

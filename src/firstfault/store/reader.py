@@ -253,7 +253,8 @@ class _Search:
         """Takes events from a record, and returns where it stopped."""
         batches = decode_group(record.body)
         first, skip = (place.batch, place.event) if place.offset == record.start else (0, 0)
-        self._budget -= BATCH_COST * len(batches)
+        # A record that is larger than the budget must still give a page its share of events.
+        self._budget -= min(BATCH_COST * len(batches), PAGE_BUDGET // 2)
         for index in self._of_hosts(batches, first):
             done = skip if index == first else 0
             for position, event in enumerate(self._unpack(batches[index])[done:], done + 1):

@@ -3,7 +3,8 @@
 The rule is the ledger's rule for catching up, since a disk cannot show that it is old:
 
 - A life is *repaired* once it has copied the inventories of enough repaired peers to make a
-  majority without it, or else of every peer that an operator has not waived.
+  majority without it, or else of every peer that an operator has not waived. A peer that covers
+  for an excused coordinator counts for both, as `firstfault.wire.lives` explains.
 - A peer takes its inventory only once it knows of that life. Whatever it acknowledges later
   therefore strikes out the acks of the life before.
 """
@@ -11,15 +12,17 @@ The rule is the ledger's rule for catching up, since a disk cannot show that it 
 from collections.abc import Mapping
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from firstfault.effects import Now, Send
 from firstfault.store.core import Effect, EvidenceStore
 from firstfault.store.holdings import Inventory
+from firstfault.wire.lives import Lives, are_enough, excusal, show_one_moment
 
 
 class Survey(Struct, frozen=True, array_like=True, gc=False, tag="survey"):
     life: int  # the asker's
-    repaired: bool  # if so it needs no inventory
+    content: bool  # it needs no inventory
 
 
 class Stock(Struct, frozen=True, array_like=True, gc=False, tag="stock"):
@@ -27,6 +30,12 @@ class Stock(Struct, frozen=True, array_like=True, gc=False, tag="stock"):
     life: int
     repaired: bool
     inventory: Inventory | None
+    knew: Lives = {}
+    covers: int = 0
+
+    @property
+    def worth(self) -> tuple[int, bool, int, int]:
+        return self.life, self.repaired, sum(self.knew.values()), self.covers
 
 
 RepairMessage = Survey | Stock
@@ -39,7 +48,8 @@ class Repair:
         self._waived: tuple[str, ...] = ()
         self._repaired: dict[str, int] = {}  # coordinator -> the life in which it was
         self._copying: dict[str, Stock] = {}
-        self._copied: dict[str, bool] = {}  # peer -> whether it was repaired itself
+        self._copied: dict[str, Stock] = {}
+        self._covers = 0
 
     def unrepaired(self) -> tuple[str, ...]:
         """The coordinators, this one included, that are not known to be repaired."""
@@ -48,7 +58,7 @@ class Repair:
     def on_grant(self, lives: Mapping[str, int], caught_up: bool, waived: tuple[str, ...]) -> None:
         life = lives[self._name] if caught_up else 0
         if life != self._life:
-            self._life, self._copying, self._copied = life, {}, {}
+            self._life, self._copying, self._copied, self._covers = life, {}, {}, 0
         self._waived = waived
 
     def tick(self) -> list[Effect]:
@@ -56,8 +66,8 @@ class Repair:
         if not self._life:
             return []
         self._judge()
-        survey = Survey(self._life, self._is_repaired(self._name))
-        asked = self.unrepaired() if survey.repaired else self._peers
+        survey = Survey(self._life, self._is_content())
+        asked = self.unrepaired() if survey.content else self._peers
         return [Send(peer, survey) for peer in asked]
 
     def on_message(self, peer: str, message: RepairMessage, now: Now) -> list[Effect]:
@@ -66,32 +76,46 @@ class Repair:
         lives = self._store.lives
         if lives.get(peer) != message.life:
             return []
-        inventory = None if message.repaired else self._store.inventory()
+        inventory = None if message.content else self._store.inventory()
         repaired = self._is_repaired(self._name)
-        return [Send(peer, Stock(message.life, lives[self._name], repaired, inventory))]
+        stock = Stock(message.life, lives[self._name], repaired, inventory, lives, self._covers)
+        return [Send(peer, stock)]
 
     def _on_stock(self, peer: str, stock: Stock, now: Now) -> list[Effect]:
         if stock.repaired:
             self._repaired[peer] = stock.life
+        if stock.inventory is None or self._is_content():
+            return []
         # The first inventory is kept, or a storm would move the goal for ever.
         first = self._copying.get(peer)
-        if first is None or (first.life, first.repaired) != (stock.life, stock.repaired):
+        if first is None or first.worth != stock.worth:
             first = self._copying[peer] = stock
-        if first.inventory is None or self._is_repaired(self._name):
-            return []
+        inventory = first.inventory or Inventory()
         # Judged only on an answer from the same life: a pass over a disk that was emptied
         # meanwhile ends just like one over a disk whose oldest batches have expired.
-        if self._store.covers(first.inventory):
-            self._copied[peer] = first.repaired or self._copied.get(peer, False)
+        if self._store.covers(inventory):
+            self._copied[peer] = replace(first, inventory=None)
             self._judge()
             return []
-        return [] if self._store.gaps.busy else self._store.chase(peer, first.inventory, now)
+        return [] if self._store.gaps.busy else self._store.chase(peer, inventory, now)
 
     def _judge(self) -> None:
-        majority = (len(self._peers) + 1) // 2 + 1
+        majority, lives = (len(self._peers) + 1) // 2 + 1, self._store.lives
+        current = (stock for peer, stock in self._copied.items() if stock.life == lives.get(peer))
+        sound = [stock for stock in current if stock.repaired]
         everyone = all(peer in self._copied or peer in self._waived for peer in self._peers)
-        if everyone or sum(self._copied.values()) >= majority:
-            self._repaired[self._name], self._copying = self._life, {}
+        everyone &= show_one_moment({peer: each.knew for peer, each in self._copied.items()}, lives)
+        if everyone or are_enough([stock.covers for stock in sound], lives, majority):
+            self._repaired[self._name] = self._life
+        informed = sum(excusal(stock.knew) == excusal(lives) for stock in sound)
+        if self._is_repaired(self._name) and 1 + informed >= majority:
+            self._covers = excusal(lives)
+        if self._is_content():
+            self._copying = {}
+
+    def _is_content(self) -> bool:
+        """Whether it is repaired, and covers for whoever is excused."""
+        return self._is_repaired(self._name) and excusal(self._store.lives) in (0, self._covers)
 
     def _is_repaired(self, name: str) -> bool:
         return self._repaired.get(name) == self._store.lives.get(name, 0)

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from firstfault.wire.peers import PeerRole
 
-VERSION = 2
+VERSION = 3
 LENGTH = struct.Struct(">I")
 
 _encode = msgspec.msgpack.Encoder().encode

@@ -181,10 +181,16 @@ def _machine_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
 
     @app.get("/healthz", **schemas.route("text/plain"))
     async def health() -> Response:
-        """200 while this coordinator is part of a quorum, and has been repaired since its start."""
+        """200 while this coordinator is part of a quorum, can write, and has been repaired."""
         fresh, quorum = await service.look(), service.reports.quorum
         if not (fresh and quorum and quorum.has_quorum and quorum.caught_up):
             raise NoQuorum("this coordinator is not part of a quorum")
+        own = (member for member in quorum.members if member.name == quorum.name)
+        troubles = [each.trouble for each in own] + [
+            each.trouble for each in service.reports.stores
+        ]
+        if trouble := next(filter(None, troubles), ""):
+            raise NoQuorum(f"this coordinator cannot vote or store: {trouble}")
         if not service.reports.repaired:
             raise NoQuorum("this coordinator votes, but is still copying events from its peers")
         return Response("ok\n", media_type="text/plain")

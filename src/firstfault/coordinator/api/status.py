@@ -226,7 +226,9 @@ def _notes(
         if member.state != "voting":
             cause = member.trouble or member.state.replace("_", " ")
             found.append(f"Coordinator {member.name} is not voting: {cause}.")
-    if quorum and (names := unrepaired(quorum, stores)):
+    if quorum and quorum.excused:
+        found.append(f"The others cover for {quorum.excused}, so one at a time can restart.")
+    if quorum and (names := [n for n in unrepaired(quorum, stores) if n != quorum.excused]):
         found.append(
             f"Do not take down another coordinator: {', '.join(names)} may still lack"
             " acknowledged events."
