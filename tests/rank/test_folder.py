@@ -1,35 +1,50 @@
-"""A checkpoint folder over several runs: what each starts from, who may write, and what is kept."""
+"""A checkpoint folder on a real disk: what each run starts from, who may write, and what is kept."""
 
+import errno
+import shutil
+import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from firstfault.job.view import Checkpoint, View
-from firstfault.rank.checkpoints import Save
-from firstfault.rank.directory import DirectoryStore
-from firstfault.rank.fence import Sender
-from firstfault.rank.folder import Folder, Shape, Unusable
+from firstfault.rank.disk import Disk
+from firstfault.rank.folder import Fenced, Folder, UnseenFolderError
+from firstfault.rank.lineages import Shape, Unusable
 
 TWO_STAGES = Shape(tp=1, pp=2)
+KEPT = Path(__file__).parents[1] / "fixtures/checkpoints"
 
 
 class Lineage:
+    """The ranks of its writer, once they have found what to start from."""
+
     def __init__(self, root, ledger, shape=TWO_STAGES, **view):
-        self.view, self.folder = View(ledger=ledger, **view), Folder(root, ledger, shape)
-        self.number, owner = self.folder.claim(self.view)
-        self.origin = owner.origin
+        self.view = View(ledger=ledger, **view)
+        self.ranks = [Folder(Disk(root), shape, shard) for shard in range(shape.shards)]
+        (self.origin,) = {rank.origin(self.view) for rank in self.ranks}
 
     def save(self, *steps, shards=(0, 1)):
         for step in steps:
-            write(self.folder.store, self.view, Checkpoint(self.number, step), shards)
+            for shard in shards:
+                data = b"%d %d" % (self.view.ledger, step)
+                save = self.ranks[shard].save
+                save(self.view, 0, self.view.lineage, step, lambda file, d=data: file.write(d))
         return self
 
+    def read(self, shard=0):
+        data = []
+        self.ranks[shard].read(self.view, self.origin, lambda file: data.append(file.read()))
+        return data[0]
 
-def write(store, view, checkpoint, shards):
-    for shard in shards:
-        sender = Sender(shard, view.lineage, 7)
-        assert not store.handle(Save(view, sender, 0, checkpoint, shard, b"state")).error
+    def claim(self):
+        self.ranks[0].claim(self.view)
+        return self
+
+    def prune(self, recorded, keep):
+        return self.ranks[0].prune(replace(self.view, recorded=recorded), keep)
 
 
 def restart(epoch, **view):
@@ -46,42 +61,56 @@ def test_a_rerun_starts_from_the_latest_checkpoint_that_has_all_its_shards(tmp_p
     assert Lineage(tmp_path, 2).origin == Checkpoint(0, 20)
 
 
-def test_all_ranks_start_alike_though_a_zombie_completes_a_checkpoint_between_them(tmp_path):
-    zombie = Lineage(tmp_path, 1).save(10).save(20, shards=[0])
+def test_all_ranks_start_alike_though_a_live_run_saves_and_prunes_between_them(tmp_path):
+    live = Lineage(tmp_path, 1).save(10).save(20, shards=[0])
     first = Lineage(tmp_path, 2)
-    zombie.save(20, shards=[1])
+    live.save(20, shards=[1]).prune(Checkpoint(0, 20), keep=1)
     second = Lineage(tmp_path, 2)
-    assert (first.number, first.origin) == (second.number, second.origin) == (1, Checkpoint(0, 10))
+    assert kept(tmp_path) == ["lineage-0/step-20"]
+    assert (first.read(0), second.read(1)) == (b"1 10", b"1 10")
 
 
 def test_ranks_of_two_runs_that_start_at_once_get_one_lineage_for_each_run(tmp_path):
     with ThreadPoolExecutor(8) as ranks:
-        claims = set(ranks.map(lambda run: (run, Lineage(tmp_path, run).number), [1, 2] * 8))
-    assert claims in ({(1, 0), (2, 1)}, {(1, 1), (2, 0)})
+        list(ranks.map(lambda run: Lineage(tmp_path, run), [1, 2] * 8))
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["lineage-0", "lineage-1"]
 
 
 def test_a_rerun_that_restarts_before_its_first_checkpoint_resumes_again(tmp_path):
     Lineage(tmp_path, 1).save(40)
-    Lineage(tmp_path, 2)
-    assert Lineage(tmp_path, 2, **restart(1)).origin == Checkpoint(0, 40)
+    Lineage(tmp_path, 2).save(50)  # which its ledger has not heard of
+    assert Lineage(tmp_path, 2, **restart(1)).read() == b"1 40"
 
 
-def test_a_restart_loads_its_own_runs_checkpoint_and_not_a_namesake(tmp_path):
+def test_a_restart_loads_its_plans_checkpoint_and_no_namesake_or_later_one(tmp_path):
     Lineage(tmp_path, 1).save(40, 50).save(60, shards=[0])
     Lineage(tmp_path, 2).save(60, 70)
-    assert Lineage(tmp_path, 2, **restart(1, restore=Checkpoint(0, 60))).origin == Checkpoint(1, 60)
+    restarted = Lineage(tmp_path, 2, **restart(1, restore=Checkpoint(0, 60))).claim()
+    assert restarted.read() == b"2 60"
+    assert Lineage(tmp_path, 3).read() == b"2 60"
 
 
-def test_a_restart_goes_past_a_pruned_checkpoint_but_never_back_from_a_lost_one(tmp_path):
-    Lineage(tmp_path, 1).save(30)
-    with pytest.raises(FileNotFoundError, match="step 40"):
-        Lineage(tmp_path, 1, **restart(1, restore=Checkpoint(0, 40)))
-    assert Lineage(tmp_path, 1, **restart(1, restore=Checkpoint(0, 10))).origin == Checkpoint(0, 30)
+def test_a_restart_whose_checkpoint_is_gone_takes_no_other(tmp_path):
+    Lineage(tmp_path, 1).save(30, 50)
+    with pytest.raises(Unusable, match="step-40 is missing"):
+        Lineage(tmp_path, 1, **restart(1, restore=Checkpoint(0, 40))).read()
 
 
-def test_a_new_job_on_a_new_folder_ignores_the_checkpoint_of_its_ledgers_last_job(tmp_path):
+def test_a_damaged_shard_is_refused_and_the_advice_works(tmp_path):
+    Lineage(tmp_path, 1).save(10, 20)
+    (shard := tmp_path / "lineage-0/step-20/shard-1").write_bytes(shard.read_bytes()[:-1])
+    with pytest.raises(Unusable, match=r"shard 1 of .*lineage-0/step-20 is missing or damaged"):
+        Lineage(tmp_path, 2).read(1)
+    shutil.rmtree(shard.parent)
+    assert Lineage(tmp_path, 3).read(1) == b"1 10"
+
+
+def test_a_new_job_may_have_a_new_folder_but_its_last_may_not_have_emptied(tmp_path):
     job = restart(3, first_epoch=3, restore=Checkpoint(0, 60))
-    assert Lineage(tmp_path, 1, **job).origin is None
+    job["last_folder"] = Folder(Disk(tmp_path / "last"), TWO_STAGES, 0).path_hash
+    assert Lineage(tmp_path / "new", 1, **job).origin is None
+    with pytest.raises(Unusable, match="saved step 60"):
+        Lineage(tmp_path / "last", 1, **job)
 
 
 def test_a_fresh_job_starts_from_step_0_also_when_it_restarts_and_spares_the_last_jobs(tmp_path):
@@ -89,28 +118,31 @@ def test_a_fresh_job_starts_from_step_0_also_when_it_restarts_and_spares_the_las
     assert Lineage(tmp_path, 1, **restart(1, first_epoch=1, fresh=True)).origin is None
     second = Lineage(tmp_path, 1, **restart(2, first_epoch=1, fresh=True)).save(10, 20)
     assert second.origin is None
-    second.folder.prune(Checkpoint(2, 20), keep=1)
+    second.prune(Checkpoint(2, 20), keep=1)
     assert kept(tmp_path) == ["lineage-0/step-60", "lineage-2/step-20"]
 
 
-def test_a_later_run_fences_an_earlier_one_which_cannot_take_the_folder_back(tmp_path):
+def test_a_later_run_fences_an_earlier_one_only_once_it_claims_and_then_for_good(tmp_path):
     earlier = Lineage(tmp_path, 1, number=9).save(10)
-    later = Lineage(tmp_path, 2).save(20)
+    later = Lineage(tmp_path, 2)
+    earlier.save(20, 90)
+    later.save(20)
     with pytest.raises(Unusable, match="taken over"):
-        earlier.folder.check_not_taken_over(earlier.number)
+        earlier.save(100)
     with pytest.raises(Unusable, match="taken over"):
         Lineage(tmp_path, 1, **restart(10))
-    earlier.save(20, 90)  # as if it had passed its check a moment before
-    assert later.folder.check_not_taken_over(later.number)
-    assert Lineage(tmp_path, 3).origin == Checkpoint(1, 20)
+    assert Lineage(tmp_path, 3).read() == b"2 20"
 
 
-def test_a_restart_fences_the_lineage_before_it(tmp_path):
-    before = Lineage(tmp_path, 1)
-    Lineage(tmp_path, 1, **restart(2))
-    assert not before.folder.check_not_taken_over(before.number)
-    with pytest.raises(Unusable, match="later restart"):
-        before.folder.claim(replace(before.view, lineage=1))
+def test_a_plan_fences_the_writer_that_it_replaces_and_a_restart_the_lineage_before(tmp_path):
+    before = Lineage(tmp_path, 1).save(10)
+    before.ranks[0].show(replace(before.view, number=1, generations={0: 1}))
+    with pytest.raises(Fenced, match="replaced by generation 1"):
+        before.save(20)
+    Lineage(tmp_path, 1, **restart(2)).claim()
+    with pytest.raises(Fenced, match="restarted"):
+        before.save(20)
+    assert kept(tmp_path) == ["lineage-0/step-10"]
 
 
 @pytest.mark.parametrize("shape", [Shape(1, 1), Shape(2, 1), Shape(2, 2)])
@@ -118,30 +150,64 @@ def test_another_shape_is_refused_and_takes_nothing_over(tmp_path, shape):
     first = Lineage(tmp_path, 1).save(10)
     with pytest.raises(Unusable, match="written with --tp 1 --pp 2"):
         Lineage(tmp_path, 2, shape)
-    assert first.folder.check_not_taken_over(first.number)
+    first.save(20)
 
 
-def test_a_folder_of_the_first_release_is_resumed_from_and_left_whole(tmp_path):
-    store = DirectoryStore(tmp_path)
-    write(store, View(), Checkpoint(0, 30), [0, 1])
-    write(store, View(**restart(4)), Checkpoint(4, 20), [0, 1])
-    write(store, View(**restart(4)), Checkpoint(4, 30), [0])
+def test_a_folder_of_the_first_release_gives_its_newest_lineage_and_checks_the_shape(tmp_path):
+    shutil.copytree(KEPT / "c923868", tmp_path, dirs_exist_ok=True)
+    shutil.copytree(tmp_path / "lineage-0/step-10", tmp_path / "lineage-4/step-10")
     for shape, fact in [(Shape(1, 1), "has 2 shards"), (Shape(2, 2), "only 2 of 4")]:
-        (tmp_path / "lineage-4/step-30").rename(tmp_path / "aside")
         with pytest.raises(Unusable, match=fact):
             Lineage(tmp_path, 1, shape)
-        (tmp_path / "aside").rename(tmp_path / "lineage-4/step-30")
     before, rerun = kept(tmp_path), Lineage(tmp_path, 1).save(30)
-    assert (rerun.number, rerun.origin) == (5, Checkpoint(4, 20))
-    rerun.folder.prune(Checkpoint(5, 30), keep=1)
+    assert rerun.origin == Checkpoint(4, 10)
+    rerun.prune(Checkpoint(0, 30), keep=1)
     assert kept(tmp_path) == [*before, "lineage-5/step-30"]
 
 
-def test_pruning_counts_only_complete_checkpoints_and_spares_the_one_being_written(tmp_path):
+def test_pruning_stops_at_the_ledgers_checkpoint_and_counts_only_what_led_here(tmp_path):
+    first = Lineage(tmp_path, 1).save(10, 20, 30, 40, 50)
+    assert first.prune(Checkpoint(0, 20), keep=1)
+    assert kept(tmp_path) == [f"lineage-0/step-{step}" for step in (20, 30, 40, 50)]
+    second = Lineage(tmp_path, 1, **restart(1, restore=Checkpoint(0, 30))).save(40)
+    second.save(50, shards=[0])
+    second.prune(Checkpoint(1, 40), keep=2)
+    assert kept(tmp_path) == ["lineage-0/step-30", "lineage-1/step-40", "lineage-1/step-50"]
+    second.ranks[0].clear_failed(second.view, 60)
+    assert not second.prune(Checkpoint(1, 40), keep=2)
+    assert kept(tmp_path) == ["lineage-0/step-30", "lineage-1/step-40"]
+
+
+def test_a_host_that_does_not_see_the_jobs_files_neither_joins_nor_saves(tmp_path):
+    job = Lineage(tmp_path / "shared", 1).save(10)
+    with pytest.raises(UnseenFolderError):
+        Folder(Disk(tmp_path / "own"), TWO_STAGES, 0).check_seen(replace(job.view, under_way=True))
+    (tmp_path / "shared").rename(tmp_path / "unmounted")
+    with pytest.raises(UnseenFolderError):
+        job.save(20)
+    assert [path.name for path in tmp_path.iterdir()] == ["unmounted"]
+
+
+def test_a_full_folder_is_resumed_from_and_saved_to_once_it_has_room(tmp_path, monkeypatch):
+    def no_room(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
     Lineage(tmp_path, 1).save(10)
-    Lineage(tmp_path, 2).save(20)
-    Lineage(tmp_path, 3).save(30, 40)
-    last = Lineage(tmp_path, 4).save(50).save(60, 70, shards=[0])
-    last.folder.prune(Checkpoint(3, 70), keep=2)
-    assert kept(tmp_path) == ["lineage-2/step-40", "lineage-3/step-50", "lineage-3/step-70"]
-    assert Lineage(tmp_path, 5).origin == Checkpoint(3, 50)
+    with monkeypatch.context() as full:
+        full.setattr("os.fsync", no_room)
+        rerun = Lineage(tmp_path, 2)
+        rerun.ranks[1].check_shared(rerun.view, generation=0)
+        assert rerun.read() == b"1 10"
+    rerun.save(20)
+    assert Lineage(tmp_path, 3).read() == b"2 20"
+
+
+def test_a_shard_is_never_whole_in_memory(tmp_path):
+    piece, disk = bytes(1 << 20), Disk(tmp_path)
+    tracemalloc.start()
+    disk.create("shard", lambda file: file.writelines([piece] * 64))
+    with disk.opened("shard") as file:
+        pieces = sum(1 for _ in iter(lambda: file.read(len(piece)), b""))
+    _, peak = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert pieces == 64 and peak < 4 * len(piece)

@@ -142,6 +142,8 @@ def stop(client: Client, now: bool, wait_s: float, yes: bool, as_json: bool) -> 
     _confirm(f"This ends {found.job} on {words.count(found.hosts, 'host')}.{loss}", yes)
     done = _act(client, as_json, "stop", now=now)
     _follow(client, done, wait_s, lambda later: later.condition == "ended")
+    if wait_s and (failure := client.status().failure):
+        raise Failure(f"the job failed as it stopped: {failure}", EXIT_ATTENTION)
 
 
 @click.command()

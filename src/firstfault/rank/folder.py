@@ -1,181 +1,242 @@
-"""A checkpoint folder over all the runs that use it.
+"""What one rank does to the job's checkpoint folder, which `firstfault.rank.lineages` describes.
 
-    lineage-2/owner            whose these checkpoints are
-    lineage-2/step-20/shard-3  as in `firstfault.rank.directory`
-    views-LEDGER/7             the views that fence one ledger's writers
+Within a job the ledger decides, and the folder only stores:
 
-Each ledger counts its lineages from 0, so the folder numbers them for itself.
+1. A full restart loads exactly the checkpoint that its plan names. If that names none, it loads
+   what the job began from.
+2. A job deletes only its own checkpoints, and only those before the one that the ledger holds.
+   No plan goes back past that one, so a rank with any view, however old, may prune by it.
 
-1. A lineage claims the next free number by writing its `owner` file, which only one writer can
-   do. That file also says where the lineage starts, so all its ranks load the same checkpoint.
-2. A lineage writes under its own number alone, so no run can damage another's checkpoints.
-3. The highest number owns the folder. Any other lineage is fenced.
-4. A checkpoint is complete when all its shards are there, since each appears whole.
+Between jobs there may be no common ledger, so the folder's head decides:
 
-Release 0.1.0 wrote no `owner` files. Its checkpoints are resumed from, and never deleted.
+3. A lineage first writes an intent. That fixes its number and its parent for all its ranks, and
+   disturbs nobody. It links the parent's shards, so that whoever owns those may prune them.
+4. Once it has trained, it adds a claim. That fences all before it, and new jobs resume from it.
+5. A lineage writes in its own folder alone, so a writer that is fenced too late harms nothing.
+
+Any method may raise OSError. `tests/rank/folder_model.py` tries these acts in every order.
 """
 
-import shutil
-from collections.abc import Iterator
-from pathlib import Path
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from itertools import islice, product
 
 import msgspec
-from msgspec import Struct
+import xxhash
 
 from firstfault.job.view import Checkpoint, View
-from firstfault.rank.directory import DirectoryStore, create_once, numbered, read_whole
+from firstfault.rank.directory import highest_view
+from firstfault.rank.disk import Disk, Stream, Unreadable, lacks_room
+from firstfault.rank.fence import outdated
+from firstfault.rank.lineages import Intent, Lineage, Lineages, Shape, Unusable, folder_of
 
 
-class Unusable(Exception):
-    """This job cannot use the folder as it is, from any host."""
+class UnseenFolderError(OSError):
+    """The job's files are not at this path on this host. Another host may do better."""
 
 
-class Shape(Struct, frozen=True):
-    tp: int
-    pp: int
-
-    def __str__(self) -> str:
-        return f"--tp {self.tp} --pp {self.pp}"
-
-
-class Owner(Struct, frozen=True):
-    ledger: int
-    lineage: int  # as its ledger counts
-    shape: Shape
-    origin: Checkpoint | None  # what it loaded, as the folder counts; None is step 0
+class Fenced(Exception):
+    """A plan has replaced this process, which has not heard of it."""
 
 
 class Folder:
-    """One rank's access to the folder. Any method may raise OSError."""
+    def __init__(self, disk: Disk, shape: Shape, shard: int) -> None:
+        self._disk, self._shape, self._shard = disk, shape, shard
+        self._intents: dict[int, Intent] = {}
+        self._has_seen_job = False
+        self.root = disk.root
+        self.path_hash = xxhash.xxh32_intdigest(bytes(disk.root)) or 1  # 0 means "not known"
 
-    def __init__(self, root: Path, ledger: int, shape: Shape) -> None:
-        self.root, self._ledger, self._shape = root, ledger, shape
-        self._shards = shape.tp * shape.pp
-        self.store = DirectoryStore(root, views=f"views-{ledger}")
+    # Starting
 
-    def claim(self, view: View) -> tuple[int, Owner]:
-        """The folder's number for this view's lineage, which the first rank to ask chooses."""
-        while True:
-            owners = self._owners()
-            for number, owner in owners.items():
-                if owner and (owner.ledger, owner.lineage) == (self._ledger, view.lineage):
-                    return number, owner
-            owner = Owner(self._ledger, view.lineage, self._shape, self._origin(view, owners))
-            path = self._lineage(max(owners, default=-1) + 1) / "owner"
-            create_once(self.root, path, msgspec.msgpack.encode(owner))
+    def check_seen(self, view: View) -> None:
+        """A job that has trained or saved has left an intent, unless there was no room."""
+        left_files = view.under_way or _of_this_job(view.recorded or view.restore, view)
+        self._has_seen_job = bool(self._look().of_job(view))
+        if left_files and not self._has_seen_job and not self._disk.is_full():
+            raise self._unseen()
 
     def origin(self, view: View) -> Checkpoint | None:
-        """Where a claim would start this view's lineage. It writes nothing."""
-        return self._origin(view, self._owners())
+        """What this view's lineage starts from, for all its ranks alike. None is step 0."""
+        try:
+            own = self._announce(view)
+            held = self._hold_parent(own, [self._shard])
+        except OSError as error:
+            if not lacks_room(error):
+                raise
+            return self._choose_origin(view)  # a full folder can be read, and each save tries again
+        if not held and not _of_this_job(view.restore, view):
+            # No refusal, since the next lineage will choose again.
+            raise FileNotFoundError(f"another run pruned {self.root} just as this one began")
+        return own.origin
 
-    def check_not_taken_over(self, number: int) -> bool:
-        """Whether this lineage still owns the folder. Raises if another run does."""
-        later = [owner for n, owner in self._owners(above=number).items() if owner]
-        if any(owner.ledger != self._ledger for owner in later):
-            raise self._taken_over()
-        return not later
-
-    def prune(self, latest: Checkpoint, keep: int) -> None:
-        """Keeps the job's last `keep` complete checkpoints, and `latest`, which may be in hand.
-
-        It stops at the lineage that began at step 0: whatever is older is another job's.
-        """
-        for number, owner in self._history(self._owners()):
-            if owner is None:
+    def read(self, view: View, origin: Checkpoint, read: Stream) -> None:
+        found = self._look()
+        own, copies = found.begun_in(view.lineage, view), found.copies(origin)
+        for copy in [*copies, own.parent] if own else copies:
+            with suppress(Unreadable), self._disk.opened(f"{copy}/shard-{self._shard}") as file:
+                read(file)
                 return
-            if number < latest.lineage and keep == 0 and owner.origin:
-                shutil.rmtree(self._lineage(number), ignore_errors=True)
-                continue
-            for checkpoint in self._checkpoints(number):
-                if keep and self._is_complete(checkpoint):
-                    keep -= 1
-                elif checkpoint < latest:
-                    shutil.rmtree(self.store.folder_of(checkpoint), ignore_errors=True)
+        holding = next((copy for copy in copies if self._disk.names(copy)), copies[0])
+        raise Unusable(
+            f"shard {self._shard} of {self.root / holding} is missing or damaged; "
+            "remove that folder, and run the job again, to resume from the checkpoint before it"
+        )
 
-    def _origin(self, view: View, owners: dict[int, Owner | None]) -> Checkpoint | None:
-        ours = {
-            owner.lineage: number
-            for number, owner in owners.items()
-            if owner and owner.ledger == self._ledger and owner.lineage >= view.first_epoch
-        }
-        if ours and max(ours) > view.lineage:
-            raise Unusable(f"{self.root} already holds a later restart of this job")
-        if ours and any(owner for n, owner in owners.items() if n > max(ours.values())):
-            raise self._taken_over()
-        named = view.restore
-        if named is None or named.lineage < view.first_epoch:
-            return None if view.fresh and not ours else self._latest(owners)
-        if named.lineage in ours:
-            planned = Checkpoint(ours[named.lineage], named.step)
-            if self._is_complete(planned):
-                return planned
-        # The ledger hears of a checkpoint late, so the one that it names may have been pruned.
-        latest = self._latest(owners)
-        if latest is None or latest.step < named.step:
-            raise FileNotFoundError(f"{self.root} lacks this job's checkpoint of step {named.step}")
+    def give_up(self, view: View) -> None:
+        """A job that is refused before it has trained need not hold on to its parent."""
+        own = self._look().begun_in(view.lineage, view)
+        if own and not own.claimed:
+            self._disk.remove(own.parent)
+
+    def claim(self, view: View) -> Lineage:
+        """For a writer, once every rank has loaded the state."""
+        own = self._announce(view)
+        if not own.claimed:
+            self._disk.link(f"{own.folder}/intent", f"{own.folder}/claim")
+        return own
+
+    def check_shared(self, view: View, generation: int) -> None:
+        """For any rank, once a writer must have claimed the folder."""
+        own = self._look().begun_in(view.lineage, view)
+        if not (own and own.claimed) and not self._disk.is_full():
+            if generation > view.lineage:  # it replaced a rank that could see the claim
+                raise self._unseen()
+            raise Unusable(
+                f"{self.root} is not the same folder on every host, so no checkpoint could be "
+                "loaded; put it on storage that all hosts and spares share"
+            )
+
+    # Saving
+
+    def show(self, view: View) -> View:
+        """Fences the writers that this view has replaced. Returns the highest view shown."""
+        own = self._look().begun_in(view.lineage, view)
+        return highest_view(self._disk, f"{own.folder}/views", view) if own else view
+
+    def check_not_fenced(self, view: View, replica: int, generation: int) -> None:
+        self._check_not_behind(self._look(), view)
+        if reason := outdated(self.show(view), replica, generation):
+            raise Fenced(reason)
+
+    def save(self, view: View, replica: int, generation: int, step: int, write: Stream) -> None:
+        """Only committed steps are saved, so a shard that a twin wrote first is as good."""
+        own = self.claim(view)
+        self.check_not_fenced(view, replica, generation)
+        self._disk.create(f"{folder_of(Checkpoint(own.number, step))}/shard-{self._shard}", write)
+
+    # Pruning
+
+    def prune(self, view: View, keep: int | None) -> bool:
+        """Spares the job's last `keep`. True if more can go once the ledger catches up."""
+        found = self._look()
+        recorded = _of_this_job(view.recorded, view)
+        is_waiting = False
+        for path, superseded_from in self._unwanted(found, view, keep):
+            if recorded and recorded >= superseded_from:
+                self._disk.remove(path)
+            else:
+                is_waiting = True
+        return is_waiting
+
+    def clear_failed(self, view: View, step: int) -> None:
+        """Every writer has tried every save before `step`, so what is incomplete will stay so."""
+        found = self._look()
+        if own := found.begun_in(view.lineage, view):
+            for checkpoint in (Checkpoint(own.number, each) for each in own.steps if each < step):
+                if not found.is_complete(checkpoint):
+                    self._disk.remove(folder_of(checkpoint))
+
+    def _unwanted(
+        self, found: Lineages, view: View, keep: int | None
+    ) -> Iterator[tuple[str, Checkpoint]]:
+        """Each path, with the first of the ledger's checkpoints that would supersede it."""
+        history = found.history(found.begun_in(view.lineage, view))
+        wanted = set(islice(filter(found.is_complete, history), keep or 0))
+        for lineage in found.of_job(view):
+            if lineage.has_parent:
+                yield lineage.parent, Checkpoint(lineage.epoch, 0)
+            for step in lineage.steps if keep else ():
+                if (checkpoint := Checkpoint(lineage.number, step)) not in wanted:
+                    yield folder_of(checkpoint), Checkpoint(lineage.epoch, step + 1)
+
+    # The parts
+
+    def _look(self) -> Lineages:
+        return Lineages(self._disk, self._shape, self._intents)
+
+    def _announce(self, view: View) -> Lineage:
+        """This view's lineage, whose intent the first rank to ask writes."""
+        while True:
+            found = self._look()
+            self._check_not_behind(found, view)
+            if own := found.begun_in(view.lineage, view):
+                self._has_seen_job = True
+                return own
+            if self._has_seen_job and not found.of_job(view):
+                raise self._unseen()  # a save under a bare mount point would look like success
+            origin, folder = self._choose_origin(view), f"lineage-{found.next_number}"
+            intent = Intent(view.ledger, view.lineage, self._shape, origin, view.first_epoch)
+            self._disk.put(f"{folder}/intent", msgspec.msgpack.encode(intent))
+            if own := self._look().begun_in(view.lineage, view):
+                self._hold_parent(own, range(self._shape.shards))  # other ranks may come much later
+
+    def _check_not_behind(self, found: Lineages, view: View) -> None:
+        head, ours = found.head(), found.of_job(view)
+        if head is None or not ours:
+            return
+        if head in ours:
+            if head.epoch > view.lineage:
+                raise Fenced("the job has been restarted since this rank began")
+        elif found.order(head) > found.order(ours[0]):
+            raise Unusable(
+                f"a later run has taken over {self.root}; give each live run its own folder"
+            )
+
+    def _choose_origin(self, view: View) -> Checkpoint | None:
+        found = self._look()
+        if planned := _of_this_job(view.restore, view):
+            if lineage := found.begun_in(planned.lineage, view):
+                return Checkpoint(lineage.number, planned.step)
+            raise self._unseen()
+        if first := next((lineage for lineage in found.of_job(view) if lineage.claimed), None):
+            return first.origin
+        if view.fresh:
+            return None
+        latest = self._latest(found)
+        if latest is None and view.restore and view.last_folder == self.path_hash:
+            raise Unusable(
+                f"the last job saved step {view.restore.step} in {self.root}, which now holds no "
+                "checkpoint; check that it is mounted, or use `firstfault start --fresh`"
+            )
         return latest
 
-    def _latest(self, owners: dict[int, Owner | None]) -> Checkpoint | None:
-        unowned = []
-        for number, owner in self._history(owners):
-            for checkpoint in self._checkpoints(number):
-                shards = len(self._shards_of(checkpoint))
-                if owner and shards == owner.shape.tp * owner.shape.pp:
-                    if owner.shape != self._shape:
-                        raise self._other_shape(f"was written with {owner.shape}")
-                    return checkpoint
-                if not owner and shards > self._shards:
-                    raise self._other_shape(f"has {shards} shards")
-                if not owner and self._is_complete(checkpoint):
-                    return checkpoint
-                if not owner and shards:
-                    unowned.append(shards)
-        if unowned:  # with no `owner` file, a smaller shape looks like a write that was cut short
-            raise self._other_shape(f"has only {max(unowned)} of {self._shards} shards")
-        return None
+    def _latest(self, found: Lineages) -> Checkpoint | None:
+        """A live job may save and prune between two listings, so ask until nothing has moved."""
+        before, now = None, (found.by_number, found.latest())
+        while now != before:
+            found = self._look()
+            before, now = now, (found.by_number, found.latest())
+        return now[1]
 
-    def _history(self, owners: dict[int, Owner | None]) -> Iterator[tuple[int, Owner | None]]:
-        """The lineages that led to the newest, back to the one that began at step 0."""
-        for number, owner in owners.items():
-            yield number, owner
-            if owner and owner.origin is None:
-                return
+    def _hold_parent(self, own: Lineage, shards: Iterable[int]) -> bool:
+        """Links these shards of a lineage's parent. False if one of them is gone."""
+        if own.origin is None:
+            return True
+        copies = self._look().copies(own.origin)
+        missing = {f"shard-{shard}" for shard in shards} - set(self._disk.names(own.parent))
+        for name, copy in product(sorted(missing), copies):
+            with suppress(FileNotFoundError):
+                self._disk.link(f"{copy}/{name}", f"{own.parent}/{name}")
+        return missing <= set(self._disk.names(own.parent))
 
-    def _owners(self, above: int = -1) -> dict[int, Owner | None]:
-        """Newest first. A lineage's folder that is still empty is in the middle of its claim."""
-        owners: dict[int, Owner | None] = {}
-        for number in sorted(numbered(self.root, "lineage-"), reverse=True):
-            folder = self._lineage(number)
-            if number <= above:
-                break
-            # In this order, since a lineage has its owner before it has a checkpoint.
-            used = numbered(folder, "step-") or (folder / "owner").exists()
-            if used:
-                data = read_whole(folder / "owner")
-                owners[number] = None if data is None else msgspec.msgpack.decode(data, type=Owner)
-        return owners
-
-    def _checkpoints(self, number: int) -> list[Checkpoint]:
-        steps = sorted(numbered(self._lineage(number), "step-"), reverse=True)
-        return [Checkpoint(number, step) for step in steps]
-
-    def _shards_of(self, checkpoint: Checkpoint) -> set[int]:
-        folder = self.store.folder_of(checkpoint)
-        return set(numbered(folder, "shard-")) if folder.is_dir() else set()
-
-    def _is_complete(self, checkpoint: Checkpoint) -> bool:
-        return self._shards_of(checkpoint) == set(range(self._shards))
-
-    def _lineage(self, number: int) -> Path:
-        return self.root / f"lineage-{number}"
-
-    def _taken_over(self) -> Unusable:
-        return Unusable(
-            f"a later run has taken over {self.root}; give each live run its own folder"
+    def _unseen(self) -> UnseenFolderError:
+        return UnseenFolderError(
+            f"this host does not see the job's files in the checkpoint folder {self.root}; "
+            "check that the shared storage is mounted here"
         )
 
-    def _other_shape(self, fact: str) -> Unusable:
-        return Unusable(
-            f"the checkpoint in {self.root} {fact}, and this job has {self._shape}; "
-            "run with the shape that wrote it, or give this job a new folder"
-        )
+
+def _of_this_job(checkpoint: Checkpoint | None, view: View) -> Checkpoint | None:
+    """A job's first view names its ledger's last checkpoint, which may be in another folder."""
+    return checkpoint if checkpoint and checkpoint.lineage >= view.first_epoch else None

@@ -17,7 +17,7 @@ from firstfault.rank.agreement import Ballot
 from firstfault.rank.protocol import Phase
 from firstfault.rank.routes import Routes
 from firstfault.torch import guards
-from firstfault.torch.checkpoints import Checkpoints
+from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
 from firstfault.torch.departure import Departure
 from firstfault.torch.lanes import Lanes
 from firstfault.torch.refusal import RefusalError
@@ -102,6 +102,8 @@ class Loop:
         may be saving its model somewhere else.
         """
         self.leave()
+        if self._is_closed and not self._unsaved:
+            self._checkpoints.finish(self._protocol.view)
         if self._unsaved and self._is_closed and not self.refusal:
             with suppress(Interrupted):
                 self._runtime.reduce(
@@ -131,7 +133,7 @@ class Loop:
             phase = self._phase()
             is_done = protocol.step >= total or self._departure.follows
             if phase == "loading":
-                step = self._checkpoints.restore(self._state) if self.has_begun else 0
+                step = self._restore() if self.has_begun else 0
                 with runtime.acting():
                     protocol.restored(step)
             elif phase == "regrouping":
@@ -271,8 +273,23 @@ class Loop:
         self._resync.serve()
         if runtime.client.seat.local_rank == 0:
             runtime.client.log([f"{METRIC_PREFIX}step={self.step} batches={self._state.batches}"])
+        with runtime.allowing(CHECKPOINT_S):
+            self._checkpoints.applied(self._protocol.view)
         if self.step % self._checkpoint_steps == 0:
-            self._checkpoints.save(self._state)
+            self._save()
+
+    def _restore(self) -> int:
+        view = self._protocol.view
+        with self._runtime.allowing(CHECKPOINT_S):
+            step = self._checkpoints.first_step(view)
+            self._checkpoints.read(view, lambda file: self._state.load(file.read()))
+        return step
+
+    def _save(self) -> None:
+        view, state = self._protocol.view, self._state
+        with self._runtime.allowing(CHECKPOINT_S):
+            if self._checkpoints.save(view, self.step, lambda file: file.write(state.dump())):
+                self._protocol.saved(self.step)
 
     def _depart(self, phase: Phase) -> None:
         """Closes the job, unless some rank trains on."""
@@ -295,7 +312,7 @@ class Loop:
     def _close(self) -> None:
         runtime = self._runtime
         if self.has_begun:
-            self._checkpoints.save(self._state)
+            self._save()
         with runtime.acting() as protocol:
             ballot = protocol.last_ballot()
         result = runtime.reduce(self._routes.vote, self._seq(Vote.CLOSE), ballot, Ballot.merge)

@@ -73,6 +73,7 @@ class Runtime:
         self._copying_s: list[float] = []  # allowed for each copy of the state that is under way
         self._copied_s = 0.0  # spent on those that have ended since the last move
         self._checkpoint_trouble = self._refusal = ""
+        self.checkpoint_folder = 0
 
     def start(self) -> None:
         self.mesh.start()
@@ -277,6 +278,7 @@ class Runtime:
                 self._awaits,
                 any((op.channel, op.name) in self._completed for op in self._pending[:1]),
                 checkpoint_trouble=self._checkpoint_trouble, refusal=self._refusal,
+                checkpoint_folder=self.checkpoint_folder,
             )
         )  # fmt: skip
 

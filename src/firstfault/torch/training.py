@@ -38,8 +38,11 @@ def join(
         runtime.report_refusal(refusal := RefusalError(cause))
         raise refusal
     runtime.advance("loading", START_UP_S)
+    root, report = Path(checkpoints).absolute(), runtime.report_checkpoint_trouble
+    folder = Checkpoints(root, keep_checkpoints, client, runtime.topology, report)
+    runtime.checkpoint_folder = folder.path_hash
+    runtime.on_view = lambda view: folder.show(view) if runtime.protocol.trained else None
     runtime.start()
-    folder = Checkpoints(runtime, Path(checkpoints).absolute(), keep_checkpoints)
     watch.send_sections_to(runtime.allowing)
     return Training(runtime, folder, checkpoint_steps)
 

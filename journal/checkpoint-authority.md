@@ -1,0 +1,73 @@
+# Who decides which checkpoint is loaded, and which is deleted
+
+## The problem
+
+A rerun has a new ledger, which knows no checkpoint and counts its lineages from 0 again. Release 0.1.0
+refused the folder, took the refusal for a crash, and then trained from step 0. The next release let
+each lineage claim a number with a write-once `owner` file, and let the folder decide the rest: a writer
+pruned by counting, and a restart took "the plan's checkpoint, or a later one if that was pruned". Trials
+on a real site lost data in six ways:
+
+| Seen | Cause |
+|---|---|
+| A woken job deleted a later run's checkpoints, and the best fell from step 440 to 180 | Pruning removed its `owner` file, so it claimed anew |
+| A plan named step 20, and a zombie's step 70 was loaded | The zombie had pruned 20, and the fall-back took the latest |
+| A fenced writer pruned what the restart was loading | It checked before a slow save, and pruned after it |
+| A rerun that was refused ended the healthy job | It claimed before it loaded |
+| A spare with no mount saved to its own disk | Nobody looked |
+| A rerun deleted the checkpoints that the first run was told to keep | Pruning followed the folder's history |
+
+The first three have one shape: check, then act, with no bound on the time between. No further check
+mends that. The act itself has to be safe however late it comes.
+
+## Options
+
+All but the chosen ones were rejected on paper or in the model.
+
+| Question | Option | Why it lost, or won |
+|---|---|---|
+| Who prunes | Coordinators | Only the script knows the folder, and a coordinator may not mount it |
+| | A writer that holds a lease | A suspended process outlives any lease |
+| | A writer, and only before the ledger's checkpoint | Chosen. That checkpoint never goes back, so any old view of it is safe to act on |
+| What a rerun loads | Each rank takes the latest that it sees | A live run that saves between two listings gives two stages different steps |
+| | One claim, before loading | This is the refused rerun that ends the healthy job |
+| | One claim, after loading | Ranks have nothing to agree by, and stage 0 may fit where stage 1 does not |
+| | An intent before loading, and a claim after the first step | Chosen. The intent fences nobody |
+| How the parent survives its owner's pruning | The owner spares what an intent names | Check, then act, again |
+| | Save a checkpoint at once | 5.6 TB at the brief's size, for every start |
+| | Hard links in the child's folder | Chosen. They cost no room, and the format needed links already |
+| Which claim is last | The highest number | A restart of the earlier job outnumbers the later job. It is now a planted bug |
+| | Jobs by their first intent, lineages by their ledger | Chosen. Claiming needs no check, so it has no race |
+| Two live runs | A lock, so that the first wins | A frozen rank of a dead run would block the rerun that the folder exists for |
+| Is the folder shared | A mark from each host | 3,072 files for each start |
+| | One rank claims, and all look for it two steps later | Chosen. The step's vote is the barrier |
+
+## Wrong guesses
+
+- We first meant to claim before the first step and look after it. But survivors keep their gradients
+  across a view, so a step can commit whose new writer never began it as the writer. Three steps in one
+  view are the least that prove a claim.
+- A plan used the checkpoint that its coordinator had heard of, even if the ledger held a later one.
+  That was harmless while restarts fell forward, and would have lost the job now. Both a plan and the
+  job's end take the later of the two.
+- The model showed that a rerun can list a checkpoint and find it pruned before it has linked it. The
+  owner must save and record another in those milliseconds. That is an ordinary error, so the job
+  restarts and chooses again. Linking before the intent would close it, but needs a folder with no number.
+
+## What it costs
+
+The ledger recorded a checkpoint at most every 30 s, which would have let a quick job pile up hundreds.
+It now does so at most every 2 s, and tells only the writer's host. A job that has more than it should
+keep waits at its exit for that record, up to about 3 s. Each rerun leaves its own last few checkpoints,
+where the folder used to keep five in all. Deleting another run's files is not ours to decide.
+
+A shard that is already there is now accepted without comparing it. Only committed steps are saved, and
+twins' files need not be equal byte for byte. **A damaged shard** is still refused, and not passed over.
+Only the rank that loads it can know, and falling back would hide a disk that corrupts data.
+
+## The model
+
+It replays the real code against recorded answers, so a rank can be stopped between any two calls with
+no threads. What a rank has read is part of the state, which makes it dear: about 1,500 states a second,
+and two shards with a restart did not finish in 100 s. One world that took 114 s (a rerun that saves and
+then restarts, beside a live job) passed once, and CI keeps it only for a planted bug.

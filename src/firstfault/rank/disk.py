@@ -1,0 +1,126 @@
+"""Files in a folder that many hosts share: each appears whole, and is never changed.
+
+A file is a line that names its format, a digest of the rest, and then its data. It is written
+under a temporary name, synced, and then given its name by a hard link, which only one writer can
+make. Paths are relative to the folder. Any method may raise OSError.
+"""
+
+import errno
+import hashlib
+import os
+import shutil
+import tempfile
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any, BinaryIO, cast
+
+import xxhash
+
+MAGIC = b"firstfault checkpoint 2\n"
+_DIGESTS: dict[bytes, Callable[[], Any]] = {
+    b"firstfault checkpoint 1\n": hashlib.sha256,
+    MAGIC: xxhash.xxh3_128,
+}
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+
+Stream = Callable[[BinaryIO], object]  # writes or reads a file's data
+
+
+class Unreadable(Exception):
+    """The file is missing, damaged, or of a format that this release does not know."""
+
+
+class Disk:
+    def __init__(self, root: Path) -> None:
+        self.root = root
+
+    def names(self, folder: str) -> list[str]:
+        try:
+            return os.listdir(self.root / folder)
+        except FileNotFoundError:
+            return []
+
+    def create(self, path: str, write: Stream) -> None:
+        """Leaves a file that is already there as it is. The data is never held in memory."""
+        folder = (self.root / path).parent
+        folder.mkdir(parents=True, exist_ok=True)
+        with tempfile.NamedTemporaryFile(dir=folder, prefix=".") as temporary:
+            file, digest = cast(BinaryIO, temporary.file), _DIGESTS[MAGIC]
+            start = file.seek(len(MAGIC) + digest().digest_size)
+            write(file)
+            file.seek(start)
+            header = MAGIC + _digest_of_rest(file, digest)
+            file.seek(0)
+            file.write(header)
+            file.flush()
+            os.fsync(file.fileno())
+            self.link(temporary.name, path)
+
+    def link(self, existing: str, path: str) -> None:
+        """Gives a file another name, unless that is taken, and syncs each folder above it."""
+        (self.root / path).parent.mkdir(exist_ok=True)
+        with suppress(FileExistsError):
+            os.link(self.root / existing, self.root / path)
+        for folder in Path(path).parents:
+            descriptor = os.open(self.root / folder, os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+
+    @contextmanager
+    def opened(self, path: str) -> Iterator[BinaryIO]:
+        """At the start of its data, all of which has been checked."""
+        try:
+            file = (self.root / path).open("rb")
+        except FileNotFoundError:
+            raise Unreadable(path) from None
+        with file:
+            digest = _DIGESTS.get(file.read(len(MAGIC)))
+            if digest is None:
+                raise Unreadable(path)
+            expected, start = file.read(digest().digest_size), file.tell()
+            if _digest_of_rest(file, digest) != expected:
+                raise Unreadable(path)
+            file.seek(start)
+            yield file
+
+    def remove(self, path: str) -> None:
+        """A file, or a folder with all in it. Somebody else may be removing it too."""
+        if (self.root / path).is_dir():
+            shutil.rmtree(self.root / path, ignore_errors=True)
+        else:
+            (self.root / path).unlink(missing_ok=True)
+
+    def is_full(self) -> bool:
+        try:
+            with tempfile.TemporaryFile(dir=self.root, buffering=0) as file:
+                file.write(MAGIC)
+                os.fsync(file.fileno())
+        except OSError as error:
+            return lacks_room(error)
+        return False
+
+    def put(self, path: str, data: bytes) -> None:
+        self.create(path, lambda file: file.write(data))
+
+    def get(self, path: str) -> bytes | None:
+        """None if it is unreadable."""
+        with suppress(Unreadable), self.opened(path) as file:
+            return file.read()
+        return None
+
+
+def lacks_room(error: OSError) -> bool:
+    return error.errno in _NO_ROOM
+
+
+def numbered(names: Iterable[str], prefix: str) -> list[int]:
+    """The numbers that follow `prefix` in these names, highest first."""
+    rests = (name.removeprefix(prefix) for name in names if name.startswith(prefix))
+    return sorted((int(rest) for rest in rests if rest.isdecimal()), reverse=True)
+
+
+def _digest_of_rest(file: BinaryIO, digest: Callable[[], Any]) -> bytes:
+    return bytes(hashlib.file_digest(cast(Any, file), digest).digest())

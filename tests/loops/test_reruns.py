@@ -1,0 +1,107 @@
+"""Several runs of real PyTorch on one checkpoint folder."""
+
+import json
+import os
+import re
+import shutil
+import signal
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tests.run.conftest import needs_torch, run, until  # noqa: F401
+
+pytestmark = [pytest.mark.job, needs_torch]
+
+SAVER = Path(__file__).parents[1] / "site/saver.py"
+KEPT = Path(__file__).parents[1] / "fixtures/checkpoints"
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return tmp_path / "checkpoints"
+
+
+@pytest.fixture
+def saver(run, folder):  # noqa: F811
+    def start(*options, flags=("--local-hosts=2",)):
+        return run("--elastic", *flags, SAVER, "--checkpoints", folder, *options)
+
+    return start
+
+
+def saved(folder, lineage):
+    shards = folder.glob(f"lineage-{lineage}/step-*/shard-0")
+    return sorted(int(shard.parent.name.removeprefix("step-")) for shard in shards)
+
+
+def files(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def test_a_rerun_prunes_its_own_checkpoints_and_none_of_the_first_runs(saver, folder):
+    assert saver("--steps=9", "--keep=0").wait() == 0
+    assert saver("--steps=40", "--pause=0").wait() == 0
+    assert (saved(folder, 0), saved(folder, 1)) == ([3, 6, 9], [39, 40])
+    assert not (folder / "lineage-1/parent").exists()
+
+
+def test_a_suspended_job_that_wakes_after_a_rerun_fails_and_harms_nothing(saver, folder):
+    first = saver()
+    until(lambda: saved(folder, 0))
+    os.kill(first.pids(0)[0], signal.SIGKILL)  # so that its writer is not the one that claimed
+    until(lambda: len(first.pids(0)) > 1)
+    replaced_at = saved(folder, 0)[-1]
+    until(lambda: saved(folder, 0)[-1] > replaced_at + 20)
+    suspended = [launcher := psutil.Process(first.process.pid), *launcher.children(recursive=True)]
+    for process in suspended:
+        process.suspend()
+
+    second, from_step = saver(), saved(folder, 0)[-1]
+    until(lambda: max(saved(folder, 1), default=0) > from_step + 18)
+    for process in suspended:
+        process.resume()
+    assert first.wait() == 1 and "a later run has taken over" in first.output
+
+    best = saved(folder, 1)[-1]
+    until(lambda: saved(folder, 1)[-1] > best)
+    assert second.process.poll() is None and not second.told("Verdict")
+
+
+def test_a_rerun_whose_last_stage_does_not_fit_fails_alone(saver, folder):
+    two_stages = "--local-hosts=2", "--pp=2"
+    first = saver(flags=two_stages)
+    until(lambda: len(saved(folder, 0)) > 1)
+    second = saver("--width=2", flags=two_stages)
+    assert second.wait() == 1 and "does not fit" in second.output
+
+    best = saved(folder, 0)[-1]
+    until(lambda: saved(folder, 0)[-1] > best + 6)
+    assert first.process.poll() is None and not first.told("Verdict")
+    assert not (folder / "lineage-1/claim").exists()
+
+
+@pytest.mark.parametrize("release", ["c923868", "714818e"])
+def test_a_folder_of_an_earlier_release_is_resumed_from_and_left_whole(run, folder, release):  # noqa: F811
+    import torch
+
+    from tests.fixtures.checkpoints import train
+
+    shutil.copytree(KEPT / release, folder)
+    before = files(folder)
+    job = run("--elastic", "--local-hosts=2", "--pp=2", train.__file__, folder, 50)
+    assert job.wait() == 0
+    assert before.items() <= files(folder).items()
+
+    ends = sorted(map(json.loads, re.findall(r"ended: (\[.*?\]\])", job.output)))
+    assert [end[:3] for end in ends] == [[0, 12, 24 + 38], [1, 12, 24 + 38]]
+    for stage, _, _, weights in ends:
+        model, optimizer, schedule = train.build(stage)
+        for _ in range(50):
+            optimizer.zero_grad()
+            train.backward(model)
+            optimizer.step()
+            schedule.step()
+        expected = torch.cat([parameter.flatten() for parameter in model.parameters()])
+        assert weights == pytest.approx(expected.tolist(), abs=1e-5)
