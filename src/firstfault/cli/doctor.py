@@ -35,6 +35,7 @@ if TYPE_CHECKING:
     from firstfault.config.cluster import Config, CoordinatorTable
 
 EXPIRY_WARNING_DAYS = 30
+HANDSHAKE_S = 5.0
 SPARE_FILES = 1024  # that a coordinator may need beyond one for each host
 
 Level = Literal["ok", "warn", "FAIL"]
@@ -88,7 +89,12 @@ def _checks(path: Path, offline: bool) -> Iterator[Check]:
         yield from _as_coordinator(config, table)
     if hosts:
         yield from _as_host(config)
-    if not offline:
+    if offline:
+        return
+    if config.credentials and hosts and not _has_a_token(config.credentials):
+        me_as_host = Peer("host", hosts[0])
+        yield from (_greet(config.credentials, me_as_host, each) for each in config.coordinators)
+    else:
         yield from _cluster(path, config)
 
 
@@ -164,6 +170,29 @@ def _as_host(config: Config) -> Iterator[Check]:
     for key, command in (("command", agent.command), ("health_check", agent.health_check)):
         if command and not shutil.which(command[0]):
             yield Check("FAIL", "agent", f"agent.{key}: there is no program {command[0]}")
+
+
+def _has_a_token(folder: Path) -> bool:
+    from firstfault.coordinator.api.tokens import read_tokens
+
+    return bool(os.environ.get("FIRSTFAULT_TOKEN", "").strip() or read_tokens(folder))
+
+
+def _greet(folder: Path, me: Peer, table: CoordinatorTable) -> Check:
+    """A host has no token for the API. It goes as far as its agent's handshake, and no further."""
+    address = table.urgent_address(me.name)
+    try:
+        context = tls.client_context(folder, me)
+        with (
+            socket.create_connection((address.host, address.port), HANDSHAKE_S) as plain,
+            context.wrap_socket(plain) as secured,
+        ):
+            found = tls.peer_of(secured.getpeercert())
+    except (OSError, ValueError) as error:
+        return Check("FAIL", table.name, f"{address}: {error}")
+    if found != Peer("coordinator", table.name):
+        return Check("FAIL", table.name, f"its address is answered by {found}")
+    return Check("ok", table.name, "this host reaches it, and trusts its certificate")
 
 
 def _cluster(path: Path, config: Config) -> Iterator[Check]:

@@ -1,0 +1,44 @@
+"""A host holds its own certificate and no token, and `doctor` is run there as the manual says."""
+
+import shutil
+import socket
+import threading
+from contextlib import ExitStack, suppress
+
+from click.testing import CliRunner
+
+from firstfault.cli.main import main
+from firstfault.config.cluster import load_config
+from firstfault.wire import tls
+from firstfault.wire.peers import Peer
+
+CONFIG = 'credentials = "credentials"\n[[coordinator]]\nname = "c0"\nhost = "127.0.0.1"\n'
+
+
+def answer_as(name, listener, folder):
+    context = tls.server_context(folder, Peer("coordinator", name))
+    with suppress(OSError), listener.accept()[0] as plain:
+        context.wrap_socket(plain, server_side=True).close()
+
+
+def test_it_checks_the_handshake_that_its_agent_will_make(tmp_path, monkeypatch):
+    monkeypatch.setattr(socket, "gethostname", lambda: "gpu1")
+    CliRunner().invoke(main, ["init", "-o", str(tmp_path), "--add-hosts", "gpu1"])
+    shutil.rmtree(tmp_path / "credentials/tokens")
+    path = tmp_path / "host.toml"
+
+    def doctor(answered_by):
+        with ExitStack() as stack:
+            listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+            path.write_text(f"{CONFIG}urgent_ports = [{listener.getsockname()[1]}]\n")
+            folder = load_config(path).credentials
+            server = threading.Thread(target=answer_as, args=(answered_by, listener, folder))
+            listener.settimeout(30)
+            server.start()
+            stack.callback(server.join)
+            return CliRunner().invoke(main, ["doctor", "-c", str(path)])
+
+    checked = doctor("c0")
+    assert (checked.exit_code, "this host reaches it" in checked.output) == (0, True)
+    checked = doctor("c1")
+    assert (checked.exit_code, "answered by coordinator c1" in checked.output) == (1, True)
