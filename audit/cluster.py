@@ -25,6 +25,8 @@ TRAIN = Path(__file__).resolve().parent.parent / "examples" / "train.py"
 PR_SET_CHILD_SUBREAPER = 36
 PORTS = ("port", "api_port", "urgent_port", "bulk_port")
 
+OWN_GPU = {"FIRSTFAULT_GPU": "0000:3b:00.0"}  # as the fatal records name it
+
 
 class Cluster:
     def __init__(self, shape: Shape, folder: Path) -> None:
@@ -97,7 +99,7 @@ class Cluster:
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
-                env={**os.environ, "AUDIT_HOST": name, "OMP_NUM_THREADS": "1"},
+                env={**os.environ, "AUDIT_HOST": name, "OMP_NUM_THREADS": "1", **OWN_GPU},
                 start_new_session=True,
             )
 

@@ -49,7 +49,7 @@ from firstfault.rank.seat import Seat
 client = RankClient(Seat.from_environment())
 for tick in itertools.count():
     client.publish(Progress(0, tick // 20, tick, "running", (), {"tp@0:8:1": tick},
-                            time.monotonic(), trained=True))
+                            time.monotonic(), trained=True, gpu="0000:3b:00"))
     if tick % 20 == 0:
         client.log([f"{METRIC_PREFIX}step={tick // 20}"])
     time.sleep(0.1)

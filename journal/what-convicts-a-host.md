@@ -23,30 +23,47 @@ output that is flushed at a silent `exit(1)`, and ends with a sample that is exa
 
 ## Which GPU is the job's
 
+The second release looked at the `/dev/nvidiaN` and `uverbs` files that ranks held, against the
+driver's list. Where it could not tell, it convicted. That was tested only beside a made-up driver
+folder, and stand-in hosts that copied real sites broke it both ways:
+
+| Host | What the guess did |
+|---|---|
+| NCCL keeps every active adapter open, the storage one too | That adapter's record ended a healthy job |
+| NVML leaves all eight GPUs open in each rank | The rank's own dead GPU was "not surely used". The verdict was ambiguous over three hosts, and a sound one was swapped out |
+| The ranks hold a virtual function, and its physical function logs the lost cable | The port was dismissed as unused, and the verdict did not show the record |
+
+Each could have had its own patch (follow `physfn`, skip NVML's handles), but an open file never
+meant use.
+
 | Option | Outcome |
 |---|---|
-| Ask NVML for each process's GPUs | Rejected, and not tried. It is exact, but it calls a driver that has just lost a GPU, on the path of the verdict |
+| Ask NVML for each process's GPUs | Rejected, and not tried. It calls a driver that has just lost a GPU, on the path of the verdict |
 | Read `CUDA_VISIBLE_DEVICES` | Rejected. It is often unset, and CUDA's order is not the bus's |
-| The `/dev/nvidiaN` files that ranks hold, against the driver's list read at start-up | Chosen |
+| Convict only by effects | Rejected. A dead GPU often hangs its rank, so the usual fault would wait for a stall |
+| The rank says which GPU is its own, and all else goes by effects | Chosen. It deleted the hundred lines that read `/proc` and `/sys` |
 
-CUDA opens every visible GPU, so four ranks on an eight-GPU machine may hold all eight. The first
-design had a third answer, "perhaps". It came to the same as "unused": do not convict now, and let a
-CUDA error in the next minute convict. A rank that has already died holds nothing, so "unused"
-needed that second chance anyway. Only "surely used" convicts at once, which covers the usual rank
-for each GPU. Walking 426 processes for a wrapper's children took 16 ms, and is done only when the
-ranks themselves do not hold the GPU.
+How a rank knows took a second try. `torch.cuda.current_device()` was the first idea. It belongs to a
+thread, the watcher publishes from its own, and a script that writes `cuda:3` never sets it, so every
+rank would have claimed GPU 0. Reserved memory has neither fault. It is read once, after the first
+operation, since a stray tensor on GPU 0 often comes before the model and since the allocator's lock
+can be held by a call into a dead GPU. No machine with several GPUs was at hand, so that choice was
+tested only against a stand-in for `torch.cuda`.
 
-This was tested with real processes beside a made-up driver folder. No machine with several GPUs was
-at hand, so what CUDA opens there is assumed. If it opens fewer, more records are surely tied.
+The effects are split by who can see them. A death is the agent's to judge, since it has the exit
+status and the last words. Whether a stopped rank is a victim is known only from other hosts, so
+every report carries the note and the rules decide.
 
-Where the driver lists no such GPU, the record convicts. That is how a container without
-`/proc/driver` and every simulated host look, and most hosts give all their GPUs to one job. The
-exception is a record that names a live process which is not the job's. The name must match too,
-since the kernel's process ids mean nothing in another namespace.
+A rank's last words are no longer a fatal record on the agent. When one NVLink fails, every GPU of
+the domain dies with the same words, and only one kernel says "Fatal". The words still make a fault,
+but the host is not marked broken unless a verdict says so.
 
-A deferred record must not be lost, or a host with a dead GPU would later be a ready spare. Only
-marking the host unhealthy was not enough: nothing would say why, and `release` refuses a host that
-is not set aside. So the record becomes a fault when the host has no ranks.
+The price: a monitor that gives only a GPU's index, a rank that has yet to complete an operation, and
+a machine check all wait for an effect now. A drill that appends an Xid for some other address to the
+kernel's log gets a note and no verdict, so drills post it to the API.
+
+A noted record must not be lost, or a host with a dead GPU would later be a ready spare. It is in the
+agent's memory and in the ledger; see [a-hosts-standing.md](a-hosts-standing.md).
 
 ## Ports
 

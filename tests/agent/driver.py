@@ -37,6 +37,7 @@ class Driver:
         self.effects = []
         self.acknowledging = True
         self.moving = set()
+        self.gpu = "0000:3b:00"  # that each rank says is its own
         given = Settings(host=host, coordinators=COORDINATORS, **(settings or {}))
         self.core = Agent(given, int(at_s), lambda *key: self.board.get(key), self.now, **inherited)
 
@@ -68,6 +69,7 @@ class Driver:
 
     def publish(self, rank, **changes):
         before = self.board.get((rank, 0)) or Progress(0, 3, 0, "running", (), {}, 0, trained=True)
+        before = before if (rank, 0) in self.board else replace(before, gpu=self.gpu)
         self.board[rank, 0] = replace(before, **{"moved_at_s": self.now_s} | changes)
 
     def block(self, rank, **changes):

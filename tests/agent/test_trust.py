@@ -24,19 +24,21 @@ CONTAINED = XID + "94, pid={}, name=python3, Contained: SM (0x1). RST: No, D-RST
 DOUBLE_BIT = XID + "48, pid={}, name=python3, An uncorrectable double bit error (DBE)"
 ACTION = XID + "154, GPU recovery action changed from 0x0 (None) to 0x9 ({})"
 ADAPTER_FAILED = "mlx5_core 0000:a3:00.1: poll_health:971: device health compromised"
+ITS_GPU, ANOTHER_GPU = "00000000:3B:00.0", "0000:9d:00"
 OURS, ANOTHERS, GONE = 500, 600, 700
 MOVED_AWAY = View(number=1, epoch=1, regroup=1, generations={0: 1}, moved={0: "s0"})
 
 
 class Inventory:
-    def __init__(self, devices="unknown"):
-        self.devices = devices
-
     def process(self, pid, name):
         return {OURS: "used", ANOTHERS: "unused"}.get(pid, "unknown")
 
-    def device(self, name):
-        return self.devices
+
+def training(gpu="", job=JOB):
+    driver = Driver.training(job, inventory=Inventory())
+    driver.publish(0, gpu="")
+    driver.publish(1, gpu=gpu)
+    return driver
 
 
 def causes(driver):
@@ -92,7 +94,9 @@ def test_a_hardware_error_in_a_ranks_log_counts_only_if_it_dies_of_it(printed, c
     driver.do("on_exit", 0, 0, code)
     driver.wait(1)
     assert causes(driver) == ([cause] if cause else [])
-    assert driver.beat.broken == (cause == "device")
+    assert not any(
+        event.is_fatal_record for event in driver.faults()
+    )  # its neighbours may say so too
 
 
 @pytest.mark.parametrize(("printed", "later_s"), [([ECC], 0.6), ([*TRACEBACK, ECC], 3.0)])
@@ -137,42 +141,46 @@ def test_a_death_by_a_signal_says_what_happened(kernel, code, words, signature):
     ],
 )
 def test_only_the_kernel_is_trusted_in_its_log(prefix, trusted):
-    driver = Driver.training()
+    driver = training(ITS_GPU)
     driver.do("on_lines", [f"{prefix}{XID}79, GPU has fallen off the bus."])
-    assert causes(driver) == ["device"] * trusted
+    driver.wait(1)
+    assert (causes(driver), driver.beat.broken) == (["device"] * trusted, trusted)
 
 
 def test_a_configured_monitor_is_trusted_under_its_own_name():
-    driver = Driver.training()
+    driver = training()
     line = "Mar  4 02:17:45 h0 nv-hostengine[77]: Detected XID 79 for GPU 6"
     driver.do("on_lines", [line], monitor=True)
+    driver.do("on_exit", 0, 0, -9)
     assert causes(driver) == ["device"]
 
 
 @pytest.mark.parametrize(
-    ("line", "devices", "outcome"),
+    ("line", "gpu", "outcome"),
     [
-        (CONTAINED.format(OURS), "unknown", "convicted"),
-        (CONTAINED.format(ANOTHERS), "used", "sound"),
-        (CONTAINED.format(GONE), "used", "sound"),
-        (DOUBLE_BIT.format(GONE), "unknown", "convicted"),
-        (DOUBLE_BIT.format(ANOTHERS), "used", "convicted"),
-        (DOUBLE_BIT.format(OURS), "unused", "convicted"),
-        (DOUBLE_BIT.format(ANOTHERS), "unknown", "deferred"),
-        (XID_79, "unused", "deferred"),
-        (ACTION.format("Drain and Reset"), "used", "deferred"),
-        (ACTION.format("Drain P2P"), "unknown", "convicted"),
-        (ACTION.format("Node Reboot Required"), "unknown", "convicted"),
-        (ADAPTER_FAILED, "used", "convicted"),
-        (ADAPTER_FAILED, "unused", "deferred"),
+        (CONTAINED.format(OURS), "", "convicted"),
+        (CONTAINED.format(ANOTHERS), ITS_GPU, "sound"),
+        (CONTAINED.format(GONE), ITS_GPU, "sound"),
+        (DOUBLE_BIT.format(GONE), ITS_GPU, "convicted"),
+        (DOUBLE_BIT.format(ANOTHERS), ITS_GPU, "convicted"),
+        (DOUBLE_BIT.format(OURS), ANOTHER_GPU, "convicted"),
+        (DOUBLE_BIT.format(GONE), "", "noted"),
+        (DOUBLE_BIT.format(ANOTHERS), "", "noted"),
+        (XID_79, ANOTHER_GPU, "noted"),
+        (ACTION.format("Drain and Reset"), ITS_GPU, "noted"),
+        (ACTION.format("Drain P2P"), ITS_GPU, "convicted"),
+        (ACTION.format("Node Reboot Required"), ITS_GPU, "convicted"),
+        (ADAPTER_FAILED, ITS_GPU, "noted"),
     ],
 )
-def test_a_record_ends_only_a_job_that_it_is_tied_to(line, devices, outcome):
-    driver = Driver.training(inventory=Inventory(devices))
+def test_a_record_ends_only_a_job_that_it_is_tied_to(line, gpu, outcome):
+    driver = training(gpu)
     driver.do("on_lines", [line])
     driver.wait(2)
     assert causes(driver) == ["device"] * (outcome == "convicted")
     assert driver.beat.healthy == (outcome == "sound") != driver.beat.broken
+    noted = {snapshot.noted.text for snapshot in driver.snapshots() if snapshot.noted}
+    assert noted == ({line} if outcome == "noted" else set())
 
     driver.do("on_message", "c0", orders(2, MOVED_AWAY))
     for rank in (0, 1):
@@ -185,7 +193,7 @@ def test_a_record_ends_only_a_job_that_it_is_tied_to(line, devices, outcome):
     [(XID_79, 1), (ACTION.format("Drain and Reset"), 1), (ADAPTER_FAILED, 1), (CONTAINED, 0)],
 )
 def test_a_spare_is_convicted_by_a_fault_of_any_of_its_devices(line, faults):
-    driver = Driver(host="s0", inventory=Inventory("unused"))
+    driver = Driver(host="s0", inventory=Inventory())
     driver.do("on_message", "c0", orders())
     driver.do("on_lines", [line.format(GONE)])
     assert len(driver.faults()) == faults
@@ -198,11 +206,12 @@ def test_a_spare_is_convicted_by_a_fault_of_any_of_its_devices(line, faults):
         (CONTAINED.format("'<unknown>'"), 5, LAUNCH_FAILED, "device"),
         (CONTAINED.format(ANOTHERS), 5, LAUNCH_FAILED, "exception"),
         (XID_79, 5, "ValueError: bad label", "exception"),
-        (XID_79, 90, LAUNCH_FAILED, "exception"),
+        (XID_79, 90, LAUNCH_FAILED, "device"),
+        (CONTAINED.format(GONE), 90, LAUNCH_FAILED, "exception"),
     ],
 )
-def test_a_cuda_error_soon_after_a_record_ties_it_to_the_job(line, later_s, error, cause):
-    driver = Driver.training(inventory=Inventory("unused"))
+def test_a_cuda_error_after_a_record_ties_it_to_the_job(line, later_s, error, cause):
+    driver = training()
     driver.do("on_lines", [line])
     driver.wait(later_s)
     driver.do("on_lines", [*TRACEBACK, error], source=(0, 0))
@@ -211,8 +220,39 @@ def test_a_cuda_error_soon_after_a_record_ties_it_to_the_job(line, later_s, erro
     assert (event.fault.cause, event.text) == (cause, line if cause == "device" else error)
 
 
-def test_a_deferred_record_outlives_its_agent_until_a_release():
-    before = Driver.training(inventory=Inventory("unused"))
+@pytest.mark.parametrize(
+    ("kernel", "printed", "code", "causes_"),
+    [
+        ([], [], -9, ["device"]),
+        ([], [], -11, ["device"]),
+        ([], [*TRACEBACK, ECC], 1, ["device"]),
+        ([OOM], [], -9, ["killed"]),
+        ([], [*TRACEBACK, PEER_CLOSED], 1, []),
+        ([], [], -15, []),
+    ],
+)
+def test_a_noted_record_convicts_when_a_rank_dies_of_nothing_else(kernel, printed, code, causes_):
+    driver = training()
+    driver.do("on_lines", [ADAPTER_FAILED, XID_79, *kernel])
+    driver.do("on_lines", printed, source=(0, 0))
+    driver.do("on_exit", 0, 0, code)
+    assert causes(driver) == causes_
+    convicting = [event.text for event in driver.faults() if event.is_fatal_record]
+    assert convicting == [XID_79] * (causes_ == ["device"])
+
+
+def test_a_gauge_that_still_shows_a_released_fault_is_no_new_record():
+    gauge = 'DCGM_FI_DEV_XID_ERRORS{gpu="2",pci_bus_id="00000000:17:00.0",Hostname="s0"} 79'
+    driver = Driver(host="s0")
+    driver.do("on_message", "c0", orders())
+    driver.do("on_lines", [gauge], monitor=True)
+    driver.do("on_message", "c0", orders(2, released={"s0": 2}))
+    driver.do("on_lines", [gauge], monitor=True)
+    assert (causes(driver), driver.beat.broken) == (["device"], False)
+
+
+def test_a_noted_record_outlives_its_agent_until_a_release():
+    before = training()
     before.do("on_lines", [XID_79])
     after = Driver(at_s=110.0, board=before.board, memory=before.memory, alive=[(0, 0), (1, 0)])
     after.do("on_message", "c0", orders())
@@ -280,11 +320,8 @@ def test_operations_that_were_under_way_disprove_no_port():
 
 
 @pytest.mark.parametrize("line", [PORT_DOWN, ADAPTER_FAILED])
-@pytest.mark.parametrize(
-    ("job", "devices"), [(replace(JOB, dp=1, hosts=("h0",)), "unknown"), (JOB, "unused")]
-)
-def test_a_port_that_the_job_cannot_be_using_is_never_reported_down(job, devices, line):
-    driver = Driver.training(job, inventory=Inventory(devices))
+def test_a_port_that_the_job_cannot_be_using_is_never_reported_down(line):
+    driver = training(job=replace(JOB, dp=1, hosts=("h0",)))
     driver.do("on_lines", [line])
     driver.wait(70)
     assert {snapshot.port_down_s for snapshot in driver.snapshots()} == {None}

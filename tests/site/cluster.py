@@ -34,6 +34,7 @@ COORDINATORS = 3
 TIMING = {"step_s": 0.3, "collective_timeout_s": 10, "resync_s": 20}
 
 XID_79 = "NVRM: Xid (PCI:0000:3b:00): 79, pid=0, GPU has fallen off the bus."
+OWN_GPU = {"FIRSTFAULT_GPU": "0000:3b:00.0"}  # what every rank says, so that record convicts
 HANG = "time.sleep(3600)"
 
 
@@ -128,7 +129,7 @@ class Site:
             process = subprocess.Popen(
                 [*self.network.prefix(host), *FIRSTFAULT, *arguments],
                 cwd=self.folder,
-                env=os.environ | marks | {"GLOO_SOCKET_IFNAME": self.network.interface},
+                env=os.environ | marks | OWN_GPU | {"GLOO_SOCKET_IFNAME": self.network.interface},
                 stdout=log,
                 stderr=log,
             )

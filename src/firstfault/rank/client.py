@@ -6,10 +6,13 @@ from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from firstfault.job.spec import Job
 from firstfault.job.view import View
 from firstfault.rank import seat as files
 from firstfault.rank.board import BoardFile
+from firstfault.rank.gpu import OwnGpu
 from firstfault.rank.progress import Progress
 from firstfault.rank.seat import Seat
 
@@ -32,6 +35,7 @@ class RankClient:
         self._log = os.open(seat.log_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         self._job = files.read_job(self._run_dir)
         self._view = files.read_view(self._run_dir)
+        self._gpu = OwnGpu()
         self._standing: object = None
         self._epoch: int | None = None
 
@@ -47,7 +51,8 @@ class RankClient:
 
     def publish(self, progress: Progress) -> None:
         """Costs no system call, unless it has news that should not wait for a heartbeat."""
-        self._board.write(progress)
+        gpu = progress.gpu or self._gpu.address(progress)
+        self._board.write(replace(progress, gpu=gpu) if gpu else progress)
         standing = (progress.state, progress.trained)
         if standing != self._standing:
             self._standing = standing

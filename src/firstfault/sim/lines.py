@@ -63,5 +63,13 @@ def render(
     """`serial` varies the numbers in a line, as they vary in real logs."""
     stamp = f"[{uptime_s:13.6f}] " if name in KERNEL else ""
     return stamp + (KERNEL.get(name) or RANK[name]).format(
-        host=host, gpu=gpu, pid=pid, rank=rank, serial=serial, bus=0x18 + gpu * 0x13 % 0xE0
+        host=host, gpu=gpu, pid=pid, rank=rank, serial=serial, bus=_bus(gpu)
     )
+
+
+def gpu_address(gpu: int) -> str:
+    return f"0000:{_bus(gpu):02x}:00"
+
+
+def _bus(gpu: int) -> int:
+    return 0x3B + gpu * 0x13 % 0xC0

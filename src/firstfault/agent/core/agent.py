@@ -66,8 +66,8 @@ class Agent:
         self._out: list[Effect] = []
         self._pauses = Pauses()
         self._crew = Crew(settings.host, board)
-        self._ports = Ports(memory.ports_down_at_s, inventory, now.mono_s)
-        self._hardware = Hardware(inventory, memory)
+        self._ports = Ports(memory.ports_down_at_s, now.mono_s)
+        self._hardware = Hardware(inventory, self._crew, memory)
         self._prober = Prober(self._pauses, self._out)
         self._recorder = Recorder(settings, incarnation, self._prober.relayed, self._out)
         self._reporter = Reporter(
@@ -171,9 +171,11 @@ class Agent:
         self._enter(now)
         if isinstance(message, Ping):
             events = self._testimony(now) if message.relay else ()
-            self._out.append(Datagram(host, Pong(self._recorder.clock.stamp(now.wall_ns), events)))
+            pong = Pong(self._recorder.clock.stamp(now.wall_ns), events, self._pulse.duties)
+            self._out.append(Datagram(host, pong))
             return self._leave(now)
         self._recorder.clock.observe(message.hlc)
+        self._pulse.overhear(host, message.duties, now.mono_s)
         if self._prober.on_pong(host, message, now.mono_s):
             self._reporter.want("probe")
         return self._leave(now)
@@ -305,13 +307,13 @@ class Agent:
             self._out.append(Announce(self._job, orders.view))
         self._reporter.learn(orders.view, now.mono_s)
         if released:
-            self._hardware.release(orders.released[self._settings.host])
+            self._triage.release(orders.released[self._settings.host])
         if is_first:
             self._crew.changed = True  # so that even a spare's successor knows a slot
             # A new agent reads no backlog, so its records came after any release. Coordinators
             # would take their slot of 0 to say otherwise.
             for event in list(self._recorder.faults) if released else ():
-                if event.incarnation == self._recorder.incarnation and event.role == "hardware":
+                if event.incarnation == self._recorder.incarnation and event.is_fatal_record:
                     self._triage.convict(event.kind, event.text, now)
         self._obey(now)
         return True
@@ -346,13 +348,16 @@ class Agent:
         process.ended, self._crew.changed = ending.state, True
         if self._hardware.fatal_epoch == self._recorder.epoch:
             return  # a dead device takes its rank with it. That is one fault, and it is on record
-        if ending.cause == "device":
-            self._triage.convict(ending.kind, ending.text, now, process.rank)
+        if record := self._hardware.explaining(ending, now.mono_s):
+            self._triage.convict(record.reading.kind, record.line, now, (process.rank,))
         elif ending.cause:
+            if ending.cause == "device":  # in its own words, which its host's other ranks will echo
+                self._hardware.fatal_epoch = self._recorder.epoch
             fault = Fault(ending.cause, (process.rank,), ending.signature)
             snapshot = self._reporter.snapshot(now)
             self._recorder.urgent(
-                "software", ending.kind, ending.text, now,
+                "hardware" if ending.cause == "device" else "software",
+                ending.kind, ending.text, now,
                 rank=process.rank, fault=fault, snapshot=snapshot,
             )  # fmt: skip
 

@@ -12,6 +12,7 @@ from firstfault.evidence.positions import RankState
 from firstfault.job.spec import Job
 from firstfault.job.view import View
 from firstfault.rank.progress import Progress
+from firstfault.wire.messages import Duty
 
 MEMORY_FORMAT = 1
 METRIC_PREFIX = "firstfault: metric "  # a rank's log line that starts so is a step's figure
@@ -34,19 +35,13 @@ Use = Literal["used", "unused", "unknown"]  # by this host's ranks
 
 
 class Inventory(Protocol):
-    """What the host can tell of a process or a device that a record names."""
+    """What the host can tell of a process that a record names."""
 
     def process(self, pid: int, name: str) -> Use: ...
-
-    def device(self, name: str) -> Use:
-        """`name` is a PCI address or a GPU's index. A GPU that is only perhaps in use is unused."""
 
 
 class NoInventory:
     def process(self, pid: int, name: str) -> Use:
-        return "unknown"
-
-    def device(self, name: str) -> Use:
         return "unknown"
 
 
@@ -75,7 +70,7 @@ class Memory(Struct, frozen=True, kw_only=True):
     view: View = View()
     started: tuple[Started, ...] = ()
     fatal_slot: int | None = None  # set by a fatal record; a later release clears it
-    deferred: Record | None = None  # a hardware fault that the running job does not depend on
+    deferred: Record | None = None  # a fatal record that is noted, and has convicted nobody yet
     ports_down_at_s: dict[str, float] = {}
     ledger: int = 0  # that all this is about; 0 before any orders
     # Adopted ranks of release 0.1.0, which never say that they have finished. That release's
@@ -90,6 +85,7 @@ class Ping(Struct, frozen=True, array_like=True, gc=False, tag="ping"):
 class Pong(Struct, frozen=True, array_like=True, gc=False, tag="pong"):
     hlc: int
     events: tuple[Event, ...] = ()  # for a relay: the sender's faults and latest snapshot
+    duties: tuple[Duty, ...] = ()  # of its latest heartbeat, which coordinators may not have heard
 
 
 class Datagram(Struct, frozen=True, gc=False):

@@ -1,10 +1,9 @@
 """Which of the host's network ports are down, going by what its kernel and monitors log.
 
 Each port has its own state. A port that the job does not use is forgotten, so it never convicts
-and never keeps the host from being healthy. Any of these shows that:
+and never keeps the host from being healthy. Either of these shows that:
 
 - the job has no other host;
-- the ranks are training, and the host's inventory says that they hold nothing on that adapter;
 - since the port went down, every rank that talks to other hosts has gone on doing so.
 """
 
@@ -14,7 +13,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from math import inf
 
-from firstfault.agent.core.contract import Inventory
 from firstfault.agent.core.process import Process
 from firstfault.agent.core.stillness import PAST_S
 from firstfault.evidence.logs.classify import Reading
@@ -35,16 +33,13 @@ _LATER_PORT = re.compile(r"Port: ([2-9])")  # of an adapter that has several und
 @dataclass
 class _Port:
     down_at_s: float
-    address: str = ""  # of its adapter on the PCI bus, if the line gave one
-    looked_up: bool = False
     # Where each (rank, generation) was when the port went down, or when it next was training.
     starts: dict[tuple[int, int], Progress] = field(default_factory=dict)
 
 
 class Ports:
-    def __init__(self, down_at_s: dict[str, float], inventory: Inventory, now_s: float) -> None:
+    def __init__(self, down_at_s: dict[str, float], now_s: float) -> None:
         self._down = {name: _Port(min(at_s, now_s)) for name, at_s in down_at_s.items()}
-        self._inventory = inventory
         self._crossed = 0
         self.job: Job | None = None
         self.changed = False  # since the core last remembered `down_at_s`
@@ -59,10 +54,10 @@ class Ports:
 
     def went_down(self, reading: Reading, line: str, now_s: float) -> bool:
         """Whether that is news."""
-        name, address = _names(reading, line)
+        name, _ = _names(reading, line)
         if name in self._down or len(self._down) >= MAX_PORTS:
             return False
-        self._down[name] = _Port(now_s, address)
+        self._down[name] = _Port(now_s)
         self.changed = True
         return True
 
@@ -99,10 +94,6 @@ class Ports:
         if not processes or any(process.state != "running" for process in processes):
             port.starts.clear()  # a rank that loads a state jumps to its step
             return False
-        if not port.looked_up and all(process.progress.trained for process in processes):
-            port.looked_up = True
-            if self._inventory.device(port.address) == "unused":
-                return True
         proofs = set()
         for process in processes:
             at = process.progress

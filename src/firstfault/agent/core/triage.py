@@ -1,10 +1,10 @@
 """Reads log lines, and chooses each one's lane.
 
-Urgent: the host's first fatal record until it is released; a port going down or coming up; and
+Urgent: a fatal record that convicts the host or is noted; a port going down or coming up; and
 the first line of each kind in a view, the first symptom with a snapshot. All else is bulk, and
 so are the lines of a fenced rank or an earlier epoch, and the symptoms of an untroubled rank.
-In a large job, first symptoms are spread out. Only the fatal record is exempt from the
-limit on urgent lines, so no flood can queue ahead of it.
+In a large job, first symptoms are spread out. Only those fatal records, three at most, are exempt
+from the limit on urgent lines, so no flood can queue ahead of them.
 
 Only the kernel and the configured monitors are trusted about hardware, ports and kills. A rank's
 lines are recorded, and kept for the judging of its own exit. They change nothing else.
@@ -48,6 +48,7 @@ class Triage:
         self._reporter = reporter
         self._ports = ports
         self._hardware = hardware
+        reporter.noted = hardware.noted
         self._view = 0
         self._kinds: set[str] = set()  # seen in that view
         self._had_symptom = False
@@ -111,15 +112,20 @@ class Triage:
                 self._record(reading, line, -1, epoch, now, current)
         self._errors = (self._recorder.epoch, errors)
 
-    def convict(self, kind: str, line: str, now: Now, rank: int = -1) -> None:
-        """Records the host's fatal record."""
-        fault = Fault("device", (rank,) if rank >= 0 else ())
-        snapshot = self._reporter.snapshot(now)
+    def convict(self, kind: str, line: str, now: Now, ranks: tuple[int, ...] = ()) -> None:
+        """Records the host's fatal record. `ranks` are those that have died of it."""
         self._hardware.convict(self._recorder.slot, self._recorder.epoch)
+        self._record_with_snapshot(kind, line, now, Fault("device", ranks))
+
+    def release(self, slot: int) -> None:
+        self._hardware.release(slot)
+        self._reporter.noted = self._hardware.noted
+
+    def _record_with_snapshot(self, kind: str, line: str, now: Now, fault: Fault | None) -> None:
+        self._reporter.noted = self._hardware.noted
+        snapshot = self._reporter.snapshot(now)
         self._kinds.add(kind)
-        self._recorder.urgent(
-            "hardware", kind, line, now, rank=rank, fault=fault, snapshot=snapshot
-        )
+        self._recorder.urgent("hardware", kind, line, now, fault=fault, snapshot=snapshot)
 
     def _take_in(self, clue: Clue, idle: bool, now: Now) -> bool:
         """Whether the line changed what is known of this host, and so has been recorded."""
@@ -131,12 +137,7 @@ class Triage:
                 self._kill = clue
             return False
         if reading.kind not in ("port_down", "port_up"):
-            if self._hardware.weigh(clue, idle, self._recorder.slot):
-                self.convict(reading.kind, clue.line, now)
-                return True
-            # An adapter that has failed is a port that stays down: the ranks show if they need it.
-            if reading.kind != ADAPTER_FAULT or self._hardware.fatal_slot is not None:
-                return False
+            return self._weigh(clue, idle, now)
         if not self._port_changed(clue):
             return False
         if not self._may_hurry(now):
@@ -145,6 +146,19 @@ class Triage:
         snapshot = self._reporter.snapshot(now)
         self._kinds.add(reading.kind)
         self._recorder.urgent(reading.role, reading.kind, clue.line, now, snapshot=snapshot)
+        return True
+
+    def _weigh(self, clue: Clue, idle: bool, now: Now) -> bool:
+        hardware, kind, before = self._hardware, clue.reading.kind, self._hardware.deferred
+        if hardware.weigh(clue, idle, self._recorder.slot):
+            self.convict(kind, clue.line, now)
+            return True
+        # An adapter that has failed is a port that stays down: the ranks show if they need it.
+        failed_adapter = kind == ADAPTER_FAULT and hardware.fatal_slot is None
+        went_down = failed_adapter and self._port_changed(clue)
+        if hardware.deferred is before and not (went_down and self._may_hurry(now)):
+            return False
+        self._record_with_snapshot(kind, clue.line, now, None)
         return True
 
     def _port_changed(self, clue: Clue) -> bool:

@@ -72,7 +72,7 @@ class HostAgent:
         self._settings = settings_for(config, host, spare)
         self._seats = Seats(host, paths.run, paths.logs, launcher, self._on_lines, self._on_exit)
         real = isinstance(launcher, SeesProcesses)
-        self._inventory = HostInventory(self._seats.pids, self._seams.root) if real else None
+        self._inventory = HostInventory(self._seats.pids) if real else None
         self._health = HealthCheck(config.agent, self._on_health)
         self._logs: dict[str, Follower] = {}
         self._cursors: dict[str, Cursor] = {}

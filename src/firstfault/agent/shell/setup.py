@@ -63,7 +63,6 @@ class Seams:
     observe: Callable[[Effect], None] | None = None  # sees each effect before it is carried out
     courier: Callable[[Batch, Callable[[], None]], None] | None = None  # calls it to send a batch
     echo: Callable[[int, list[str]], None] | None = None  # sees each rank's lines
-    root: Path = Path("/")  # where proc/ and sys/ list the host's GPUs and adapters
 
 
 def settings_for(config: Config, host: str, spare: bool) -> Settings:

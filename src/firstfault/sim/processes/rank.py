@@ -7,6 +7,8 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.coordinator.machine import Alarm
 from firstfault.effects import Now
@@ -16,6 +18,7 @@ from firstfault.rank.checkpoints import Learn, Load, Save
 from firstfault.rank.client import RankClient
 from firstfault.sim import faults
 from firstfault.sim import history as seen
+from firstfault.sim.lines import gpu_address
 from firstfault.sim.physical.ailments import afflict
 from firstfault.sim.physical.injector import Change
 from firstfault.sim.physical.physics import Act
@@ -201,7 +204,7 @@ class RankShell:
         if self._client:
             progress = self._core.progress()
             self._published_epoch = progress.epoch
-            self._client.publish(progress)
+            self._client.publish(replace(progress, gpu=gpu_address(self._seat.local_rank)))
 
     def _exit(self, code: int) -> None:
         self._publish()

@@ -155,7 +155,9 @@ class Host(Machine):
 
     def progress(self, rank: int, generation: int) -> Progress | None:
         process = self.started.get((rank, generation))
-        return process.core.progress() if process else None
+        if process is None:
+            return None
+        return replace(process.core.progress(), gpu=lines.gpu_address(process.gpu))
 
     def deliver(self, to: list[tuple[str, int]], message: Message, sender: str, sent: int) -> None:
         now = self.now()
