@@ -57,6 +57,7 @@ class PolicyTable(Table):
     strike_age_s: Annotated[float, Field(gt=0, le=100 * MAX_SECONDS)] = _JOB.policy.strike_age_s
     max_full_restarts: Annotated[int, Field(ge=0, le=1000)] = _JOB.policy.max_full_restarts
     max_restarts: Annotated[int, Field(ge=0)] | None = _JOB.policy.max_restarts
+    startup_timeout_s: Seconds | None = _JOB.policy.startup_timeout_s
     join_timeout_s: Seconds = _JOB.policy.join_timeout_s
 
     def spec(self) -> Policy:

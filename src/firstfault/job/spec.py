@@ -77,6 +77,8 @@ class Policy(Struct, frozen=True):
     strike_age_s: float = 7 * 86_400.0  # after which a strike is forgotten
     max_full_restarts: int = 3  # with no new checkpoint between them; then plans are held
     max_restarts: int | None = None  # full restarts of one job in all, as torchrun counts them
+    # A rank that others wait for, and that takes longer to its first operation, fails the job.
+    startup_timeout_s: float | None = None
     join_timeout_s: float = 120.0  # the job begins without hosts that take longer to appear
 
 

@@ -93,6 +93,8 @@ class Holds:
         left_to_pytorch = untimed and not failed_hosts(self._state, self._roster)
 
         def is_over(finding: Finding) -> bool:
+            if finding.trouble in ("starting", "stuck") and self._starts_too_late(finding.hosts):
+                return True
             if left_to_pytorch and finding.trouble not in _NOT_A_WAIT:
                 return False
             hidden = self._is_hidden(finding, now_s)
@@ -125,6 +127,13 @@ class Holds:
             if cost_s < timing.collective_timeout_s - timing.stall_limit_s:
                 return f"a restart would cost {cost_s:.0f} s, so the job gets as long to resume"
         return "the job may resume until its own time-out"
+
+    def _starts_too_late(self, hosts: tuple[str, ...]) -> bool:
+        limit_s, beats = self._state.job.policy.startup_timeout_s, self._roster.beats
+        duties = (duty for host in hosts if host in beats for duty in beats[host].duties)
+        return limit_s is not None and any(
+            duty.phase == "loading" and duty.most_still_s >= limit_s for duty in duties
+        )
 
     def _cost_s(self, plan: Plan) -> float:
         """The work that it would lose, and the restart. Infinite where that is not known."""

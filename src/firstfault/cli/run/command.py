@@ -230,13 +230,16 @@ def _tables(flags: Flags, options: Options, hosts: int, port: int | None) -> dic
     start_s, timeout_s = NO_TIMER_S, NO_TIMER_S
     if options.elastic:
         start_s, timeout_s = ELASTIC_START_S, CAUTIOUS_TIMING.collective_timeout_s
+    policy: dict[str, Any] = {**_restarts(flags, options), "sit_out": options.sit_out}
+    if options.startup_timeout and not options.elastic:
+        policy["startup_timeout_s"] = options.startup_timeout
     return local.tables(job, port, agent) | {
         "timing": {
             "step_s": options.step_time,
             "collective_timeout_s": options.collective_timeout or timeout_s,
             "resync_s": (options.startup_timeout or start_s) / 2,  # a rank is allowed twice this
         },
-        "policy": _restarts(flags, options) | {"sit_out": options.sit_out},
+        "policy": policy,
     }
 
 

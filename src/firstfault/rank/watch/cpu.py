@@ -10,6 +10,7 @@ futures. While every worker is in a callback, none of the group's collectives ca
 import threading
 from collections import deque
 from collections.abc import Callable
+from datetime import timedelta
 from functools import partial
 from math import inf
 from typing import Any
@@ -95,6 +96,9 @@ class Works:
         self._latest.work = None
         if (call := self._calls.pop(work, None)) is None:
             return plain_wait(work, *arguments, **options)
+        if timeout := (arguments[0] if arguments else options.get("timeout")):
+            given_s = timeout.total_seconds() if isinstance(timeout, timedelta) else timeout
+            call.timeout_s = min(given_s, call.timeout_s or inf)
         return blocked(self._tracker, call, partial(plain_wait, work, *arguments, **options))
 
     def _has_ended(self, work: Any) -> bool:
