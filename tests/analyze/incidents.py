@@ -299,7 +299,11 @@ class Incident:
             "Root Cause (first observed failure):",
             f"  rank      : {rank} (local_rank: {local})",
             f"  exitcode  : {code} (pid: {pid})",
-            f"  {quoting}",
+            *(
+                ("  traceback : Traceback (most recent call last):", f"  {quoting}")
+                if quoting
+                else ()
+            ),
         ]
         self.text[here.start] += lines
 

@@ -1,6 +1,6 @@
-"""Reads every file under a folder, in worker processes, and says what it skipped.
+"""Reads every file that it is given, or that is under a folder, and says what it skipped.
 
-The workers are for speed, and also for safety: a damaged pickle can ask for any amount of
+Worker processes are for speed, and also for safety: a damaged pickle can ask for any amount of
 memory, so each worker's is capped.
 """
 
@@ -23,12 +23,14 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from firstfault.analyze import dumps, logfile
+from firstfault.analyze import dumps, logfile, paths
 from firstfault.analyze.dumps import Dump
 from firstfault.analyze.logfile import Log
+from firstfault.analyze.who import Labels
 from firstfault.evidence.logs.classify import Classifier
 
 JOB_FILE = "job.json"
+EMPTY = "it is empty"
 MAX_WORKERS = 8
 MAX_WORKER_GROWTH_BYTES = 2 << 30
 MAX_DUMP_BYTES = 256 << 20
@@ -73,14 +75,21 @@ _encode = msgspec.msgpack.Encoder().encode
 _results = msgspec.msgpack.Decoder(list[Dump | Log | Skipped])
 
 
-def collect(folder: Path, patterns: Sequence[str] = ()) -> Collected:
-    """`patterns` holds the text of a site's pattern files."""
+def collect(sources: Sequence[Path], patterns: Sequence[str] = ()) -> Collected:
+    """Reads these files and folders. `patterns` holds the text of a site's pattern files.
+
+    Paths are given from the deepest folder that holds them all.
+    """
     collected = Collected()
-    paths = list(_walk(str(folder), "", collected))
-    workers = max(1, min(MAX_WORKERS, len(os.sched_getaffinity(0)), len(paths) // 8))
-    size = max(1, min(MAX_FILES_PER_TASK, len(paths) // (4 * workers)))
-    tasks = [paths[start : start + size] for start in range(0, len(paths), size)]
-    read = partial(_read_files, str(folder), tuple(patterns))
+    whole = [os.path.abspath(source) for source in sources]
+    root = os.path.commonpath([x if os.path.isdir(x) else os.path.dirname(x) for x in whole])
+    files = sorted(
+        {x for each in whole for x in _files(root, os.path.relpath(each, root), collected)}
+    )
+    workers = max(1, min(MAX_WORKERS, len(os.sched_getaffinity(0)), len(files) // 2))
+    size = max(1, min(MAX_FILES_PER_TASK, len(files) // (4 * workers)))
+    tasks = [files[start : start + size] for start in range(0, len(files), size)]
+    read = partial(_read_files, root, tuple(patterns))
     while tasks:
         finished = 0
         try:
@@ -101,6 +110,18 @@ def collect(folder: Path, patterns: Sequence[str] = ()) -> Collected:
     return collected
 
 
+def _files(root: str, path: str, collected: Collected) -> Iterator[str]:
+    name = os.path.basename(path)
+    if os.path.isdir(f"{root}/{path}"):
+        yield from _walk(root, "" if path == "." else f"{path}/", collected)
+    elif not os.path.isfile(f"{root}/{path}"):
+        collected.add(Skipped(_printable(path), "it is not a regular file: save it as one"))
+    elif name.endswith(_ARCHIVES):
+        collected.add(Skipped(_printable(path), "it is an archive: unpack it first"))
+    elif name not in _ANSWER_KEYS and name != JOB_FILE:
+        yield path
+
+
 def _walk(root: str, below: str, collected: Collected) -> Iterator[str]:
     try:
         with os.scandir(f"{root}/{below}") as found:
@@ -112,7 +133,7 @@ def _walk(root: str, below: str, collected: Collected) -> Iterator[str]:
         path, name = below + entry.name, entry.name
         if name.startswith(".") and entry.is_dir():  # PyTorch dumps into ~/.cache/torch
             collected.add(Skipped(_printable(path), "it is a hidden folder: rename it"))
-        if name.startswith(".") or name in _ANSWER_KEYS or path == JOB_FILE:
+        if name.startswith(".") or name in _ANSWER_KEYS or name == JOB_FILE:
             continue
         if os.path.isdir(entry) if entry.is_symlink() else entry.is_dir():
             if entry.is_symlink() and _is_above(entry.path, f"{root}/{below}"):
@@ -123,7 +144,7 @@ def _walk(root: str, below: str, collected: Collected) -> Iterator[str]:
             collected.add(Skipped(_printable(path), "it is not a regular file"))
         elif name.endswith(_ARCHIVES):
             collected.add(Skipped(_printable(path), "it is an archive: unpack it first"))
-        elif name.endswith(_NOT_LOGS):
+        elif name.endswith(_NOT_LOGS) or paths.is_unread(path):
             collected.add(Skipped(_printable(path), "it is neither a log nor a dump"))
         else:
             yield path
@@ -146,9 +167,9 @@ def _limit_memory() -> None:
         resource.setrlimit(resource.RLIMIT_AS, (in_use + MAX_WORKER_GROWTH_BYTES, hard))
 
 
-def _read_files(root: str, patterns: tuple[str, ...], paths: list[str]) -> bytes:
+def _read_files(root: str, patterns: tuple[str, ...], files: list[str]) -> bytes:
     results = []
-    for path in paths:
+    for path in files:
         shown = _printable(path)
         try:
             results.append(msgspec.Raw(_encode(_read(root, path, shown, patterns))))
@@ -166,7 +187,7 @@ def _read(root: str, path: str, shown: str, patterns: tuple[str, ...]) -> Dump |
             stream = gzip.GzipFile(fileobj=raw)
             head = stream.read1(PIECE_BYTES)
         if not head:
-            raise ValueError("it is empty")
+            raise ValueError(EMPTY)
         if head.startswith((BOM_UTF16_LE, BOM_UTF16_BE)):
             raise ValueError("it is UTF-16 text: save it as UTF-8")
         numbered = _DUMP_NAME.search(shown.rpartition("/")[2])
@@ -188,16 +209,17 @@ def _read(root: str, path: str, shown: str, patterns: tuple[str, ...]) -> Dump |
 
 
 def _read_log(stream: io.FileIO | gzip.GzipFile, path: str, patterns: tuple[str, ...]) -> Log:
-    log = Log(path, logfile.writer_of(path))
+    log = Log(path, paths.fields(path))
     text = io.TextIOWrapper(stream, "utf-8-sig", "replace")
     try:
         lines = iter(partial(text.readline, MAX_LINE_CHARS), "")
-        logfile.condense(lines, log, _classifier(patterns))
+        logfile.condense(lines, log, *_readers(patterns))
     except (OSError, EOFError, zlib.error) as error:
         log.damage = str(error)
     return log
 
 
 @cache
-def _classifier(patterns: tuple[str, ...]) -> Classifier:
-    return Classifier(patterns)
+def _readers(patterns: tuple[str, ...]) -> tuple[Classifier, Labels]:
+    classifier = Classifier(patterns)
+    return classifier, Labels(classifier.labels)

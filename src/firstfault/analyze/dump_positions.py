@@ -50,10 +50,29 @@ class _Groups:
 
 def positions(dumps: Mapping[int, Dump], world_size: int) -> dict[int, Position]:
     groups = _Groups(dumps, world_size)
+    started = {
+        (op.group, op.seq)
+        for dump in dumps.values()
+        for op in dump.pending
+        if op.started and op.pair is None
+    }
     return {
-        rank: _position(dump, groups, [] if _is_only_background(dump, dumps) else dump.pending)
+        rank: _position(dump, groups, _awaited(dump, dumps, started))
         for rank, dump in dumps.items()
     }
+
+
+def _awaited(dump: Dump, dumps: Mapping[int, Dump], started: set[tuple[str, int]]) -> list[Pending]:
+    """The operations that hold the rank up, the one that its device is in first.
+
+    A device that has begun none of them, though its peers have begun the oldest, waits on nobody.
+    """
+    if dump.timed and dump.pending:
+        if any(op.started for op in dump.pending):
+            return sorted(dump.pending, key=lambda op: not op.started)
+        if (oldest := dump.pending[0]).pair is None and (oldest.group, oldest.seq) in started:
+            return []
+    return [] if _is_only_background(dump, dumps) else dump.pending
 
 
 def _is_only_background(dump: Dump, dumps: Mapping[int, Dump]) -> bool:

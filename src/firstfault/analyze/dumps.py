@@ -7,7 +7,7 @@ import io
 import pickle
 import re
 from codecs import BOM_UTF8
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import msgspec
 from msgspec import Struct
@@ -46,6 +46,7 @@ class Pending(Struct, array_like=True, gc=False):
     name: str
     pair: tuple[int, int] | None = None  # sender and receiver, as ranks within the group
     record: int = 0  # counts all of the rank's operations
+    started: bool = False  # on the device; known only in a dump that is `timed`
 
 
 class Dump(Struct, array_like=True, gc=False, tag="dump"):
@@ -57,6 +58,7 @@ class Dump(Struct, array_like=True, gc=False, tag="dump"):
     counts: list[Count]
     pending: list[Pending]  # oldest first, and only the oldest of each channel
     last_finished: int  # the latest record known to have finished
+    timed: bool = False  # it says when each operation starts, as with TORCH_NCCL_ENABLE_TIMING
 
 
 class _Entry(Struct, gc=False):
@@ -71,6 +73,7 @@ class _Entry(Struct, gc=False):
     is_p2p: bool = False
     retired: bool = False
     time_created_ns: int = 0
+    time_discovered_started_ns: int | None = None
 
 
 class _Group(Struct, gc=False):
@@ -121,6 +124,7 @@ def parse(data: bytes, path: str, rank: int) -> Dump:
     for entry in unfinished:
         name = entry.process_group[0]
         if op := _pending(entry, counts[name], statuses.get(name), batches.get(name)):
+            op.started = entry.state == "started"
             oldest.setdefault((name, op.pair), op)
     pending = list(oldest.values())
     for name, status in statuses.items():
@@ -131,8 +135,9 @@ def parse(data: bytes, path: str, rank: int) -> Dump:
             if entered > done and not entries:
                 pending.append(Pending(name, done + 1, "operation"))
     created_ns = min(max(entries[-1].time_created_ns, 0), 1 << 62) if entries else 0
-    listed = list(counts.values())
-    return Dump(path, rank, world_size, created_ns, not gloo, listed, pending, _finished(entries))
+    listed, finished = list(counts.values()), _finished(entries)
+    timed = bool(entries and entries[0].time_discovered_started_ns)
+    return Dump(path, rank, world_size, created_ns, not gloo, listed, pending, finished, timed)
 
 
 def _finished(entries: list[_Entry]) -> int:
@@ -150,10 +155,25 @@ def _decode(data: bytes) -> _Trace:
         if is_pickle(data):
             # Given a stream with no peek(), the unpickler makes a call for every opcode.
             stream = io.BufferedReader(io.BytesIO(data), len(data))
-            return msgspec.convert(_DataOnly(stream).load(), _Trace, strict=False)
+            return msgspec.convert(_in_todays_form(_DataOnly(stream).load()), _Trace, strict=False)
         return _json.decode(data.removeprefix(BOM_UTF8))
     except Exception as error:  # a damaged pickle can raise almost anything
         raise BadDump(str(error) or type(error).__name__) from error
+
+
+def _in_todays_form(trace: Any) -> Any:
+    """PyTorch 2.2 dumps a bare list of entries. Until format 1.5, groups go by their numbers."""
+    if isinstance(trace, list):
+        trace = {"version": "1", "entries": trace}
+    if str(trace.get("version", "")).startswith("1"):
+        trace["pg_config"] = {
+            str(name): group if isinstance(group, dict) else {"ranks": group}
+            for name, group in trace.get("pg_config", {}).items()
+        }
+        for entry in trace.get("entries", ()):
+            if not isinstance(group := entry.get("process_group"), tuple | list):
+                entry["process_group"] = str(entry["pg_id"] if group is None else group), ""
+    return trace
 
 
 def _channel(name: str, group: _Group) -> tuple[str, int]:

@@ -5,13 +5,18 @@ there is nothing else to go on, so it can settle a doubt but never adds a bystan
 be the cause, though nothing shows it, goes as a lead, which can only make a verdict ambiguous.
 """
 
+import re
 from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
 
 from firstfault.analyze import records
+from firstfault.analyze.layout import UNNAMED
+from firstfault.analyze.logfile import Log
 from firstfault.analyze.records import Grade, Record
-from firstfault.analyze.stories import TIMED_OUT, Line, Stories, Story
+from firstfault.analyze.roster import Line
+from firstfault.analyze.stories import TIMED_OUT, Stories, Story, bare
+from firstfault.analyze.who import Who
 from firstfault.attribution.network import WITNESSES_NEEDED
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.classify import signature
@@ -19,49 +24,102 @@ from firstfault.evidence.positions import Position
 
 LATE_LINK_ERROR_S = 60.0  # after the first error, so it is about a peer that had died of that
 
-_OF_THE_NETWORK = frozenset(("port_down", "nic_fatal"))
+_OF_THE_NETWORK = frozenset(("port_down", "nic_fatal", "gid_changed"))
+_LOOPBACK = re.compile(r"localhost|127\.|::1$")
+_MAY_BE_CAUGHT = frozenset(("exception", "cuda_oom"))
 
 
-def link_errors(stories: Stories) -> dict[int, Line]:
-    """Each rank's first failed path, if that was among the first things to go wrong."""
-    began: dict[int, stamps.Stamp] = {}
-    links: dict[int, Line] = {}
-    for rank, story in stories.of_rank.items():
+def link_errors(stories: Stories) -> dict[Who, tuple[Line, str]]:
+    """Each process's first failed path and its far end, if it was among the first things to fail.
+
+    An address that no log ties to a host stands for that host, if several others fail to reach it.
+    """
+    began: dict[Who, stamps.Stamp] = {}
+    links: dict[Who, Line] = {}
+    for who, story in stories.all.items():
         first = next((x for x in story.lines if x.role == "link" or x.kind in TIMED_OUT), None)
         stamp = next((x.stamp for x in story.lines if x.stamp and x.role != "software"), None)
         if first and first.role == "link":
-            links[rank] = first
+            links[who] = first
         if stamp and story.blocked:
-            began[rank] = stamp
+            began[who] = stamp
     origin = next(iter(began.values()), stamps.Stamp(0.0))
-    after_s = {rank: stamp.since(origin) for rank, stamp in began.items()}
+    after_s = {who: stamp.since(origin) for who, stamp in began.items()}
     limit_s = min(after_s.values(), default=0.0) + LATE_LINK_ERROR_S
-    return {rank: line for rank, line in links.items() if after_s.get(rank, limit_s) <= limit_s}
+    links = {who: line for who, line in links.items() if after_s.get(who, limit_s) <= limit_s}
+    witnesses = Counter(
+        far for _, far in {(w.host, bare(x.text("peer"))) for w, x in links.items()}
+    )
+
+    def far_end(line: Line) -> str:
+        address = bare(line.text("peer"))
+        is_remote = witnesses[address] >= WITNESSES_NEEDED and not _LOOPBACK.match(address)
+        return stories.peer(line) or (address if is_remote else "")
+
+    return {who: (line, far_end(line)) for who, line in links.items()}
 
 
 def select(
     stories: Stories,
+    logs: Sequence[Log],
     positions: Mapping[int, Position],
     silent: Collection[str],
-    links: Mapping[int, Line],
+    links: Mapping[Who, tuple[Line, str]],
 ) -> tuple[list[Record], list[Record]]:
     """The faults, and the leads."""
-    layout, weighed = stories.layout, records.weigh(stories)
-    ran_out = any(line.text("reason") for lines in stories.launcher.values() for line in lines)
-    for rank, story in sorted(stories.of_rank.items()):
-        if error := story.own_error:
-            grade = _grade_error(stories, story, error, ran_out)
-            weighed.append(Record(layout.host(rank), error, grade, rank))
-    signs = _Signs(stories, positions, links, weighed, ran_out)
+    weighed = [*records.weigh(stories, logs), *_own_errors(stories), *_odd_networks(stories)]
+    # A file that no host can be found for must not keep the rest from naming one.
+    if any(story.who.rank is not None or story.exits for story in stories.all.values()):
+        weighed = [r for r in weighed if r.rank is not None or not r.host.startswith(UNNAMED)]
+    signs = _Signs(stories, positions, links, weighed, stories.ran_out)
     firm = [record for record in weighed if record.grade == "firm"]
-    if shared := _raised_by_most(firm, len(layout.job.hosts)):  # no ending singles out a host
+    if shared := _raised_by_most(firm, len(stories.job_logs)):  # no ending singles out a host
         return [record for record in firm if not _lost_its_end(stories, record, shared)], []
     signs.suspects.update(silent, (record.host for record in firm))
     weighed = _without_rivals(weighed, signs)
     # Those that their own hosts bear out come first, since they leave the others less to explain.
     signs.suspects.update([r.host for r in weighed if r.grade == "timely" and signs.shows(r)])
-    faults = [record for record in weighed if signs.bear_out(record)]
+    faults = [record for record in weighed if signs.bear_out(record)] or _lone_exit(stories)
     return faults, [] if faults or signs.suspects else list(filter(signs.leave_open, weighed))
+
+
+def _own_errors(stories: Stories) -> Iterator[Record]:
+    ran_out = stories.ran_out
+    for who, story in stories.all.items():
+        # A launcher that names no process may be reporting a victim's end.
+        waited = not who.is_a_process and any(s.first(TIMED_OUT) for s in stories.on_host[who.host])
+        if (error := story.own_error) and not (waited and error.note.is_exit):
+            grade = "plausible" if waited else _grade_error(stories, story, error, ran_out)
+            yield Record(who.host, error, grade, who.rank)
+
+
+def _odd_networks(stories: Stories) -> list[Record]:
+    """Ranks cannot connect unless they chose the same network. Sockets are NCCL's last resort."""
+    chosen = {host: x["network"] for host, x in stories.setup.items() if "network" in x}
+    odd = {host: line for host, line in chosen.items() if line.text("network") == "Socket"}
+    if 2 * len(odd) > len(chosen) or any(story.steps for story in stories.all.values()):
+        return []
+    return [
+        Record(host, replace(line, role="software", kind="odd_network"), "firm")
+        for host, line in odd.items()
+    ]
+
+
+def _lone_exit(stories: Stories) -> list[Record]:
+    """The processes that failed without a word, if all are on one host and nothing came before."""
+    spoke = {who.host for who, story in stories.all.items() if story.lines}
+    exits = [
+        Record(who.host, replace(line, role="software", kind="exited"), "firm", who.rank)
+        for who, story in stories.all.items()
+        if (line := story.failing_exit) and not story.lines
+        if who.rank is not None or who.host not in spoke
+    ]
+    hosts = {record.host for record in exits}
+    if len(hosts) != 1 or not (spoke | stories.launcher.keys()) - hosts - {""}:
+        return []
+    first = min((record.line for record in exits), key=lambda line: line.note.first)
+    unplaced = (x for x in stories.unplaced if x.log is first.log)
+    return [] if any(x.note.first < first.note.first for x in unplaced) else exits
 
 
 def _raised_by_most(firm: list[Record], hosts: int) -> str:
@@ -77,7 +135,7 @@ def _lost_its_end(stories: Stories, record: Record, shared: str) -> bool:
     """Whether its log was cut before the shared exception, or part of the way through it."""
     if record.line.kind != "exception" or (own := _signature(record)) == shared:
         return False
-    return shared.startswith(own) or (record.rank is not None and stories.of_rank[record.rank].cut)
+    return shared.startswith(own) or stories.all[record.line.who].cut
 
 
 def _signature(record: Record) -> str:
@@ -98,9 +156,9 @@ def _without_rivals(weighed: list[Record], signs: "_Signs") -> list[Record]:
 def _grade_error(stories: Stories, story: Story, error: Line, ran_out: bool) -> Grade:
     """A rank that lived on may have caught its exception. So may one that logs no steps."""
     stepless = error.log.path not in story.steps
-    if stepless and not stories.steps_are_dated and not error.is_kill:
-        exited = any(line.text("exit_code") for line in story.exits)
-        return "firm" if exited and not story.lived_on else "doubtful"
+    if stepless and not stories.steps_are_dated and error.kind in _MAY_BE_CAUGHT:
+        ended = story.failing_exit is not None or (error.note.traced and not ran_out)
+        return "firm" if ended and not story.lived_on else "doubtful"
     return "plausible" if story.lived_on or (ran_out and stepless and not story.exits) else "firm"
 
 
@@ -111,7 +169,7 @@ class _Signs:
         self,
         stories: Stories,
         positions: Mapping[int, Position],
-        links: Mapping[int, Line],
+        links: Mapping[Who, tuple[Line, str]],
         weighed: list[Record],
         ran_out: bool,
     ) -> None:
@@ -119,15 +177,19 @@ class _Signs:
         self.suspects = {host(p.rank) for p in idle if p.state == "running"}
         self._quiet = {host(p.rank) for p in idle if p.state != "running"}
         self._heard = {host(rank) for rank in positions}
-        self._waited = len(idle) < len(positions)
+        self._heard.update(who.host for who, s in stories.all.items() if s.lines or s.exits)
+        self._waited = len(idle) < len(positions) or bool(links)
         self._ran_out = ran_out  # the scheduler gave its own reason for ending the job
-        paths = {(host(rank), stories.peer(line)) for rank, line in links.items()}
+        paths = {(who.host, far) for who, (_, far) in links.items()}
+        self._paths = paths
+        self._readdressed = {r.host for r in weighed if r.line.kind == "gid_changed"}
         self._complained = {near for near, _ in paths}
         self._accused = Counter(far for _, far in paths)
         cut_off = {
             record.host
             for record in weighed
             if record.line.kind in _OF_THE_NETWORK and record.grade != "shifted"
+            if record.line.role == "hardware"
         }
         # Witnesses that all have a network fault of their own prove nothing of the far end.
         credible = {far for near, far in paths if far and near not in cut_off}
@@ -147,8 +209,14 @@ class _Signs:
 
     def bear_out(self, record: Record) -> bool:
         host, hardware = record.host, record.line.role == "hardware"
-        if record.grade == "firm" or host in self.suspects or not self._heard:
+        if record.line.role == "link":  # it can only choose between the ends of failed paths
+            ends = {h for h in self._readdressed if all(h in path for path in self._paths)}
+            alone = 2 * len(self._readdressed) <= len(self._heard)
+            return bool(self._paths) and ends == {host} and alone and not self.suspects
+        if record.grade == "firm" or host in self.suspects:
             return True
+        if not self._heard:
+            return record.grade != "doubtful" and not record.ended
         if record.grade == "doubtful":
             return self._waited and self._quiet == {host} and not (self.suspects or self._accused)
         if record.line.kind in _OF_THE_NETWORK and self._is_an_end(host):

@@ -1,209 +1,154 @@
-"""Which host ran which rank: from job.json, or else from what the files themselves show."""
+"""Which host ran which rank.
 
-import re
+The files tie some ranks to hosts. Launchers fill the hosts in order, with equal numbers of ranks,
+so a few ties place the rest. A job file is used only if it agrees with every tie.
+"""
+
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from math import prod
-from pathlib import Path
-from typing import Annotated
+from itertools import groupby
+from math import gcd
 
-import msgspec
-from msgspec import Meta, Struct
-
-from firstfault.analyze.collect import Collected
-from firstfault.analyze.dumps import MAX_RANKS
-from firstfault.analyze.logfile import number_in, text_in
-from firstfault.job import hostlist
+from firstfault.analyze.jobfile import JobFile
 from firstfault.job.spec import Job
-from firstfault.job.topology import Topology
 
-MAX_JOB_FILE_BYTES = 64 << 20
 MAX_RANKS_PER_HOST = 128  # tried when there is no job file
-
-_AXES = ("tp", "cp", "ep", "pp", "dp")
-_Size = Annotated[int, Meta(ge=1, le=MAX_RANKS)]
-_SEPARATORS = re.compile(r"[._-]")
-_NOT_A_HOST = re.compile(r"(?:attempt_|rank[-_]?)?\d+")
-_ON_STAND_IN = re.compile(
-    r" on (?:(?:, ?)?host-of-rank(?:\d+|\[[\d,-]+\]))+(?: and \d+ more hosts)?"
-)
+# If this many hosts' first ranks are known, their spacing is taken to be no accident.
+FIRST_RANKS_FOR_A_SIZE = 3
+# Stands in for a name that no file gives. No host's name has a space.
+UNNAMED = "the host of "
 
 
-class BadJobFile(ValueError):
-    """A job.json that cannot describe a job."""
+@dataclass
+class Ties:
+    """What the files themselves show of the placement."""
 
-
-class _JobFile(Struct):
-    hosts: list[str] | str
-    ranks_per_host: _Size
-    tp: _Size = 1
-    cp: _Size = 1
-    pp: _Size = 1
-    dp: _Size | None = None
-    order: str = "tp-pp-dp"
+    hosts: dict[int, str] = field(default_factory=dict)  # by rank
+    local_ranks: dict[int, int] = field(default_factory=dict)  # by rank
+    order: dict[str, int] = field(default_factory=dict)  # of the hosts, by their launchers' tasks
+    ran: set[str] = field(default_factory=set)  # hosts that ran some of the job
+    ranks: int = 0  # the job has at least this many
+    size_is_stated: bool = False
 
 
 @dataclass(frozen=True)
 class Layout:
-    job: Job
+    hosts: Sequence[str]  # by rank
     axes: dict[str, tuple[int, int]] = field(default_factory=dict)  # name -> stride and size
-    unnamed: frozenset[str] = frozenset()  # stand-ins, for hosts whose names no file gives
-    ranks_known: bool = True
 
-    @cached_property
-    def places(self) -> dict[str, int]:
-        return {host: place for place, host in enumerate(self.job.hosts)}
-
-    @cached_property
-    def _topology(self) -> Topology:
-        return Topology(self.job)
+    @property
+    def ranks(self) -> int:
+        return len(self.hosts)
 
     def host(self, rank: int) -> str:
-        return self.job.hosts[self._topology.place(rank)]
+        return self.hosts[rank]
 
-    def ranks_on(self, host: str) -> range:
-        return self._topology.ranks_at(self.places[host]) if host in self.places else range(0)
+    def ranks_on(self, host: str) -> Sequence[int]:
+        return self.by_host.get(host, ())
+
+    @cached_property
+    def by_host(self) -> dict[str, list[int]]:
+        ranks = defaultdict(list)
+        for rank, host in enumerate(self.hosts):
+            ranks[host].append(rank)
+        return dict(ranks)
 
     def group(self, rank: int, axis: str) -> range:
         stride, size = self.axes[axis]
         first = rank - rank // stride % size * stride
         return range(first, first + stride * size, stride)
 
-    def named(self, text: str) -> str:
-        """The host that a folder, a file or a peer is named after, such as h7-ib0.example."""
-        if text in self._by_name:
-            return self._by_name[text]
-        cuts = [found.start() for found in _SEPARATORS.finditer(text[:255])]
-        for start in (0, *(cut + 1 for cut in cuts[:2])):
-            for end in (len(text), *reversed(cuts)):
-                if text[start:end] in self._by_name:
-                    return self._by_name[text[start:end]]
-        return ""
+    def job(self, others: Iterable[str]) -> Job:
+        """The job as the rules take it, in equal blocks of ranks.
 
-    def host_of_path(self, path: str) -> str:
-        parts = path.split("/")
-        exact = (self._by_name[part] for part in parts if part in self._by_name)
-        return next(exact, "") or next(filter(None, map(self.named, parts)), "")
-
-    @cached_property
-    def _by_name(self) -> dict[str, str]:
-        hosts = [host for host in (*self.job.hosts, *self.job.spares) if host not in self.unnamed]
-        short = {host.partition(".")[0]: host for host in hosts}
-        return (short if len(short) == len(hosts) else {}) | {host: host for host in hosts}
-
-
-def read(path: Path) -> Layout:
-    """Raises BadJobFile, with the cause."""
-    try:
-        if path.stat().st_size > MAX_JOB_FILE_BYTES:
-            raise ValueError(f"it is over {MAX_JOB_FILE_BYTES >> 20} MiB")
-        text = path.read_text("utf-8-sig")
-        return _described(msgspec.json.decode(text, type=_JobFile, strict=False))
-    except (OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
-        raise BadJobFile(
-            f"{path}: {error}. Fix it, or remove it to go by the files alone"
-        ) from error
-
-
-def _described(spec: _JobFile) -> Layout:
-    hosts = tuple(hostlist.expand(spec.hosts))
-    slots, replica = len(hosts) * spec.ranks_per_host, spec.tp * spec.cp * spec.pp
-    sizes = {"tp": spec.tp, "cp": spec.cp, "pp": spec.pp, "dp": spec.dp or slots // replica}
-    ranks = prod(sizes.values())
-    if len(set(hosts)) != len(hosts):
-        raise ValueError("`hosts` names a host twice")
-    if not max(0, slots - spec.ranks_per_host) < ranks <= min(slots, MAX_RANKS):
-        raise ValueError(
-            f"{len(hosts)} hosts of {spec.ranks_per_host} ranks do not hold the {ranks} ranks "
-            f"of {' x '.join(f'{axis} {size}' for axis, size in sizes.items())}"
+        If a host's ranks are not one such block, its further blocks get names of their own. Hosts
+        whose ranks are unknown get blocks beyond the job's last rank.
+        """
+        runs = [len(list(run)) for _, run in groupby(self.hosts)]
+        size = runs[0] if runs and max(runs) == min(runs[:-1] or runs) else gcd(*runs) or 1
+        blocks = [
+            host if self.by_host[host][0] == at * size else f"{host} (block {at})"
+            for at, host in enumerate(self.hosts[::size])
+        ]
+        beyond = sorted(set(others) - set(blocks)) or ([] if blocks else [f"{UNNAMED}rank 0"])
+        # The rules ask a job's shape only for a rank's twins, which `dp` and its stride fix.
+        ranks = size * (len(blocks) + len(beyond)) if beyond else self.ranks
+        stride, dp = self.axes.get("dp", (ranks, 1)) if self.axes and not beyond else (1, ranks)
+        return Job(
+            tp=stride,
+            dp=dp,
+            pp=ranks // stride // dp,
+            layout="stage_major",
+            ranks_per_host=size,
+            hosts=(*blocks, *beyond),
         )
-    order = spec.order.lower().split("-")
-    wide = [axis for axis in order if sizes.get(axis, 1) > 1]
-    if not set(order) <= set(_AXES) or sorted(wide) != sorted(a for a in sizes if sizes[a] > 1):
-        raise ValueError(f"`order` is {spec.order!r}: name each axis once, as in 'tp-pp-dp'")
-    axes, stride = {}, 1
-    for axis in wide:
-        axes[axis] = stride, sizes[axis]
-        stride *= sizes[axis]
-    # The rules ask a job's shape only for a rank's twins, which `dp` and its stride fix.
-    inner = axes["dp"][0] if "dp" in axes else ranks
-    job = Job(
-        tp=inner,
-        dp=sizes["dp"],
-        pp=ranks // inner // sizes["dp"],
-        layout="stage_major",
-        ranks_per_host=spec.ranks_per_host,
-        hosts=hosts,
-    )
-    return Layout(job, axes)
 
 
-def infer(collected: Collected) -> Layout:
-    """Every rank counts as every other's twin, since the groups are unknown."""
-    ranks = {log.path: log.writer[0] for log in collected.logs}
-    folders = _host_folders(ranks | {dump.path: rank for rank, dump in collected.dumps.items()})
-    seen = {rank: folders.get(dump.path, "") for rank, dump in collected.dumps.items()}
-    sizes = [dump.world_size for dump in collected.dumps.values()]
-    hosts = set(folders.values())
-    for log in collected.logs:
-        host = folders.get(log.path, "")
-        printers = {text_in(note.reading, "printed_by") for note in log.notes} - {""}
-        if not host:
-            hosts |= printers | {text_in(note.reading, "host") for note in log.notes}
-            host = min(printers) if len(printers) == 1 else ""
-        for rank, _ in (log.writer, *(note.writer for note in log.notes)):
-            if 0 <= rank < MAX_RANKS:
-                seen[rank] = seen.get(rank) or host
-        sizes += [number_in(note.reading, "group_size") or 0 for note in log.notes]
-    named = sorted(filter(hostlist.is_host_name, hosts), key=hostlist.natural)
-    if not seen:
-        named = named or ["this-host"]
-        job = Job(dp=len(named), ranks_per_host=1, hosts=tuple(named))
-        return Layout(job, ranks_known=False)
-    world_size = max([max(seen) + 1, *(size for size in sizes if size <= MAX_RANKS)])
-    return _placed({rank: host for rank, host in seen.items() if host}, named, world_size)
+def place(ties: Ties, named: Sequence[str], described: JobFile | None) -> tuple[Layout, str]:
+    """The layout, and how the files contradict the job file, if they do."""
+    if described is None:
+        return Layout(_inferred(ties, named)), ""
+    size = described.ranks_per_host
+    listed = [described.hosts[rank // size] for rank in range(described.ranks)]
+    if not (contradiction := _contradiction(ties, listed, size)):
+        return Layout(listed, described.axes), ""
+    hosts = _inferred(ties, named)
+    return Layout(hosts, described.axes if len(hosts) == len(listed) else {}), contradiction
 
 
-def _placed(seen: Mapping[int, str], hosts: list[str], world_size: int) -> Layout:
-    """The fewest ranks a host for which ranks fill the hosts in order, as launchers do."""
-    per_host, holders = 1, {}
-    for size in range(1, MAX_RANKS_PER_HOST + 1):
-        pairs = {(rank // size, host) for rank, host in seen.items()}
-        if len(pairs) == len(dict(pairs)) == len(set(seen.values())):
-            per_host, holders = size, dict(pairs)
+def _contradiction(ties: Ties, listed: Sequence[str], size: int) -> str:
+    if ties.ranks > len(listed):
+        return f"it has {len(listed):,} ranks, but the files show at least {ties.ranks:,}"
+    for rank, host in sorted(ties.hosts.items()):
+        if host != listed[rank] and not host.startswith(UNNAMED):
+            return f"it puts rank {rank} on {listed[rank]}, but the files put it on {host}"
+    for rank, local_rank in sorted(ties.local_ranks.items()):
+        if rank % size != local_rank:
+            return f"it has {size} ranks a host, but rank {rank} has local rank {local_rank}"
+    places = {host: at for at, host in enumerate(listed[::size])}
+    for host, at in sorted(ties.order.items()) if not ties.hosts else ():
+        if places.get(host) != at and not host.startswith(UNNAMED):
+            return f"it does not have {host} in place {at}, where its launcher ran"
+    return ""
+
+
+def _inferred(ties: Ties, named: Sequence[str]) -> list[str]:
+    # Launchers' tasks are in the order of their ranks as a rule, but a rendezvous need not keep it.
+    for order in (ties.order, {}):
+        if size := _block_size(ties, order):
             break
-    places = range(-(-world_size // per_host))
-    vacant = [place for place in places if place not in holders]
-    others = sorted(set(hosts) - set(holders.values()))
+    else:
+        return [ties.hosts.get(rank) or f"{UNNAMED}rank {rank}" for rank in range(ties.ranks)]
+    holders = {at: host for host, at in order.items()} if ties.ranks else {}
+    holders |= {rank // size: host for rank, host in ties.hosts.items()}
+    ranks = max(ties.ranks, size * max(holders, default=-1) + size * bool(order))
+    vacant = [at for at in range(-(-ranks // size)) if at not in holders]
+    placed = set(holders.values())
+    others = sorted(ties.ran - placed or set(named) - placed)
+    if holders and not vacant and not ties.size_is_stated and len(ties.ran - placed) == 1:
+        vacant, ranks = [len(holders)], size * (len(holders) + 1)  # the last host said nothing
     if holders and len(vacant) == len(others) == 1:
         holders[vacant.pop()] = others.pop()
-    stand_ins = {place: f"host-of-rank{place * per_host}" for place in vacant}
-    names = tuple(holders.get(place) or stand_ins[place] for place in places)
-    job = Job(dp=world_size, ranks_per_host=per_host, hosts=names, spares=tuple(others))
-    return Layout(job, unnamed=frozenset(stand_ins.values()))
+    holders |= {at: f"{UNNAMED}rank {at * size}" for at in vacant}
+    return [holders[rank // size] for rank in range(ranks)]
 
 
-def without_stand_ins(sentence: str) -> str:
-    return _ON_STAND_IN.sub("", sentence)
+def _block_size(ties: Ties, order: dict[str, int]) -> int | None:
+    """The fewest ranks a host that fit the ties, since that claims the least about other ranks."""
+    hosts = len(set(ties.hosts.values()))
 
+    def fits(size: int) -> bool:
+        if any(rank % size != local_rank for rank, local_rank in ties.local_ranks.items()):
+            return False
+        pairs = {(rank // size, host) for rank, host in ties.hosts.items()}
+        in_order = all(order.get(host, at) == at for at, host in pairs)
+        return in_order and len(pairs) == len(dict(pairs)) == hosts
 
-def _host_folders(ranks: Mapping[str, int]) -> dict[str, str]:
-    """Each file's host: its folder, at the level with the most folders that could be hosts.
-
-    `ranks` gives the rank in each file's name, or -1.
-    """
-    levels: dict[int, dict[str, str]] = defaultdict(dict)
-    for path in ranks:
-        for depth, folder in enumerate(path.split("/")[:-1]):
-            levels[depth][path] = folder
-
-    def could_be_hosts(level: dict[str, str]) -> bool:
-        names = set(level.values())
-        homes = {(ranks[path], folder) for path, folder in level.items() if ranks[path] >= 0}
-        one_home_each = len(homes) == len(dict(homes))
-        return len(names) > 1 and one_home_each and not all(map(_NOT_A_HOST.fullmatch, names))
-
-    possible = filter(could_be_hosts, levels.values())
-    return max(possible, key=lambda level: len(set(level.values())), default={})
+    firsts = {rank - local_rank for rank, local_rank in ties.local_ranks.items()}
+    likely = [gcd(*firsts)] if len(firsts) >= FIRST_RANKS_FOR_A_SIZE else []
+    if order and ties.ranks:
+        likely.append(-(-ties.ranks // (max(order.values()) + 1)))
+        likely = [size for size in likely if ties.ranks <= size * (max(order.values()) + 1)]
+    return next(filter(fits, (*likely, *range(1, MAX_RANKS_PER_HOST + 1))), None)

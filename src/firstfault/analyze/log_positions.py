@@ -23,14 +23,14 @@ class Endings:
     def __init__(self, stories: Stories) -> None:
         self._stories = stories
         self._told = {rank: story for rank, story in stories.of_rank.items() if story.logs}
-        self._timed_out = any(story.first(TIMED_OUT) for story in self._told.values())
+        self._timed_out = any(story.first(TIMED_OUT) for story in stories.all.values())
         self._link_failed = any(
-            line.role == "link" for story in self._told.values() for line in story.lines
+            line.role == "link" for story in stories.all.values() for line in story.lines
         )
         # The scheduler ended a job that nobody had given up on. What follows is teardown.
         self.cancelled = not (self._timed_out or self._link_failed) and any(
-            line.kind == "cancelled" or (line.kind == "sigterm" and not line.text("pid"))
-            for lines in (*stories.launcher.values(), *(s.lines for s in self._told.values()))
+            line.kind == "cancelled" or (line.kind == "sigterm" and not line.note.is_exit)
+            for lines in (*stories.launcher.values(), *(s.lines for s in stories.all.values()))
             for line in lines
         )
         self._ops = {} if self.cancelled else waits.pending(stories)
@@ -44,11 +44,13 @@ class Endings:
         silent = []
         for host in sorted(stories.job_logs):
             told = [self._told.get(rank) for rank in layout.ranks_on(host)]
-            quiet = all(s and not (s.cut or s.lines or s.exits) for s in told)
+            quiet = all(told) and not any(
+                s.cut or s.lines or s.exits for s in stories.on_host[host]
+            )
             alive = any(rank in heard_from for rank in layout.ranks_on(host)) or any(
                 line.note.steps_after == 0 for line in stories.launcher.get(host, ())
             )
-            if quiet and not alive:
+            if told and quiet and not alive:
                 silent.append(host)
         outlived = self._timed_out or self._link_failed
         return silent if outlived and 2 * len(silent) <= len(stories.job_logs) else []

@@ -1,14 +1,19 @@
-"""One log file, condensed to its distinct telling lines. Memory does not grow with repeats."""
+"""One log file, condensed to the distinct telling lines of its last run.
 
-import re
+Memory does not grow with repeats. Nothing here looks beyond the one file, so a note says only
+what its line, and the lines around it, say of whose it is.
+"""
+
 import sys
 from collections import deque
 from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
 
+from firstfault.analyze.restarts import Restarts
+from firstfault.analyze.who import NOBODY, Labels, Who, named_in
 from firstfault.evidence.logs import stamps
-from firstfault.evidence.logs.classify import Classifier, Reading
+from firstfault.evidence.logs.classify import Classifier, Reading, signature
 from firstfault.evidence.logs.prefixes import strip_colour
 from firstfault.evidence.logs.stamps import Stamp
 
@@ -16,27 +21,25 @@ MAX_NOTES = 1 << 20
 MAX_TEXT_CHARS = 600
 RIDDEN_OUT_STEPS = 2  # after an error; one more may have been under way already
 STAMPED_WITHIN_LINES = 200  # of a file's two ends, where timestamps are looked for
+CONTINUED_WITHIN_LINES = 40  # a C++ stack trace may lie between an error and its repetition
 
-# Lines that are alike in kind and in these fields are repeats.
+# Lines of one process that are alike in kind and in these fields are repeats.
 _IDENTITY = (
-    *("rank", "pid", "group", "seq", "group_size", "xid"),
-    *("host", "printed_by", "peer", "address", "pci", "device", "bus_id"),
+    *("group", "group_rank", "seq", "group_size", "xid", "tasks", "network"),
+    *("peer", "address", "pci", "device", "bus_id"),
 )
-_FIELDS_KEPT = frozenset(("address", "bus_id", "printed_by", "group_size"))
-_KINDS_KEPT = frozenset(("port_up", "driver_load", "summary_row", "progress"))
-_RANK_IN_NAME = re.compile(r"rank[-_]?(\d{1,7})(?!\d)")
-_TORCHRUN_LOG = re.compile(
-    r"attempt_(?P<attempt>\d{1,9})/(?P<local_rank>\d{1,3})/std(?:err|out)\.log"
-)
-
-Writer = tuple[int, int]  # global and local rank, each -1 where unknown
-NOBODY: Writer = (-1, -1)
+_FIELDS_KEPT = frozenset(("address", "bus_id", "group_size", "world_size", "adapters", "network"))
+_KINDS_KEPT = frozenset(
+    ("port_up", "driver_load", "started", "launched", "placement", "introduction")
+) | {"summary_row", "relayed", "progress"}
+_REPEATED = frozenset(("remote_error", "nccl_error", "abort"))
+_OF_A_PROCESS = ("host", "printed_by", "rank", "local_rank", "pid")
 
 
 class Note(Struct, array_like=True, gc=False):
     """A line, or the latest of its repeats."""
 
-    writer: Writer
+    who: Who
     reading: Reading
     text: str
     first: int  # line numbers
@@ -45,77 +48,187 @@ class Note(Struct, array_like=True, gc=False):
     steps_after: int = 0  # how many more steps were logged, up to RIDDEN_OUT_STEPS
     stamp: Stamp | None = None
     latest: Stamp | None = None  # an error's own stamp, or else that of a later line
+    is_exit: bool = False  # a launcher says how the process ended
+    traced: bool = False  # a traceback leads up to it
 
 
 class Log(Struct, array_like=True, gc=False, tag="log"):
     path: str
-    writer: Writer  # whose file it is, by its name
+    named: dict[str, str]  # what its path says of it
     lines: int = 0
     notes: list[Note] = []  # in the order of their first lines
     began: Stamp | None = None
+    ended: Stamp | None = None
     last_uptime_s: float | None = None
+    earlier_runs_end: int = 0  # the line, if the file holds any
     damage: str = ""  # why it could not be read to its end
 
 
 class _Pace:
-    """The lines at which a writer logged its last few steps."""
+    """The lines at which one label logged its last few steps."""
 
-    def __init__(self) -> None:
+    def __init__(self, first: int) -> None:
+        self.first = first
         self.lines = deque([0], maxlen=RIDDEN_OUT_STEPS)
-        self._step: object = None
+        self._steps: deque[object] = deque(maxlen=2)  # ranks that share a label may be one apart
 
-    def see(self, step: object, number: int) -> None:
-        if step != self._step:
-            self._step = step
-            self.lines.append(number)
+    def is_new(self, step: object, number: int) -> bool:
+        if step in self._steps:
+            return False
+        self._steps.append(step)
+        self.lines.append(number)
+        return True
 
 
-def condense(lines: Iterable[str], log: Log, classifier: Classifier) -> None:
+class _Condenser:
+    def __init__(self, labels: Labels) -> None:
+        self.notes: dict[tuple[object, ...], Note] = {}
+        self.restarts = Restarts()
+        self.last_frame = -sys.maxsize
+        self._read_label = labels.read
+        self._whos: dict[tuple[object, ...], Who] = {}
+        self._paces: dict[object, _Pace] = {}
+        self._anyone = _Pace(0)  # stands in for those that log no steps: the job needs them too
+        # For each label: a summary's rows so far, whose error comes next, and its last error.
+        self._rows: dict[Who, Reading] = {}
+        self._relayed: dict[Who, Who] = {}
+        self._last_error: dict[Who, tuple[Who, int]] = {}
+
+    def take(self, number: int, line: str, reading: Reading) -> None:
+        if "\x1b" in line:
+            line = strip_colour(line)
+        label, kind, fields = self._read_label(line), reading.kind, reading.fields
+        if kind == "summary_row":
+            if rows := self._rows.get(label):
+                reading = Reading("benign", kind, rows.fields | fields)
+            self._rows[label] = reading
+            return
+        voice = fields.get("rank") if label is NOBODY else label
+        is_error = reading.role != "benign"
+        if label in self._rows and ("signal" in fields or "exit_code" in fields):
+            fields = self._rows.pop(label).fields | fields
+            reading = Reading(reading.role, kind, fields)
+        is_exit = is_error and _is_exit(reading)
+        who = self._who(label, reading, is_exit)
+        if kind == "relayed":
+            self._relayed[label] = who if who.is_a_process else self._before(label, who, number)
+            return
+        key: tuple[object, ...]
+        if kind == "progress":
+            self._step(voice, fields.get("step", line), number)
+            key = (voice, self.restarts.run, who, kind)
+        else:
+            if is_error:
+                who = self._owner(label, who, reading, is_exit, number)
+                self.restarts.failed(number, reading, is_exit)
+            elif kind in ("started", "launched"):
+                self.restarts.started(number, label, reading)
+            # Errors that nobody signs may be different processes', so only equal ones are repeats.
+            unsigned = reading.role == "software" and not who.is_a_process
+            key = (voice, self.restarts.run, who, kind, is_exit, *map(fields.get, _IDENTITY))
+            if unsigned or "missing_ranks" in fields:
+                key += (str(fields.get("missing_ranks") or signature(reading, line)),)
+        if (note := self.notes.get(key)) is None:
+            note = self.notes[key] = Note(who, reading, line, number, number, is_exit=is_exit)
+        else:
+            if is_error and self._paces.get(voice, self._anyone).lines[-1] > note.last:
+                note.first = number  # the job moved on since, so this is no mere repeat
+            note.reading, note.text, note.last = reading, line, number
+            note.repeats += 1
+        note.traced = is_error and number - self.last_frame <= CONTINUED_WITHIN_LINES
+
+    def finished(self) -> list[Note]:
+        """The last run's notes."""
+        kept = []
+        for (voice, *_), note in self.notes.items():
+            if self.restarts.is_earlier(note.last):
+                continue
+            pace = self._paces.get(voice, self._anyone)
+            # Under a label that begins further down, steps may be from any time.
+            if pace.first < note.last:
+                note.steps_after = sum(at > note.last for at in pace.lines)
+            note.text = note.text.strip()[:MAX_TEXT_CHARS]
+            note.stamp = note.latest = stamps.wall(note.text)
+            kept.append(note)
+        return sorted(kept, key=lambda note: note.first)
+
+    def _who(self, label: Who, reading: Reading, is_exit: bool) -> Who:
+        """A line about another host or process says nothing of the one that printed it."""
+        fields = reading.fields
+        key = (label, is_exit, reading.kind == "dataloader_killed", *map(fields.get, _OF_A_PROCESS))
+        if (who := self._whos.get(key)) is None:
+            who = named_in(fields)
+            if reading.kind == "dataloader_killed":  # its pid is a child's
+                who = Who(rank=who.rank, local_rank=who.local_rank)
+            if is_exit and who.is_a_process:
+                who = Who(label.host, task=label.task).over(who)
+            elif not who.host:
+                who = who.over(label).over(Who(str(fields.get("printed_by", ""))))
+            if len(self._whos) < MAX_NOTES:
+                self._whos[key] = who
+        return who
+
+    def _owner(self, label: Who, who: Who, reading: Reading, is_exit: bool, number: int) -> Who:
+        """A line that names no process may go on from one that did, as after "Last error:".
+
+        Only NCCL's symptoms are taken to. Any other error would be put on whoever spoke last.
+        """
+        if not (who.is_a_process or is_exit or "host" in reading.fields):
+            if label in self._relayed:
+                return self._relayed.pop(label)
+            if reading.kind in _REPEATED or reading.role == "link":
+                return self._before(label, who, number)
+        self._last_error[label] = who, number
+        return who
+
+    def _before(self, label: Who, otherwise: Who, number: int) -> Who:
+        who, at = self._last_error.get(label, (NOBODY, 0))
+        return who if who.is_a_process and number - at <= CONTINUED_WITHIN_LINES else otherwise
+
+    def _step(self, voice: object, step: object, number: int) -> None:
+        if (pace := self._paces.get(voice)) is None:
+            pace = self._paces[voice] = _Pace(0 if voice is None else number)
+            if len(self._paces) == 1:
+                self._anyone = pace
+        if pace.is_new(step, number):
+            self.restarts.stepped(number, step)
+
+
+def condense(lines: Iterable[str], log: Log, classifier: Classifier, labels: Labels) -> None:
     """Fills in `log`, which keeps what was read even if `lines` raises."""
-    notes: dict[tuple[object, ...], Note] = {}
-    paces: dict[Writer, _Pace] = {}
-    anyone = _Pace()  # stands in for the writers that log no steps: the job needs them too
+    condenser = _Condenser(labels)
     tail: deque[str] = deque(maxlen=STAMPED_WITHIN_LINES)
-    writer, number, line = log.writer, 0, ""
-    shared, classify = writer == NOBODY, classifier.classify
+    classify, take, notes = classifier.classify, condenser.take, condenser.notes
+    number, line = 0, ""
     try:
         for number, line in enumerate(lines, 1):
             tail.append(line)
             reading = classify(line)
-            role, kind, fields = reading.role, reading.kind, reading.fields
             if number <= STAMPED_WITHIN_LINES and log.began is None:
                 log.began = stamps.wall(line)
-            # An unprefixed line, such as the one after "Last error:", continues the last rank's.
-            if shared and ("rank" in fields or "local_rank" in fields):
-                writer = _writer(reading)
-            if role == "benign" and kind not in _KINDS_KEPT and _FIELDS_KEPT.isdisjoint(fields):
-                continue
-            if kind == "progress":
-                if writer not in paces:
-                    paces[writer] = _Pace() if paces else anyone
-                paces[writer].see(fields.get("step"), number)
-                key: tuple[object, ...] = (writer, kind)
-            else:
-                key = (writer, kind, *map(fields.get, _IDENTITY))
-            note = notes.get(key)
-            if note is not None:
-                if kind != "progress" and paces.get(writer, anyone).lines[-1] > note.last:
-                    note.first = number  # the job moved on since, so this is no mere repeat
-                note.reading, note.text, note.last = reading, line, number
-                note.repeats += 1
-            elif len(notes) < MAX_NOTES:
-                notes[key] = Note(writer, reading, line, number, number)
-            else:
-                log.damage = f"it has more than {MAX_NOTES:,} distinct errors"
-                break
+            if (
+                reading.role != "benign"
+                or reading.kind in _KINDS_KEPT
+                or not _FIELDS_KEPT.isdisjoint(reading.fields)
+            ):
+                take(number, line, reading)
+                if len(notes) >= MAX_NOTES:
+                    log.damage = f"it has more than {MAX_NOTES:,} distinct errors"
+                    break
+            elif reading.kind == "stack_frame":
+                condenser.last_frame = number
     finally:
-        for note in notes.values():
-            note.steps_after = sum(at > note.last for at in paces.get(note.writer, anyone).lines)
-            note.text = strip_colour(note.text).strip()[:MAX_TEXT_CHARS]
-            note.stamp = note.latest = stamps.wall(note.text)
-        _date_by_later_lines(notes.values(), enumerate(tail, number - len(tail) + 1))
-        log.notes = sorted(notes.values(), key=lambda note: note.first)
+        log.notes, log.earlier_runs_end = condenser.finished(), condenser.restarts.boundary
+        _date_by_later_lines(log.notes, enumerate(tail, number - len(tail) + 1))
+        log.ended = next(filter(None, map(stamps.wall, reversed(tail))), None)
         log.lines, log.last_uptime_s = number, stamps.uptime_s(line)
+
+
+def _is_exit(reading: Reading) -> bool:
+    fields = reading.fields
+    if "signal" in fields and reading.kind != "dataloader_killed":
+        return "pid" in fields or "host" in fields or "exit_code" in fields
+    return "exit_code" in fields or "tasks" in fields
 
 
 def _date_by_later_lines(notes: Iterable[Note], tail: Iterator[tuple[int, str]]) -> None:
@@ -128,20 +241,6 @@ def _date_by_later_lines(notes: Iterable[Note], tail: Iterator[tuple[int, str]])
         note.latest = stamp
 
 
-def writer_of(path: str) -> Writer:
-    if found := _RANK_IN_NAME.search(path.rpartition("/")[2]):
-        return int(found[1]), -1
-    if found := _TORCHRUN_LOG.search(path):
-        return -1, int(found["local_rank"])
-    return NOBODY
-
-
-def attempt_of(path: str) -> int | None:
-    """torchrun gives each restart of a job a folder of its own."""
-    found = _TORCHRUN_LOG.search(path)
-    return int(found["attempt"]) if found else None
-
-
 def number_in(reading: Reading, field: str) -> int | None:
     value = reading.fields.get(field)
     return value if isinstance(value, int) else None
@@ -149,10 +248,3 @@ def number_in(reading: Reading, field: str) -> int | None:
 
 def text_in(reading: Reading, field: str) -> str:
     return str(reading.fields.get(field, ""))
-
-
-def _writer(reading: Reading) -> Writer:
-    rank, local_rank = number_in(reading, "rank"), number_in(reading, "local_rank")
-    if rank is not None:
-        return rank, -1
-    return -1, -1 if local_rank is None else local_rank

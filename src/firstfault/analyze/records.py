@@ -5,18 +5,22 @@ A kernel log reaches back to boot and covers other programs. A record is
 - left out if it is from before or after the job, is another program's, or the job stepped on;
 - *firm* if the job's own processes tie it to this failure: they printed it, or it names one;
 - *timely* if only its date does. Its log may be in another time zone than theirs;
-- *plausible* if it has no date, is on a GPU that the job does not use, came just after the job,
-  is a port that came back, or by other hosts' clocks came just before the last step;
-- *doubtful* if it is dated well after the job stalled, or, with no dated step, well before;
+- *plausible* if it has no date, came just after the job, is a port that came back, or by other
+  hosts' clocks came just before the last step;
+- *doubtful* if it is of a device that the job does not use, or is dated well after the job
+  stalled, or, with no dated step, well before;
 - *shifted* if it is out of the job's time, but would be timely in another zone. It never counts.
 """
 
+import re
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Literal
 
-from firstfault.analyze.logfile import RIDDEN_OUT_STEPS
-from firstfault.analyze.stories import TIMED_OUT, Line, Stories
+from firstfault.analyze.logfile import RIDDEN_OUT_STEPS, Log
+from firstfault.analyze.roster import Line
+from firstfault.analyze.stories import TIMED_OUT, Stories
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 
@@ -24,6 +28,10 @@ AFTERMATH_S = 600.0  # schedulers and drivers report some faults minutes late
 IN_FLIGHT_S = 5.0  # a step logged this soon after a fault may have been done before it
 UNDATED_RECENT_S = 3600.0  # before the end of a log that gives only the uptime
 ZONE_STEP_S, MAX_ZONE_STEPS = 1800.0, 28  # zones are half hours from UTC, up to 14 hours
+
+# What the kernel calls a training process. PyTorch names its own threads.
+_OF_A_TRAINING_JOB = re.compile(r"python|pt_|torch|ray::|train|deepspeed|cuda-|NCCL|<unknown>")
+_ETHERNET = re.compile(r"e(?:n|th)")
 
 Grade = Literal["firm", "timely", "plausible", "doubtful", "shifted"]
 
@@ -55,8 +63,8 @@ class _Span:
         return stamp.since(self.origin) > self.ended_s + CLOCK_SLACK_S
 
 
-def weigh(stories: Stories) -> list[Record]:
-    span = _job_span(stories)
+def weigh(stories: Stories, logs: Sequence[Log]) -> list[Record]:
+    span, collected_at = _job_span(stories), _latest_stamp(logs)
     records = []
     for host, lines in sorted(stories.records.items()):
         boots = sorted((x.note.last, x.log.path) for x in lines if x.kind == "driver_load")
@@ -75,6 +83,11 @@ def weigh(stories: Stories) -> list[Record]:
                 over = bool(span and stamp and span.is_over(stamp))
                 weakened = (ended or over) and record.grade != "doubtful"
                 grade = "plausible" if weakened else record.grade
+                if span is None and stamp and collected_at:  # only kernel logs tell the time
+                    if collected_at.since(stamp) <= UNDATED_RECENT_S:
+                        grade = "plausible" if grade == "doubtful" else grade
+                    elif line.role != "hardware":
+                        continue
                 records.append(replace(record, grade=grade, ended=ended))
             elif line.role == "hardware" and at not in came_back and _is_shifted(stories, line):
                 records.append(Record(host, line, "shifted"))
@@ -82,7 +95,7 @@ def weigh(stories: Stories) -> list[Record]:
 
 
 def _weigh(stories: Stories, host: str, line: Line, late: bool) -> Record | None:
-    if line.role not in ("hardware", "software") or line.note.steps_after >= RIDDEN_OUT_STEPS:
+    if line.role == "benign" or line.note.steps_after >= RIDDEN_OUT_STEPS:
         return None
     stamp, own_steps = line.stamp, _last_steps(stories, host)
     if stamp and any(step.since(stamp) > IN_FLIGHT_S for step in own_steps):
@@ -91,26 +104,58 @@ def _weigh(stories: Stories, host: str, line: Line, late: bool) -> Record | None
     early_s = 0.0 if own_steps else stories.before_last_step_s(stamp)
     if early_s > CLOCK_SLACK_S or (late and line.kind == "port_down"):
         return None
-    rank, own_process = _rank(stories, host, line), stories.rank_of(host, line) is not None
+    pid, pids = line.number("pid"), stories.pids.get(host, ())
+    rank, own_process = _rank(stories, host, line), pid in pids
+    name = line.text("process")
+    anothers = not own_process and bool(
+        (pid and pids) or (name and not _OF_A_TRAINING_JOB.match(name))
+    )
     if not own_process and not _is_recent(line, stamp):
         return None
     if line.role == "software":
         if rank is not None:  # a victim may also crash, as it is torn down
-            return None if stories.of_rank[rank].blocked else Record(host, line, "firm", rank)
-        another_program = line.text("pid") and stories.ranks_by_pid.get(host)
-        return None if another_program else Record(host, line, "plausible")
-    all_gpus_known = 0 < len(stories.ranks_by_bus[host]) == len(stories.layout.ranks_on(host))
-    unused_gpu = all_gpus_known and line.text("xid") and line.text("pci") and rank is None
-    undated = stamp is None and stamps.uptime_s(line.note.text) is not None
+            blocked = rank in stories.of_rank and stories.of_rank[rank].blocked
+            return None if blocked else Record(host, line, "firm", rank)
+        if own_process or line.text("host"):
+            return Record(host, line, "firm")
+        return None if anothers else Record(host, line, "plausible")
+    if line.role == "link":  # it breaks some connections, and only a failed path shows whose
+        return Record(host, line, "plausible", rank)
+    if anothers and line.kind == "ecc_contained":  # it ends only the process that it names
+        return None
+    if _is_unused(stories, host, line):
+        return Record(host, line, "doubtful")
+    undated = stamp is None and (line.text("gauge") or stamps.uptime_s(line.note.text) is not None)
     grade = "firm" if own_process else _grade_by_date(stories, host, line)
-    unsure = unused_gpu or (not own_process and (undated or early_s > IN_FLIGHT_S))
+    unsure = not own_process and (undated or early_s > IN_FLIGHT_S)
     return Record(
         host, line, "plausible" if unsure and grade != "doubtful" else grade, rank, late=late
     )
 
 
+def _is_unused(stories: Stories, host: str, line: Line) -> bool:
+    """Whether NCCL has listed the devices that the job uses here, and this is none of them."""
+    device, setup, gpus = line.text("device"), stories.setup[host], stories.ranks_by_bus[host]
+    if line.kind == "port_down" and device and "adapters" in setup:
+        adapters = setup["adapters"].text("adapters")
+        if "interface" in setup and device == setup["interface"].text("interface"):
+            return False
+        if _ETHERNET.match(device):
+            return "/RoCE" not in adapters
+        return device.startswith("mlx") and "]mlx" in adapters and f"{device}:" not in adapters
+    all_known = 0 < len(gpus) == len(stories.layout.ranks_on(host))
+    return all_known and bool(line.text("xid") and line.text("pci")) and _bus(line) not in gpus
+
+
+def _latest_stamp(logs: Sequence[Log]) -> Stamp | None:
+    ends = [log.ended for log in logs if log.ended]
+    return max(ends, key=lambda stamp: stamp.since(ends[0]), default=None)
+
+
 def _grade_by_date(stories: Stories, host: str, line: Line) -> Grade:
     stamp, stalled_at = line.stamp, stories.stalled_at
+    if line.kind == "node_failure" and (stalled_at is None or stamp is None):
+        return "firm"  # the scheduler's own reason for ending the job
     if stamp is None:
         return "plausible" if line.kind == "port_down" and not stories.steps_are_dated else "firm"
     after_s = stamp.since(stalled_at) if stalled_at else 0.0
@@ -135,24 +180,23 @@ def _is_recent(line: Line, stamp: Stamp | None) -> bool:
 
 
 def _rank(stories: Stories, host: str, line: Line) -> int | None:
-    if line.role == "hardware" and (pci := line.text("pci")):
-        return stories.ranks_by_bus[host].get(pci.partition(".")[0].replace(":", "").lstrip("0"))
-    if line.kind == "port_down" or line.text("host"):
-        return None
-    rank = line.note.writer[0]
-    if line.role == "hardware" and rank in stories.layout.ranks_on(host):
-        return rank
-    return stories.rank_of(host, line)
+    if line.role == "hardware" and line.text("pci"):
+        return stories.ranks_by_bus[host].get(_bus(line))
+    return None if line.kind in ("port_down", "gid_changed") else line.who.rank
+
+
+def _bus(line: Line) -> str:
+    return line.text("pci").partition(".")[0].replace(":", "").lstrip("0").lower()
 
 
 def _last_steps(stories: Stories, host: str) -> list[Stamp]:
     """When the host's ranks last logged a step, by its own clock."""
-    lines = (stories.of_rank[rank].progress for rank in stories.layout.ranks_on(host))
+    lines = (story.progress for story in stories.on_host[host])
     return [line.stamp for line in lines if line and line.stamp]
 
 
 def _first_time_outs(stories: Stories, host: str) -> list[Stamp]:
-    lines = (stories.of_rank[rank].first(TIMED_OUT) for rank in stories.layout.ranks_on(host))
+    lines = (story.first(TIMED_OUT) for story in stories.on_host[host])
     return [line.stamp for line in lines if line and line.stamp]
 
 
@@ -198,9 +242,9 @@ class _Ports:
 def _job_span(stories: Stories) -> _Span | None:
     """None if no rank's log gives a time, so that no record can be ruled out by its date."""
     times: list[tuple[Stamp, float]] = []  # each with how long before it the job was running
-    for host in stories.job_logs:
-        times += [(stamp, 0.0) for stamp in stories.began(host)]
-    for story in stories.of_rank.values():
+    for logs in stories.job_logs.values():
+        times += [(log.began, 0.0) for log in logs if log.began]
+    for story in stories.all.values():
         for line in filter(None, (story.progress, *story.lines[:1], *story.exits[-1:])):
             if stamp := line.stamp:
                 times.append((stamp, (line.number("timeout_ms") or 0) / 1000))

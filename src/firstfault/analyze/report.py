@@ -1,23 +1,31 @@
-"""The whole analysis of a folder: its verdict, and an account of what was read."""
+"""The whole analysis: its verdict, and an account of what was read."""
 
-from collections.abc import Sequence
+import re
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 from msgspec.structs import replace
 
-from firstfault.analyze import evidence, layout, runs
+from firstfault.analyze import evidence, jobfile, runs
 from firstfault.analyze.collect import JOB_FILE, Collected, Skipped, collect
-from firstfault.analyze.layout import Layout
+from firstfault.analyze.layout import UNNAMED
+from firstfault.analyze.roster import Roster
+from firstfault.analyze.stories import Stories
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.rules import attribute
-from firstfault.attribution.verdict import Verdict
+from firstfault.attribution.verdict import Finding, Link, Verdict
 
 MAX_REASONS_SHOWN = 5
 
+_ON_UNNAMED = re.compile(rf" on (?:(?:, )?{UNNAMED}(?:rank|task) \d+)+(?: and [\d,]+ more hosts)?")
+_BLOCK = re.compile(r" \(block \d+\)")
+_Named = TypeVar("_Named", Verdict, Finding)
+
 
 class NoEvidence(ValueError):
-    """A folder with nothing to analyze."""
+    """Files or folders with nothing to analyze."""
 
 
 @dataclass(frozen=True)
@@ -29,81 +37,90 @@ class Report:
     dumps: int
     skipped: list[Skipped]
     ranks_without_files: list[int]
+    notes: list[str]  # what the reader should know of how the files were taken
 
 
-def analyze(folder: Path, job_file: Path | None = None, patterns: Sequence[str] = ()) -> Report:
-    """Raises NoEvidence or layout.BadJobFile. `patterns` holds a site's pattern files' text."""
-    if job_file is None and (folder / JOB_FILE).exists():
-        job_file = folder / JOB_FILE
-    described = layout.read(job_file) if job_file else None
-    collected = collect(folder, patterns)
+def analyze(*sources: Path, job_file: Path | None = None, patterns: Sequence[str] = ()) -> Report:
+    """Raises NoEvidence or jobfile.BadJobFile. `patterns` holds a site's pattern files' text."""
+    job_file = job_file or _find_job_file(sources)
+    described = jobfile.read(job_file) if job_file else None
+    collected = collect(sources, patterns)
     if not collected.logs and not collected.dumps:
         reasons = [f"{each.path}: {each.why}" for each in collected.skipped[:MAX_REASONS_SHOWN]]
-        raise NoEvidence("; ".join([f"{folder} holds no log or dump that can be read", *reasons]))
+        where = ", ".join(map(str, sources[:MAX_REASONS_SHOWN]))
+        raise NoEvidence("; ".join([f"{where} holds no log or dump that can be read", *reasons]))
     runs.keep_one_run(collected)
-    shape = described or layout.infer(collected)
-    _refuse_another_job(collected, shape, job_file)
-    bundle, unplaced = evidence.assemble(collected, shape)
+    roster = Roster(collected, described)
+    bundle, stories = evidence.assemble(collected, roster)
     verdict = attribute(bundle)
     if verdict is None:
         raise RuntimeError("the rules gave no verdict on final evidence")
-    why = "some of its errors name no host or rank of this job"
-    skipped = [Skipped(path, why) for path in sorted({line.log.path for line in unplaced})]
     placed = {p.rank for event in bundle.events if event.snapshot for p in event.snapshot.positions}
+    notes = [f"{job_file} is not used: {roster.contradiction}"] if roster.contradiction else []
     return Report(
-        verdict=_only_what_is_known(verdict, shape),
+        verdict=_only_what_is_known(verdict, roster.layout.ranks),
         bundle=bundle,
         logs=len(collected.logs),
         lines=sum(log.lines for log in collected.logs),
         dumps=len(collected.dumps),
-        skipped=collected.skipped + skipped,
-        ranks_without_files=[
-            rank for rank in range(shape.job.ranks) if shape.ranks_known and rank not in placed
-        ],
+        skipped=collected.skipped,
+        ranks_without_files=[rank for rank in range(roster.layout.ranks) if rank not in placed],
+        notes=notes + _notes(collected, stories),
     )
 
 
-def _refuse_another_job(collected: Collected, shape: Layout, job_file: Path | None) -> None:
-    for dump in collected.dumps.values():
-        if dump.world_size > shape.job.ranks:
-            raise layout.BadJobFile(
-                f"{job_file}: it has {shape.job.ranks} ranks, "
-                f"but {dump.path} is from a job of at least {dump.world_size}"
-            )
+def _find_job_file(sources: Sequence[Path]) -> Path | None:
+    possible = (source / JOB_FILE if source.is_dir() else source for source in sources)
+    return next((path for path in possible if path.name == JOB_FILE and path.exists()), None)
 
 
-def _only_what_is_known(verdict: Verdict, shape: Layout) -> Verdict:
-    """The rules need a host for every rank and a rank on every host. Stand-ins name nobody."""
+def _notes(collected: Collected, stories: Stories) -> list[str]:
+    notes = [
+        f"{log.path} holds an earlier run, up to line {log.earlier_runs_end:,}, which is not judged"
+        for log in collected.logs
+        if log.earlier_runs_end
+    ]
+    causes = {
+        x.log.path: x for x in reversed(stories.unplaced) if x.role in ("hardware", "software")
+    }
+    return notes + [
+        f"no file says which host wrote {path}:{line.note.last}: {line.note.text}"
+        for path, line in sorted(causes.items())
+    ]
+
+
+def _only_what_is_known(verdict: Verdict, job_ranks: int) -> Verdict:
+    """The rules need a host for every rank and ranks on every host. Stand-ins name nobody."""
 
     def text(sentence: str) -> str:
-        return layout.without_stand_ins(sentence) if shape.unnamed else sentence
+        return _BLOCK.sub("", _ON_UNNAMED.sub("", sentence))
 
-    def hosts(names: tuple[str, ...]) -> tuple[str, ...]:
-        return tuple(name for name in names if name not in shape.unnamed)
+    def hosts(names: Iterable[str]) -> tuple[str, ...]:
+        return tuple(dict.fromkeys(text(name) for name in names if not name.startswith(UNNAMED)))
 
-    findings = tuple(
-        replace(
-            finding,
-            hosts=hosts(finding.hosts),
-            ranks=finding.ranks if shape.ranks_known else (),
-            summary=text(finding.summary),
-            chain=tuple(
-                replace(
-                    link,
-                    host="" if link.host in shape.unnamed else link.host,
-                    on_host=None if link.on_host in shape.unnamed else link.on_host,
-                    text=text(link.text),
-                )
-                for link in finding.chain
-            ),
+    def link(each: Link) -> Link:
+        return replace(
+            each,
+            host="".join(hosts([each.host])),
+            on_host="".join(hosts([each.on_host or ""])) or None,
+            text=each.text if each.kind == "record" else text(each.text),
         )
-        for finding in verdict.findings
-    )
+
+    def known(whole: _Named) -> _Named:
+        named, ranks = hosts(whole.hosts), tuple(r for r in whole.ranks if r < job_ranks)
+        outcome = whole.outcome if named or ranks else "unattributed"
+        return replace(
+            whole, outcome=outcome, hosts=named, ranks=ranks, summary=text(whole.summary)
+        )
+
     return replace(
-        verdict,
-        hosts=hosts(verdict.hosts),
-        ranks=verdict.ranks if shape.ranks_known else (),
-        summary=text(verdict.summary),
-        findings=findings,
-        cleared=tuple(each for each in verdict.cleared if each.host not in shape.unnamed),
+        known(verdict),
+        findings=tuple(
+            replace(known(f), chain=tuple(map(link, f.chain))) for f in verdict.findings
+        ),
+        cleared=tuple(
+            replace(each, host=text(each.host), because=text(each.because))
+            for each in verdict.cleared
+            if not each.host.startswith(UNNAMED)
+        ),
     )

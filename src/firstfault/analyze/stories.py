@@ -1,75 +1,46 @@
-"""Sorts the notes of all logs by whom they are about, and says how each rank ended.
+"""Sorts the lines of all logs by whom they are about, and says how each process ended.
 
-Within one process, order is causal order. So the first thing that went wrong for a rank, after
-its last steps, says whether it failed by itself or was a victim.
+Within one process, order is causal order. So the first thing that went wrong for a process, after
+its last steps, says whether it failed by itself or was a victim. Whatever a scheduler's order to
+stop comes before is teardown.
 """
 
 import re
 import statistics
 from collections import defaultdict
-from dataclasses import dataclass, field
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field, replace
 
-from firstfault.analyze.layout import Layout
-from firstfault.analyze.logfile import (
-    NOBODY,
-    RIDDEN_OUT_STEPS,
-    Log,
-    Note,
-    Writer,
-    number_in,
-    text_in,
-)
+from firstfault.analyze.layout import UNNAMED
+from firstfault.analyze.logfile import RIDDEN_OUT_STEPS, Log
+from firstfault.analyze.roster import Line, Roster
+from firstfault.analyze.who import NOBODY, Who, named_in
 from firstfault.evidence.logs import stamps
-from firstfault.evidence.logs.classify import KILLS
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
-from firstfault.job import hostlist
 
-TIMED_OUT = frozenset(("collective_timeout", "barrier_timeout"))
-BLOCKED = TIMED_OUT | {"pg_status", "remote_closed", "remote_error"}
-_NOTICED = BLOCKED | {"dump_signal", "store_lost", "sigterm", "ib_flushed"}
+TIMED_OUT = frozenset(("collective_timeout", "barrier_timeout", "stall_warning"))
+BLOCKED = TIMED_OUT | {"pg_status", "remote_closed", "remote_error", "peer_lost"}
+NOTICED = BLOCKED | {"dump_signal", "store_lost", "sigterm", "ib_flushed"}
 # These describe the host, even when a rank prints them.
-_OF_THE_HOST = frozenset(("port_down", "port_up", "driver_load", "oom_kill", "gpu_app_fault"))
+_OF_THE_HOST = frozenset(("port_down", "port_up", "gid_changed", "driver_load", "oom_kill"))
+_OF_THE_LAUNCHER = frozenset(("cancelled", "launcher_summary", "node_slow", "unkillable_task"))
+_FAILING_EXITS = frozenset(("worker_exit", "abort"))  # a victim's, or the sequel to an own error
+_KERNELS = ("process", "xid", "pci")  # fields that a process does not print of its own crash
 _ROTATED = re.compile(r"[.-]\d+(?:\.gz)?$")  # logrotate's count or date
-
-
-@dataclass(frozen=True)
-class Line:
-    """A note, with the file that it is from."""
-
-    note: Note
-    log: Log
-
-    @property
-    def role(self) -> str:
-        return self.note.reading.role
-
-    @property
-    def kind(self) -> str:
-        return self.note.reading.kind
-
-    @property
-    def stamp(self) -> Stamp | None:
-        return self.note.stamp
-
-    @property
-    def is_kill(self) -> bool:
-        """A launcher's word of a SIGKILL stands in for the exit status that an agent would see."""
-        return self.kind in KILLS or self.kind == "killed"
-
-    def number(self, name: str) -> int | None:
-        return number_in(self.note.reading, name)
-
-    def text(self, name: str) -> str:
-        return text_in(self.note.reading, name)
 
 
 @dataclass
 class Story:
-    """What one rank printed, and what its launcher said of it."""
+    """What one process printed, and what its launcher said of it.
 
+    Lines that name only their host make one story for that host.
+    """
+
+    who: Who
     lines: list[Line] = field(default_factory=list)  # since its last steps
     exits: list[Line] = field(default_factory=list)
-    survived: int = 0  # earlier error lines, which it went on stepping after
+    survived: int = 0  # earlier error lines, which the job went on stepping after
+    last_survived: Line | None = None
     progress: Line | None = None
     steps: dict[str, int] = field(default_factory=dict)  # the last in each of its files
     logs: list[Log] = field(default_factory=list)
@@ -87,10 +58,17 @@ class Story:
         return any(line.kind in BLOCKED or line.role == "link" for line in self.lines)
 
     @property
+    def failing_exit(self) -> Line | None:
+        """The launcher's word that it ended badly, if that came before any order to stop it."""
+        first = self.exits[0] if self.exits else None
+        failed = first and first.kind in _FAILING_EXITS and first.number("exit_code") != 0
+        return first if failed else None
+
+    @property
     def own_error(self) -> Line | None:
         """Its own error, unless it had already noticed trouble elsewhere."""
         # An exception at the end of a cut log may have been caught, unless the exit confirms it.
-        last_words = not self.cut or any(line.text("exit_code") for line in self.exits)
+        last_words = not self.cut or self.failing_exit is not None
         error = None
         for line in (*self.lines, *self.exits):
             if line.role == "software" and (last_words or line.kind != "exception"):
@@ -98,126 +76,104 @@ class Story:
                 # With no steps to show which exceptions it outlived, only the last can be fatal.
                 if self.steps or line.kind != "exception":
                     break
-            elif line.kind in _NOTICED or line.kind == "forced_kill" or line.role == "link":
+            elif line.kind in NOTICED or line.kind == "forced_kill" or line.role == "link":
                 break
         return error
 
     @property
     def lived_on(self) -> bool:
         """Whether it went on to wait like the rest, or had to be stopped."""
-        stopped = any(line.kind in ("sigterm", "forced_kill") for line in self.exits)
-        return self.blocked or stopped
+        if not self.who.is_a_process:
+            return self.first(TIMED_OUT) is not None
+        return self.blocked or any(line.kind in ("sigterm", "forced_kill") for line in self.exits)
 
 
 class Stories:
-    def __init__(self, logs: list[Log], layout: Layout) -> None:
-        self.layout = layout
-        self.of_rank: dict[int, Story] = defaultdict(Story)
+    def __init__(self, logs: list[Log], roster: Roster) -> None:
+        self.layout, self._names, self._resolve = roster.layout, roster.names, roster.resolve
+        self.all: dict[Who, Story] = {}
         self.records: dict[str, list[Line]] = defaultdict(list)  # by the host they are about
         self.launcher: dict[str, list[Line]] = defaultdict(list)
         self.job_logs: dict[str, list[Log]] = defaultdict(list)
-        self.ranks_by_pid: dict[str, dict[str, int]] = defaultdict(dict)
-        self.ranks_by_bus: dict[str, dict[str, int]] = defaultdict(dict)
+        self.pids: dict[str, set[int]] = defaultdict(set)  # of the job's processes, by host
+        self.ranks_by_bus: dict[str, dict[str, int | None]] = defaultdict(dict)
+        self.setup: dict[str, dict[str, Line]] = defaultdict(dict)  # NCCL's, by host and field
         self.unplaced: list[Line] = []  # errors of no known host or rank
         self._by_address: dict[str, set[str]] = defaultdict(set)
-        self._summaries: dict[str, Note] = {}  # by path
-        placed = [line for log in logs for line in self._place(log)]
-        for line, host, rank in placed:
-            self._learn(line, host, rank)
-        self._file_progress(placed)
+        self._stopped: dict[str, Line] = {}  # by path: the scheduler's first order to stop
+        self._unsigned: dict[str, list[Line]] = defaultdict(list)  # by path
+        for line in roster.lines:
+            self._learn(line)
         self._last_step_at = self._date_last_step()
-        # NCCL gives its address once in a process's life, so what is above that is another's.
-        self._started = {
-            (line.log.path, line.note.writer): line.note.last
-            for line, _, _ in placed
-            if line.role == "benign" and line.text("address") and not self.steps_are_dated
-        }
+        errors = [x for x in roster.lines if x.role != "benign" or x.kind in _OF_THE_HOST]
         # If every error precedes the last step, the two are stamped in different time zones.
         self._dates_agree = any(
             line.stamp and self.before_last_step_s(line.stamp) <= CLOCK_SLACK_S
-            for line, _, _ in placed
-            if line.role != "benign" and not _is_record(line)
+            for line in errors
+            if not _is_record(line)
         )
-        for line, host, rank in placed:
-            if line.kind != "progress":
-                self._file(line, host, rank)
-        self._mark_cut_logs()
+        for line in sorted(errors, key=lambda line: not line.note.is_exit):
+            self._file(line)
+        self._restore_last_words()
+        self._adopt_unsigned()
+        self._note_logs(logs, roster.lines)
+        self.of_rank = {who.rank: story for who, story in self.all.items() if who.rank is not None}
+        self.on_host: dict[str, list[Story]] = defaultdict(list)
+        for who, story in self.all.items():
+            self.on_host[who.host].append(story)
         self.stalled_at = self._date_stall()
 
     @property
     def steps_are_dated(self) -> bool:
         return self._last_step_at is not None
 
-    def rank_of(self, host: str, line: Line) -> int | None:
-        """The rank whose process a line names."""
-        return self.ranks_by_pid[host].get(line.text("pid"))
+    @property
+    def ran_out(self) -> bool:
+        """Whether the scheduler gave a reason of its own for ending the job."""
+        return any(line.text("reason") for lines in self.launcher.values() for line in lines)
 
     def peer(self, line: Line) -> str:
         """The host that a line names as its peer, if only one answers to that address."""
-        name = _bare(line.text("peer"))
-        hosts = self._by_address.get(name, ())
-        return min(hosts) if len(hosts) == 1 else "" if hosts else self.layout.named(name)
+        if isinstance(missing := line.note.reading.fields.get("missing_ranks"), list):
+            hosts = {self.layout.host(rank) for rank in missing if rank < self.layout.ranks}
+        elif not (name := bare(line.text("peer"))):
+            return ""
+        elif not (hosts := self._by_address.get(name, set())):
+            return self._names.within(name)
+        return min(hosts) if len(hosts) == 1 else ""
 
     def before_last_step_s(self, stamp: Stamp | None) -> float:
         """By different hosts' clocks. 0 if either has no date."""
         return self._last_step_at.since(stamp) if self._last_step_at and stamp else 0.0
 
-    def began(self, host: str) -> list[Stamp]:
-        return [log.began for log in self.job_logs.get(host, ()) if log.began]
+    def _story(self, who: Who) -> Story:
+        return self.all.get(who) or self.all.setdefault(who, Story(who))
 
-    def _place(self, log: Log) -> list[tuple[Line, str, int | None]]:
-        layout = self.layout
-        folder = layout.host_of_path(log.path)
-        if not folder and len(layout.job.hosts) == 1:
-            folder = layout.job.hosts[0]
-        placed, ranks = [], {self._rank(log.writer, folder)}
-        for note in log.notes:
-            line = Line(note, log)
-            host = folder or layout.named(line.text("printed_by"))
-            rank = self._rank(note.writer, host)
-            if rank is not None and (folder or not host or rank in layout.ranks_on(host)):
-                host = layout.host(rank)
-            else:  # in a file that hosts share, the rank before this line was another host's
-                rank = None
-            placed.append((line, host, rank))
-            ranks.add(rank)
-        for rank in sorted(rank for rank in ranks if rank is not None):
-            self.of_rank[rank].logs.append(log)
-            self.job_logs[layout.host(rank)].append(log)
-        return placed
-
-    def _rank(self, writer: Writer, host: str) -> int | None:
-        (rank, local_rank), here = writer, self.layout.ranks_on(host)
-        if 0 <= rank < self.layout.job.ranks:
-            return rank
-        return here[local_rank] if writer != NOBODY and 0 <= local_rank < len(here) else None
-
-    def _learn(self, line: Line, host: str, rank: int | None) -> None:
-        """Ties addresses, process ids and GPUs to hosts and ranks."""
-        if not host:
+    def _learn(self, line: Line) -> None:
+        """Ties addresses, process ids and GPUs to hosts, and finds each process's last step."""
+        who, fields = line.who, line.note.reading.fields
+        if line.kind == "progress":
+            story = self._story(who)
+            story.steps[line.log.path] = step = line.number("step") or 0
+            if step >= story.last_step:  # it may have several files, as when its log is rotated
+                story.progress = line
+        elif line.kind == "cancelled":
+            self._stopped.setdefault(line.log.path, line)
+        if not who.host:
             return
-        if address := line.text("address"):
-            self._by_address[_bare(address)].add(host)
-        if _is_exit(line):
-            rank = self._rank((-1, _or_unknown(line.number("local_rank"))), host)
-        elif line.log.writer == NOBODY or not line.text("printed_by") or _is_record(line):
-            return
-        if rank is not None and line.text("pid"):
-            self.ranks_by_pid[host][line.text("pid")] = rank
-        if rank is not None and (bus_id := line.text("bus_id")):
-            self.ranks_by_bus[host][bus_id[:-1].lstrip("0")] = rank  # 3b000 is 0000:3b:00.0
-
-    def _file_progress(self, placed: list[tuple[Line, str, int | None]]) -> None:
-        """A rank may have several files, as when its log is rotated."""
-        for line, _, rank in placed:
-            if line.kind == "progress" and rank is not None:
-                story = self.of_rank[rank]
-                story.steps[line.log.path] = step = line.number("step") or 0
-                if step >= story.last_step:
-                    story.progress = line
+        if line.note.who.pid is not None and ("gpu" in fields or line.note.is_exit):
+            self.pids[who.host].add(line.note.who.pid)
+        if line.role == "benign":
+            if address := line.text("address"):
+                self._by_address[bare(address)].add(who.host)
+            if bus_id := line.text("bus_id"):
+                self.ranks_by_bus[who.host][bus_id[:-1].lstrip("0")] = who.rank  # 3b000 is 3b:00.0
+            for name in ("interface", "adapters", "network"):
+                if name in fields:
+                    self.setup[who.host][name] = line
 
     def _date_last_step(self) -> Stamp | None:
-        steps = filter(None, (story.progress for story in self.of_rank.values()))
+        steps = filter(None, (story.progress for story in self.all.values()))
         found = [line.stamp for line in steps if line.stamp]
         return stamps.middle(found) if found else None
 
@@ -225,79 +181,151 @@ class Stories:
         """The earliest trouble that the ranks date. A time-out dates the start of its wait."""
         found = [
             Stamp(stamp.second - (line.number("timeout_ms") or 0) / 1000, stamp.zone_s)
-            for story in self.of_rank.values()
+            for story in self.all.values()
             for line in (*story.lines, *story.exits)
             if line.role != "software" and (stamp := line.stamp)
         ]
         return min(found, key=lambda stamp: stamp.since(found[0]), default=None)
 
-    def _is_ridden_out(self, line: Line, rank: int | None) -> bool:
-        note, path = line.note, line.log.path
-        steps_after, steps = note.steps_after, {} if rank is None else self.of_rank[rank].steps
+    def _is_stepped_past(self, line: Line) -> bool:
+        steps_after, path = line.note.steps_after, line.log.path
+        steps = story.steps if (story := self.all.get(line.who)) else {}
         if path in steps and (current := _ROTATED.sub("", path)) in steps:
             steps_after += max(0, steps[current] - steps[path])
-        old = self._dates_agree and self.before_last_step_s(note.latest) > CLOCK_SLACK_S
-        restarted = note.last < self._started.get((path, note.writer), 0)
-        return old or restarted or steps_after >= RIDDEN_OUT_STEPS
+        return steps_after >= RIDDEN_OUT_STEPS
 
-    def _file(self, line: Line, host: str, rank: int | None) -> None:
-        if line.role != "benign" and not _is_record(line) and self._is_ridden_out(line, rank):
-            if rank is not None:
-                self.of_rank[rank].survived += line.note.repeats
-        elif about := line.text("host"):
-            for named in filter(None, map(self.layout.named, _expand(about))):
-                (self.launcher if line.role == "symptom" else self.records)[named].append(line)
-        elif _is_exit(line) or line.kind in ("cancelled", "launcher_summary"):
-            self.launcher[host].append(line)
-            if line.kind == "launcher_summary":
-                self._summaries[line.log.path] = line.note
-            if (exited := self.rank_of(host, line)) is not None:
-                self.of_rank[exited].exits.append(line)
-        elif host and _is_record(line):
-            self.records[host].append(line)
-        elif rank is None:
+    def _is_teardown(self, line: Line) -> bool:
+        """Output can lag, so a process whose exit came before the order did fail before it.
+
+        So did one whose own launcher lived to report it, since Slurm kills a launcher too.
+        """
+        stopped = self._stopped.get(line.log.path)
+        if stopped is None or line.note.first < stopped.note.first or line.kind == "oom_kill":
+            return False
+        if line.note.is_exit:
+            return "tasks" in line.note.reading.fields or bool(stopped.text("reason"))
+        exited = story.failing_exit if (story := self.all.get(line.who)) else None
+        return line.role == "software" and exited is None
+
+    def _file(self, line: Line) -> None:
+        """Exits come first."""
+        who = line.who
+        if _is_record(line):
+            if who.host:
+                self.records[who.host].append(line)
+            else:
+                self._unsigned[line.log.path].append(line)
+        elif self._dates_agree and self.before_last_step_s(line.note.latest) > CLOCK_SLACK_S:
+            self._story(who).survived += line.note.repeats
+        elif line.kind != "cancelled" and self._is_stepped_past(line):
+            story = self._story(who)
+            story.survived, story.last_survived = story.survived + line.note.repeats, line
+        elif line.note.is_exit or line.kind in _OF_THE_LAUNCHER:
+            if line.note.is_exit and self._is_teardown(line):
+                line = replace(line, role="symptom", kind="sigterm")
+            self.launcher[who.host].append(line)
+            if line.note.is_exit and (who.host or who.rank is not None):
+                self._story(who).exits.append(line)
+        elif self._is_teardown(line):
+            return
+        elif who.is_a_process and who.host:
+            self._story(who).lines.append(line)
+        else:
+            self._unsigned[line.log.path].append(line)
+
+    def _restore_last_words(self) -> None:
+        """Buffered steps can be written after a traceback. An exit shows that it was the end."""
+        for story in self.all.values():
+            last = story.last_survived
+            if last and story.failing_exit and not story.lines and not last.note.is_exit:
+                if last.note.traced or last.role != "software":
+                    story.lines.append(last)
+
+    def _adopt_unsigned(self) -> None:
+        """Gives each error that names no process to the one that must have printed it."""
+        wordless: dict[str, list[Story]] = defaultdict(list)
+        troubles: dict[tuple[str, str], int] = {}  # by file and host: the first line of any other
+        for story in self.all.values():
+            if (exited := story.failing_exit) and not story.lines:
+                wordless[exited.log.path].append(story)
+            for line in (*story.lines, *story.exits):
+                for key in ((line.log.path, story.who.host), (line.log.path, "")):
+                    troubles[key] = min(troubles.get(key, line.note.first), line.note.first)
+        for path, lines in self._unsigned.items():
+            for line in lines:
+                first = troubles.get((path, line.who.host), line.note.first + 1) > line.note.first
+                if line.role == "software" and not first and not _is_record(line):
+                    continue  # as when a wrapper script reports that the launcher failed
+                owners = _owners(line, lines, wordless[path]) if first else ()
+                for who in owners or self._fallback_owner(line, first):
+                    filed = self.records[who.host] if _is_record(line) else self._story(who).lines
+                    filed.append(replace(line, who=who))
+
+    def _fallback_owner(self, line: Line, first: bool) -> Iterator[Who]:
+        if line.who.host:
+            yield line.who
+        elif len(self.layout.by_host) == 1 and not self.layout.host(0).startswith(UNNAMED):
+            yield Who(self.layout.host(0)).over(line.who)
+        else:
             if line.role != "benign":
-                (self.records[host] if host else self.unplaced).append(line)
-        elif line.role != "benign" and not self._is_quoted(line):
-            self.of_rank[rank].lines.append(line)
+                self.unplaced.append(line)
+            if first or line.role != "hardware":
+                yield Who(f"{UNNAMED}{line.log.path}").over(line.who)
 
-    def _mark_cut_logs(self) -> None:
-        """The job cannot step without a rank, so a log that ends well before the rest is cut."""
-        told = [story for story in self.of_rank.values() if story.logs]
+    def _note_logs(self, logs: Sequence[Log], lines: Sequence[Line]) -> None:
+        """Which logs cover each rank. One that is not a rank's own covers its hosts' every rank."""
+        covered: dict[tuple[Who, str], Log] = {}
+        for log in logs:
+            named = Who(self._names.of_file(log.path)).over(named_in(log.named))
+            if named.is_a_process:
+                covered[self._resolve(named), log.path] = log
+        for line in lines:
+            if line.who != NOBODY and not _is_record(line) and line.kind not in _OF_THE_LAUNCHER:
+                covered[line.who, line.log.path] = line.log
+        hosts = {(who.host, path): log for (who, path), log in covered.items() if who.host}
+        for (host, path), log in hosts.items():
+            self.job_logs[host].append(log)
+            if not named_in(log.named).is_a_process and not host.startswith(UNNAMED):
+                covered |= {(Who(host, rank), path): log for rank in self.layout.ranks_on(host)}
+        for (who, _), log in covered.items():
+            self._story(who).logs.append(log)
+        # The job cannot step without a rank, so a log that ends well before the rest is cut.
+        told = [story for story in self.all.values() if story.logs and story.who.rank is not None]
         last_step = statistics.median_high(story.last_step for story in told) if told else 0
         for story in told:
             story.cut = story.last_step < last_step - 1 or any(log.damage for log in story.logs)
 
-    def _is_quoted(self, line: Line) -> bool:
-        """torchrun's summary repeats another rank's traceback, in whichever file it prints to."""
-        summary = self._summaries.get(line.log.path)
-        if summary is None or line.log.writer == NOBODY:
-            return False
-        return summary.last < line.note.first and summary.steps_after == line.note.steps_after
 
+def _owners(error: Line, unsigned: Sequence[Line], wordless: Sequence[Story]) -> list[Who]:
+    """The processes that ended after this error with no word of their own, and before any victim.
 
-def _is_exit(line: Line) -> bool:
-    """Whether a launcher is saying how a process ended."""
-    return line.number("pid") is not None and (
-        line.kind != "dataloader_killed" and bool(line.text("signal") or line.text("exit_code"))
+    If victims spoke first, it is the first of them to end, since its end is what they noticed.
+    """
+    if error.role not in ("software", "hardware"):
+        return []
+    at, host = error.note.first, error.who.host
+    ended = sorted(
+        (story.exits[0].note.first, index)
+        for index, story in enumerate(wordless)
+        if host in ("", story.who.host) and story.exits[0].note.first > at
     )
+    victims = (x.note.first for x in unsigned if x.kind in NOTICED or x.role == "link")
+    until = min(victims, default=error.log.lines + 1)
+    if until < at:
+        return []
+    owners = [each for each in ended if each[0] < until] or ended[:1]
+    # Each process prints it once, so there are no more of them than repeats.
+    return [wordless[index].who for _, index in owners[: error.note.repeats]]
 
 
 def _is_record(line: Line) -> bool:
-    kernel_segfault = line.kind == "segfault" and line.number("pid") is not None
-    return line.role == "hardware" or line.kind in _OF_THE_HOST or kernel_segfault
+    """Whether it is a host's word, and not a process's or its launcher's."""
+    if line.note.is_exit:
+        return False
+    fields = line.note.reading.fields
+    by_the_kernel = line.kind in ("segfault", "gpu_app_fault") and any(map(fields.get, _KERNELS))
+    return line.role == "hardware" or line.kind in _OF_THE_HOST or by_the_kernel
 
 
-def _or_unknown(number: int | None) -> int:
-    return -1 if number is None else number
-
-
-def _bare(address: str) -> str:
+def bare(address: str) -> str:
     return address.partition("%")[0].removeprefix("::ffff:")
-
-
-def _expand(hosts: str) -> list[str]:
-    try:
-        return hostlist.expand(hosts)
-    except hostlist.HostlistError:
-        return []

@@ -35,7 +35,7 @@ class _Wait:
 def pending(stories: Stories) -> dict[int, Op]:
     layout = stories.layout
     waits = {rank: wait for rank, story in stories.of_rank.items() if (wait := _wait(story))}
-    unblocked = [rank for rank in range(layout.job.ranks) if rank not in waits]
+    unblocked = [rank for rank in range(layout.ranks) if rank not in waits]
     axes = _axes(stories, waits)
     ops: dict[int, Op] = {}
     unknown: dict[str, list[int]] = defaultdict(list)
@@ -54,7 +54,7 @@ def pending(stories: Stories) -> dict[int, Op]:
         elif axis == "pp" and wait.name in _P2P:
             ops[rank] = _in_pipeline(rank, wait, layout.group(rank, "pp"), past_pipeline)
         elif axis and wait.name not in _P2P - {"COALESCED"}:
-            members = range(layout.job.ranks) if axis == _WORLD else layout.group(rank, axis)
+            members = range(layout.ranks) if axis == _WORLD else layout.group(rank, axis)
             # Two groups with the same members count apart, so they need two channels.
             groups = alike.setdefault((axis, members.start), {})
             number = groups.setdefault(wait.group or wait.pool, len(groups) + 1)
@@ -128,7 +128,7 @@ def _axis(wait: _Wait, fits: set[str], axes: dict[str, tuple[int, int]]) -> str:
 def _peer(stories: Stories, rank: int) -> str:
     """The other host that the rank's first error names, unless it had timed out by then."""
     for line in stories.of_rank[rank].lines:
-        if (host := stories.peer(line)) and host != stories.layout.host(rank):
+        if (host := stories.peer(line)) and host != line.who.host and line.kind != "store_lost":
             return host
         if line.kind in TIMED_OUT:
             break
@@ -137,16 +137,15 @@ def _peer(stories: Stories, rank: int) -> str:
 
 def _named_by_the_rank(stories: Stories, rank: int, wait: _Wait) -> Op | None:
     layout = stories.layout
-    barrier = stories.of_rank[rank].first(frozenset(("barrier_timeout",)))
-    missing = barrier.note.reading.fields.get("missing_ranks") if barrier else None
-    if isinstance(missing, list):
-        members = sorted({rank, *(each for each in missing if each < layout.job.ranks)})
-        return Op(group_channel("monitored", members), 1, "barrier")
+    listed = (x.note.reading.fields.get("missing_ranks") for x in stories.of_rank[rank].lines)
+    if missing := [each for ranks in listed if isinstance(ranks, list) for each in ranks]:
+        members = sorted({rank, *(each for each in missing if each < layout.ranks)})
+        return Op(group_channel("monitored", members), 1, "operation")
     there = layout.ranks_on(_peer(stories, rank))
     if not there:
         return None
     mates = (mate for mate in there for axis in layout.axes if mate in layout.group(rank, axis))
-    mate = next(mates, there[min(rank % layout.job.ranks_per_host, len(there) - 1)])
+    mate = next(mates, there[rank % len(there)])
     return Op(pair_channel("network", mate, rank), wait.seq, "transfer")
 
 

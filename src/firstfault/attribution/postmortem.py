@@ -20,6 +20,7 @@ from firstfault.job import channels
 MAX_CANDIDATES = 16  # hosts; a longer list is no better than none
 # One member can finish these before another has begun.
 _ONE_SIDED = frozenset(("broadcast", "reduce", "gather", "scatter", "coalesced", "operation"))
+_ROLL_CALLS = ("peer_lost", "stall_warning")
 
 
 def needs_every_member(name: str) -> bool:
@@ -28,7 +29,7 @@ def needs_every_member(name: str) -> bool:
 
 
 def own_records(case: Case) -> None:
-    """A record convicts its host, unless it is a process failure that most twins share."""
+    """A record convicts its host, unless it is a process failure that another host shares."""
     facts = case.facts
     alike: dict[str, list[Event]] = {}
     for event in facts.faults:
@@ -41,10 +42,12 @@ def own_records(case: Case) -> None:
         if (sound := [event for event in events if event.host not in broken])
         and _is_job_wide(case, sound)
     ]
-    excused = {event.host for events in shared for event in events}
+    # A launcher kills what is left on every host, so that excuses no host's own failure.
+    killed = {event.id for events in shared for event in events if event.kind == "killed"}
+    excused = {event.host for events in shared for event in events if event.id not in killed}
     for cause in ("device", "killed", "exception"):
         for event in facts.faults:
-            named = event.host in case.blamed or event.host in excused
+            named = event.host in case.blamed or event.host in excused or event.id in killed
             if event.fault and event.fault.cause == cause and not named:
                 rule = "own_exception" if cause == "exception" else "fatal_record"
                 case.claim(records.record_claim(case, rule, event, []))
@@ -166,6 +169,29 @@ def failed_link(case: Case) -> None:
     )
 
 
+def lost_peer(case: Case) -> None:
+    """Several hosts first lost their connections to one, which itself noticed nothing."""
+    symptoms = case.facts.symptoms
+    noticed = {event.host for event in symptoms}
+    losses = [event for event in symptoms if event.peer and event.peer not in noticed]
+    witnesses = {event.host for event in losses}
+    # A framework's own coordinator needs no second witness.
+    enough = len(witnesses) >= WITNESSES_NEEDED or any(e.kind in _ROLL_CALLS for e in losses)
+    hosts = tuple(sorted({event.peer for event in losses}))
+    if case.claims or not enough or len(hosts) > 1:
+        return
+    case.claim(
+        Claim(
+            rule="lost_peer",
+            summary=f"its peers lost {hosts[0]}, which logged no trouble of its own",
+            hosts=hosts,
+            ranks=tuple(sorted(case.graph.blocking.intersection(case.facts.ranks_on(hosts[0])))),
+            links=[Link("record", event.host, event.text, (event.id,)) for event in losses[:3]],
+            ends=case.facts.ranks_on(hosts[0]),
+        )
+    )
+
+
 def no_last_words(case: Case) -> None:
     """All waiting ends at ranks that left no word of how they ended, or no file at all."""
     facts = case.facts
@@ -176,9 +202,14 @@ def no_last_words(case: Case) -> None:
     ]
     if not ranks or case.claims:
         return
+    # When one rank gives up, its launcher stops the others on that host before they can speak.
+    gave_up = {event.host for event in facts.symptoms}
+    ranks = [rank for rank in ranks if facts.host(rank) not in gave_up] or ranks
     hosts, leads = facts.hosts(ranks), _leads(case)
     candidates = tuple(dict.fromkeys((*hosts, *leads)))
-    outcome = _outcome(candidates)
+    outcome = "unattributed" if 1 < len(hosts) == len(facts.job.hosts) else _outcome(candidates)
+    if 2 * sum(facts.positions[rank] is None for rank in ranks) >= facts.job.ranks:
+        outcome = "ambiguous" if len(hosts) == 1 else "unattributed"  # few files were collected
     named = outcome != "unattributed"
     text = f"rank {ranks[0]} shows no error and no pending operation"
     if facts.positions[ranks[0]] is None:
@@ -196,7 +227,7 @@ def no_last_words(case: Case) -> None:
             ],
             ends=ranks if named else (),
             check=""
-            if len(candidates) == 1
+            if outcome == "attributed"
             else "Collect the missing logs, or Flight Recorder dumps.",
         )
     )
@@ -254,16 +285,11 @@ def _failed_ranks(case: Case, events: Sequence[Event]) -> list[int]:
 
 
 def _is_job_wide(case: Case, events: Sequence[Event]) -> bool:
-    """Only twins that lived to wait count against it: a launcher may have stopped the rest."""
-    facts, failed = case.facts, set(_failed_ranks(case, events))
-    hosts = {event.host for event in events}
-    if len(hosts) == 1:
-        return len(failed) == facts.job.ranks > 1 and all(event.rank >= 0 for event in events)
-    first = min(failed, default=0)
-    twins = [t for t in facts.topology.twins(first) if facts.host(t) != facts.host(first)]
-    alike = sum(facts.host(twin) in hosts for twin in twins)
-    waited = sum(facts.host(t) not in hosts and bool(case.graph.node_of[t]) for t in twins)
-    return alike > waited or not waited or 2 * len(hosts) > len(facts.job.hosts)
+    """Processes that die alike on two hosts have one cause. So do all the ranks of a job."""
+    if len({event.host for event in events}) > 1:
+        return True
+    everyone = len(_failed_ranks(case, events)) == case.facts.job.ranks > 1
+    return everyone and all(event.rank >= 0 for event in events)
 
 
 def _is_shared(case: Case) -> bool:
@@ -337,6 +363,7 @@ RULES: tuple[Rule, ...] = (
     collectives.mismatch,
     left_behind,
     failed_link,
+    lost_peer,
     no_last_words,
     stuck_in_operation,
     collectives.wait_cycle,

@@ -14,7 +14,7 @@ import click
 import msgspec
 
 from firstfault.cli import render
-from firstfault.cli.options import EXISTING_FILE, EXISTING_FOLDER
+from firstfault.cli.options import EXISTING_FILE
 from firstfault.coordinator.api import words
 from firstfault.evidence.logs import patterns
 from firstfault.evidence.logs.classify import MAX_LINE_CHARS, Classifier, Reading
@@ -22,7 +22,7 @@ from firstfault.evidence.logs.classify import MAX_LINE_CHARS, Classifier, Readin
 if TYPE_CHECKING:
     from firstfault.analyze.report import Report
 
-MAX_SKIPPED_SHOWN = 10
+MAX_REMARKS_SHOWN = 10
 PIECE_BYTES = 1 << 16
 
 _patterns_option = click.option(
@@ -36,28 +36,32 @@ _patterns_option = click.option(
 
 
 @click.command()
-@click.argument("folder", type=EXISTING_FOLDER)
+@click.argument("paths", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path))
 @click.option(
-    "--job", "job_file", type=EXISTING_FILE, help="The job file.  [default: FOLDER/job.json]"
+    "--job", "job_file", type=EXISTING_FILE, help="The job file.  [default: job.json in a folder]"
 )
 @_patterns_option
 @click.option("--full", is_flag=True, help="Show every finding, link and skipped file.")
 @click.option("--json", "as_json", is_flag=True, help="Print the verdict as JSON.")
 def analyze(
-    folder: Path, job_file: Path | None, pattern_files: tuple[Path, ...], full: bool, as_json: bool
+    paths: tuple[Path, ...],
+    job_file: Path | None,
+    pattern_files: tuple[Path, ...],
+    full: bool,
+    as_json: bool,
 ) -> None:
     """Find the root in collected logs, Flight Recorder dumps or both.
 
-    FOLDER is searched to any depth. Put each host's logs in a folder named after it. A dump's
-    name must end in its rank. Dumps alone need no job file.
+    Give files as they are, such as one Slurm output, or folders, which are searched to any depth.
+    A kernel log needs its host in its path, and a dump's name must end in its rank.
     """
     from firstfault.analyze import report
-    from firstfault.analyze.layout import BadJobFile
+    from firstfault.analyze.jobfile import BadJobFile
 
     site_patterns = _read_patterns(pattern_files)
     gc.disable()  # one short run that keeps nearly all that it makes
     try:
-        found = report.analyze(folder, job_file, site_patterns)
+        found = report.analyze(*paths, job_file=job_file, patterns=site_patterns)
     except (report.NoEvidence, BadJobFile) as error:
         raise click.ClickException(render.inert(str(error))) from error
     finally:
@@ -69,6 +73,7 @@ def analyze(
             "read": read,
             "skipped": [{"path": each.path, "why": each.why} for each in found.skipped],
             "ranks_without_files": found.ranks_without_files,
+            "notes": found.notes,
         }
         click.echo(msgspec.json.encode(answer, order="deterministic"))
     else:
@@ -123,8 +128,9 @@ def _account(found: Report, full: bool) -> list[str]:
     lines = [f"Read {logs} and {words.count(found.dumps, 'dump')}"]
     if found.ranks_without_files:
         lines.append(f"  nothing from ranks {words.numbers(found.ranks_without_files)}")
-    shown = found.skipped if full else found.skipped[:MAX_SKIPPED_SHOWN]
-    lines += [render.inert(f"  skipped {each.path}: {each.why}") for each in shown]
-    if hidden := len(found.skipped) - len(shown):
-        lines.append(f"  ... and {words.count(hidden, 'more file')}; --full lists them")
+    remarks = [*found.notes, *(f"skipped {each.path}: {each.why}" for each in found.skipped)]
+    shown = remarks if full else [render.clip(each) for each in remarks[:MAX_REMARKS_SHOWN]]
+    lines += [render.inert(f"  {each}") for each in shown]
+    if hidden := len(remarks) - len(shown):
+        lines.append(f"  ... and {hidden:,} more; --full lists them")
     return lines

@@ -1,0 +1,193 @@
+"""Joins what all the files say of each process, so that every line gets a host and a rank.
+
+A process goes by many numbers: its rank, its local rank, its task and its pid. Any line that gives
+two of them ties them together, as NCCL's "Init" lines and torchrun's summary do.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from firstfault.analyze import layout, names, paths
+from firstfault.analyze.collect import Collected
+from firstfault.analyze.dumps import MAX_RANKS
+from firstfault.analyze.jobfile import JobFile
+from firstfault.analyze.layout import UNNAMED, Ties
+from firstfault.analyze.logfile import Log, Note, number_in, text_in
+from firstfault.analyze.who import NOBODY, Who, named_in
+from firstfault.evidence.logs.patterns import LineRole
+from firstfault.evidence.logs.stamps import Stamp
+
+_OF_THE_LAUNCHER = frozenset(("cancelled", "launcher_summary"))
+
+
+@dataclass(slots=True)
+class Line:
+    """A note, with the file that it is from and the process that it is of."""
+
+    note: Note
+    log: Log
+    who: Who
+    role: LineRole
+    kind: str
+
+    @property
+    def stamp(self) -> Stamp | None:
+        return self.note.stamp
+
+    def number(self, name: str) -> int | None:
+        return number_in(self.note.reading, name)
+
+    def text(self, name: str) -> str:
+        return text_in(self.note.reading, name)
+
+
+class Roster:
+    def __init__(self, collected: Collected, described: JobFile | None) -> None:
+        self.names = names.Names(collected, described.hosts if described else ())
+        self.lines = [line for log in collected.logs for line in self._lines_of(log)]
+        self._processes: dict[tuple[str, int], Who] = {}  # by host and pid
+        ties = Ties(ranks=max((dump.world_size for dump in collected.dumps.values()), default=0))
+        for rank, dump in collected.dumps.items():
+            if host := self.names.of_file(dump.path):
+                ties.hosts[rank] = host
+        ranked_files = [named_in(log.named).rank for log in collected.logs]
+        ties.ranks = max([ties.ranks, *(rank + 1 for rank in ranked_files if rank is not None)])
+        self._read_group_ranks()
+        self._read_tasks(ties)
+        self._tie(collected, ties)
+        self.layout, self.contradiction = layout.place(ties, self.names.hosts, described)
+        resolved: dict[Who, Who] = {}
+        for line in self.lines:
+            if (who := resolved.get(line.who)) is None:
+                who = resolved[line.who] = self.resolve(line.who)
+            line.who = who
+
+    def resolve(self, who: Who) -> Who:
+        """With its host and its rank, where those are known. Then nothing else is kept."""
+        if who.rank is None and who.pid is not None:
+            who = who.over(self._processes.get((who.host, who.pid), NOBODY))
+        rank, here = who.rank, self.layout.ranks_on(who.host)
+        if rank is None and who.local_rank is not None and who.local_rank < len(here):
+            rank = here[who.local_rank]
+        if rank is not None and rank < self.layout.ranks:
+            return Who(self.layout.host(rank), rank)
+        if who.local_rank is not None:
+            return Who(who.host, local_rank=who.local_rank)
+        return Who(who.host, pid=who.pid)
+
+    def _lines_of(self, log: Log) -> Iterator[Line]:
+        """With what the file's path says, and what its other lines say of the same pid."""
+        file = replace(named_in(log.named), host=self.names.of_file(log.path))
+        own = {n.who.rank for n in log.notes if not n.is_exit and n.reading.role != "benign"}
+        if not own <= {None, file.rank}:  # its number is not a rank after all
+            file = replace(file, rank=None)
+        whole = Who(file.host, task=file.task)
+        known = {note.who.pid: note.who for note in log.notes if note.who.host or note.who.rank}
+        whos: dict[tuple[Who, bool], Who] = {}
+        lines = []
+        for note in reversed(log.notes):  # torchrun names a process in full only at the end
+            who, reading = note.who, note.reading
+            if note.is_exit and who.pid is not None:
+                if who.host and who.rank is not None:
+                    known[who.pid] = who
+                elif not (who.host or file.host):
+                    who = who.over(known.get(who.pid, NOBODY))
+            if reading.kind == "introduction":  # it counts only if that is a known host
+                host = self.names.exactly(who.host or text_in(reading, "place"))
+                who = replace(who, host=host) if host else NOBODY
+            of_another = "host" in reading.fields or (note.is_exit and who.is_a_process)
+            key = who, of_another or reading.kind in _OF_THE_LAUNCHER
+            if "host" in reading.fields and not who.is_a_process:
+                lines += self._about_hosts(note, log)
+                continue
+            if key not in whos:
+                named = replace(who, host=self.names.exactly(who.host))
+                whos[key] = named.over(whole if key[1] else file)
+            lines.append(Line(note, log, whos[key], reading.role, reading.kind))
+        return reversed(lines)
+
+    def _about_hosts(self, note: Note, log: Log) -> list[Line]:
+        """One line of Slurm's may be about several hosts, or several tasks."""
+        hosts = list(filter(None, map(self.names.exactly, names.expand(note.who.host))))
+        tasks = _tasks(text_in(note.reading, "tasks")) if len(hosts) == 1 else []
+        whos = [Who(host, task=task) for host in hosts for task in tasks or [None]]
+        return [Line(note, log, who, note.reading.role, note.reading.kind) for who in whos[::-1]]
+
+    def _read_group_ranks(self) -> None:
+        """A number within a group is the rank itself, if that group is the whole job.
+
+        It is if no two processes have the same number, and it has room for every rank.
+        """
+        unranked = [x for x in self.lines if "group_rank" in x.note.reading.fields]
+        highest = max((line.who.rank or 0 for line in self.lines), default=0)
+        size = max((line.number("group_size") or 0 for line in unranked), default=0)
+        joined = [line for line in unranked if line.number("group_size") == size > highest]
+        # Before 2.2 PyTorch put no rank before its watchdog's lines.
+        watched = [x for x in unranked if x.role != "benign" and not x.who.is_a_process]
+        one_group = len({line.number("seq") for line in watched} - {None}) <= 1
+        for lines in (joined, watched if one_group else []):
+            claims = {(line.number("group_rank"), line.who) for line in lines}
+            agreed = all(who.rank in (None, rank) for rank, who in claims)
+            holders = {(rank, who.host, who.pid) for rank, who in claims}
+            if agreed and len(holders) == len(dict(claims)):
+                for line in lines:
+                    line.who = line.who.over(named_in({"rank": line.number("group_rank")}))
+
+    def _read_tasks(self, ties: Ties) -> None:
+        """A task is one rank, or else a launcher with all the ranks of its host."""
+        tasked = {line.who for line in self.lines if line.who.task is not None}
+        hosts = {who.task: who.host for who in tasked if who.host and who.task is not None}
+        highest = max((line.who.rank or 0 for line in self.lines), default=0)
+        launchers = any(who.rank not in (None, who.task) for who in tasked) or any(
+            line.who.local_rank is not None or line.kind == "launched" for line in self.lines
+        )
+        one_each = len(set(hosts.values())) == len(hosts)
+        if one_each and len(hosts) > 1:
+            launchers |= max(highest, ties.ranks - 1) >= 2 * len(hosts) > max(hosts) + 1
+        for who in tasked if launchers and one_each else ():
+            if who.task is not None:
+                ties.order[hosts.setdefault(who.task, f"{UNNAMED}task {who.task}")] = who.task
+        for line in self.lines if tasked else ():
+            if (task := line.who.task) is not None:
+                line.who = line.who.over(Who(hosts.get(task, ""), None if launchers else task))
+
+    def _tie(self, collected: Collected, ties: Ties) -> None:
+        for log in collected.logs:
+            rank, host = named_in(log.named).rank, self.names.of_file(log.path)
+            if rank is not None and host and not log.notes:
+                ties.hosts[rank] = host
+            if host and not log.notes and not paths.is_a_kernel_log(log.path):
+                ties.ran.add(host)
+        for who in dict.fromkeys(line.who for line in self.lines):
+            if who.pid is not None and (who.rank is not None or who.local_rank is not None):
+                known = self._processes.get((who.host, who.pid), NOBODY)
+                self._processes[who.host, who.pid] = who.over(known)
+            if who.rank is not None:
+                ties.ranks = max(ties.ranks, who.rank + 1)
+                if who.host:
+                    ties.hosts[who.rank] = who.host
+                if who.local_rank is not None and who.local_rank <= who.rank:
+                    ties.local_ranks[who.rank] = who.local_rank
+        stated = 0
+        for line in self.lines:
+            for name in ("group_size", "world_size"):
+                if (size := line.number(name)) and size <= MAX_RANKS:
+                    stated = max(stated, size)
+            if isinstance(missing := line.note.reading.fields.get("missing_ranks"), list):
+                ties.ranks = max(ties.ranks, min(max(missing, default=0) + 1, MAX_RANKS))
+            if line.note.is_exit or line.kind in ("started", "progress"):
+                ties.ran.add(line.who.host)
+        ties.ran.discard("")
+        ties.size_is_stated = bool(collected.dumps) or stated >= ties.ranks
+        ties.ranks = max(ties.ranks, stated)
+
+
+def _tasks(listed: str) -> list[int]:
+    """As srun lists them: 0-3,8. One host has few."""
+    tasks: list[int] = []
+    for first, _, last in (part.partition("-") for part in listed.split(",")):
+        if first.isdecimal() and (last or first).isdecimal() and len(first + last) < 16:
+            tasks += range(int(first), min(int(last or first) + 1, MAX_RANKS))[:256]
+    return tasks[: layout.MAX_RANKS_PER_HOST]
