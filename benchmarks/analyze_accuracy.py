@@ -16,11 +16,13 @@ from pathlib import Path
 import click
 
 from firstfault.analyze.report import analyze
-from tests.analyze.arrangements import ARRANGEMENTS, OBSCURING
+from tests.analyze.arrangements import ARRANGEMENTS, COLLECTED, OBSCURING
 from tests.analyze.incidents import KINDS, ONE_HOST, Incident
 from tests.analyze.traces import STEPS, Run, Shape, program
 
-ARRANGED = {arrange.__name__.replace("_", " "): arrange for arrange in ARRANGEMENTS + OBSCURING}
+ARRANGED = {
+    arrange.__name__.replace("_", " "): arrange for arrange in COLLECTED + ARRANGEMENTS + OBSCURING
+}
 LOGS = ("one fault", "no job file", "a bystander's log lost or cut", "two faults", *ARRANGED)
 DUMPS = ("a hung rank", "a GPU dead in a collective", "a GPU dead in a send or receive")
 
@@ -78,7 +80,7 @@ def write_dumps(case: str, seed: int, folder: Path) -> tuple[str, set[str]]:
 @click.option("--runs", default=1020)
 @click.option("--first-seed", default=70_000, help="Lower seeds were used in development.")
 def main(runs: int, first_seed: int) -> None:
-    with ProcessPoolExecutor(3) as pool:
+    with ProcessPoolExecutor(4) as pool:
         for case in (*LOGS, *DUMPS):
             seeds = range(first_seed, first_seed + runs)
             results = list(pool.map(partial(judge, case), seeds, chunksize=20))

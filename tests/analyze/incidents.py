@@ -32,6 +32,7 @@ class Incident:
     shape: Shape | None = None
     per_host: int = 0
     hours_earlier: int = 0
+    prefix: str | None = None
     outcome: str = "attributed"
     culprits: set[str] = field(default_factory=set)
 
@@ -46,7 +47,8 @@ class Incident:
         self.skew = {host: rng.uniform(-12, 12) for host in self.hosts}
         self.start = datetime(2025, rng.choice((2, 10, 12)), rng.choice((7, 28)), 23, 55)
         self.start -= timedelta(hours=self.hours_earlier)
-        self.prefix = rng.choice(("", "[default{local}]:", "{place:3}: ", "{iso}Z stderr F "))
+        prefix = rng.choice(("", "[default{local}]:", "{place:3}: ", "{iso}Z stderr F "))
+        self.prefix = prefix if self.prefix is None else self.prefix
         self.dmesg = rng.choice(("uptime", "kmsg", "ctime", "syslog", "iso"))
         self.modern = "hang" in self.kinds or rng.random() < 0.5  # answers dump signals
         self.text: dict[int, list[str]] = {rank: [] for rank in range(self.job.ranks)}
@@ -297,6 +299,7 @@ class Incident:
             f"{head} failed (exitcode: {code}) local_rank: {local} (pid: {pid}) of binary: python",
             "torch.distributed.elastic.multiprocessing.errors.ChildFailedError: ",
             "Root Cause (first observed failure):",
+            f"  host      : {host}",
             f"  rank      : {rank} (local_rank: {local})",
             f"  exitcode  : {code} (pid: {pid})",
             *(

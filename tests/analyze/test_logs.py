@@ -14,6 +14,7 @@ from firstfault.attribution.rules import attribute
 from firstfault.cli.main import main
 from tests.analyze.arrangements import (
     ARRANGEMENTS,
+    COLLECTED,
     kernel_logs_in_another_zone,
     no_rank_logs_steps,
     no_steps_after_an_earlier_run,
@@ -343,3 +344,11 @@ def test_scrambled_logs_still_get_a_verdict(tmp_path, seed):
         path.write_bytes(data)
     result = CliRunner().invoke(main, ["analyze", str(tmp_path), "--json"], catch_exceptions=False)
     assert json.loads(result.stdout)["outcome"] in ("attributed", "ambiguous", "unattributed")
+
+
+@pytest.mark.parametrize("collect", COLLECTED)
+@pytest.mark.parametrize("kind", KINDS)
+def test_logs_as_people_collect_them(tmp_path, collect, kind):
+    incident = Incident(KINDS.index(kind), (kind,))
+    collect(incident, incident.write(tmp_path))
+    assert named(tmp_path) == truth(incident)

@@ -73,6 +73,7 @@ def select(
         weighed = [r for r in weighed if r.rank is not None or not r.host.startswith(UNNAMED)]
     signs = _Signs(stories, positions, links, weighed, stories.ran_out)
     firm = [record for record in weighed if record.grade == "firm"]
+    firm += _alike_in_teardown(stories, firm)
     if shared := _raised_by_most(firm, len(stories.job_logs)):  # no ending singles out a host
         return [record for record in firm if not _lost_its_end(stories, record, shared)], []
     signs.suspects.update(silent, (record.host for record in firm))
@@ -80,6 +81,7 @@ def select(
     # Those that their own hosts bear out come first, since they leave the others less to explain.
     signs.suspects.update([r.host for r in weighed if r.grade == "timely" and signs.shows(r)])
     faults = [record for record in weighed if signs.bear_out(record)] or _lone_exit(stories)
+    faults += _alike_in_teardown(stories, faults)
     return faults, [] if faults or signs.suspects else list(filter(signs.leave_open, weighed))
 
 
@@ -91,6 +93,16 @@ def _own_errors(stories: Stories) -> Iterator[Record]:
         if (error := story.own_error) and not (waited and error.note.is_exit):
             grade = "plausible" if waited else _grade_error(stories, story, error, ran_out)
             yield Record(who.host, error, grade, who.rank)
+
+
+def _alike_in_teardown(stories: Stories, faults: list[Record]) -> list[Record]:
+    """An error after the order to stop convicts nobody, but may show that the first was shared.
+
+    Not so a SIGKILL, which is the scheduler's own.
+    """
+    seen = {_signature(record) for record in faults if record.line.role == "software"} - {"killed"}
+    late = (Record(x.who.host, x, "firm", x.who.rank) for x in stories.torn_down if x.who.host)
+    return [record for record in late if _signature(record) in seen]
 
 
 def _odd_networks(stories: Stories) -> list[Record]:
@@ -139,7 +151,7 @@ def _lost_its_end(stories: Stories, record: Record, shared: str) -> bool:
 
 
 def _signature(record: Record) -> str:
-    return signature(record.line.note.reading, record.line.note.text)
+    return signature(record.line.note.reading, record.line.note.text, record.host)
 
 
 def _without_rivals(weighed: list[Record], signs: "_Signs") -> list[Record]:

@@ -13,7 +13,7 @@ from msgspec import Struct
 from firstfault.analyze.restarts import Restarts
 from firstfault.analyze.who import NOBODY, Labels, Who, named_in
 from firstfault.evidence.logs import stamps
-from firstfault.evidence.logs.classify import Classifier, Reading, signature
+from firstfault.evidence.logs.classify import Classifier, Reading, as_raised, signature
 from firstfault.evidence.logs.prefixes import strip_colour
 from firstfault.evidence.logs.stamps import Stamp
 
@@ -21,6 +21,7 @@ MAX_NOTES = 1 << 20
 MAX_TEXT_CHARS = 600
 RIDDEN_OUT_STEPS = 2  # after an error; one more may have been under way already
 STAMPED_WITHIN_LINES = 200  # of a file's two ends, where timestamps are looked for
+LINES_OF_A_FRAME = 3  # its source, a line of carets, and then the next frame or the exception
 CONTINUED_WITHIN_LINES = 40  # a C++ stack trace may lie between an error and its repetition
 
 # Lines of one process that are alike in kind and in these fields are repeats.
@@ -199,24 +200,28 @@ def condense(lines: Iterable[str], log: Log, classifier: Classifier, labels: Lab
     condenser = _Condenser(labels)
     tail: deque[str] = deque(maxlen=STAMPED_WITHIN_LINES)
     classify, take, notes = classifier.classify, condenser.take, condenser.notes
-    number, line = 0, ""
+    number, line, raised_by = 0, "", 0
     try:
         for number, line in enumerate(lines, 1):
             tail.append(line)
             reading = classify(line)
             if number <= STAMPED_WITHIN_LINES and log.began is None:
                 log.began = stamps.wall(line)
+            if number <= raised_by and reading.kind == "unknown" and (raised := as_raised(line)):
+                reading = Reading(raised.role, raised.kind, reading.fields | raised.fields)
             if (
                 reading.role != "benign"
                 or reading.kind in _KINDS_KEPT
                 or not _FIELDS_KEPT.isdisjoint(reading.fields)
             ):
                 take(number, line, reading)
+                raised_by = 0
                 if len(notes) >= MAX_NOTES:
                     log.damage = f"it has more than {MAX_NOTES:,} distinct errors"
                     break
             elif reading.kind == "stack_frame":
                 condenser.last_frame = number
+                raised_by = number + LINES_OF_A_FRAME if 'File "' in line else 0
     finally:
         log.notes, log.earlier_runs_end = condenser.finished(), condenser.restarts.boundary
         _date_by_later_lines(log.notes, enumerate(tail, number - len(tail) + 1))

@@ -130,7 +130,7 @@ class Names:
         )
 
     def _match_files_with_speakers(self, logs: list[Log], speakers: dict[str, set[str]]) -> None:
-        """What a file says outweighs where it lies. If several hosts speak in it, it is nobody's."""
+        """What a file says outweighs where it lies. One that several hosts wrote is nobody's."""
         spoken = {
             path: {self.exactly(name) for name in names} - {""} for path, names in speakers.items()
         }

@@ -95,7 +95,7 @@ def weigh(stories: Stories, logs: Sequence[Log]) -> list[Record]:
 
 
 def _weigh(stories: Stories, host: str, line: Line, late: bool) -> Record | None:
-    if line.role == "benign" or line.note.steps_after >= RIDDEN_OUT_STEPS:
+    if line.role in ("benign", "symptom") or line.note.steps_after >= RIDDEN_OUT_STEPS:
         return None
     stamp, own_steps = line.stamp, _last_steps(stories, host)
     if stamp and any(step.since(stamp) > IN_FLIGHT_S for step in own_steps):

@@ -80,6 +80,11 @@ def _notes(collected: Collected, stories: Stories) -> list[str]:
         for log in collected.logs
         if log.earlier_runs_end
     ]
+    stops = (x for lines in stories.launcher.values() for x in lines if x.text("reason"))
+    if stop := next(stops, None):
+        notes.append(
+            f"the scheduler ended the job: {stop.log.path}:{stop.note.last}: {stop.note.text}"
+        )
     causes = {
         x.log.path: x for x in reversed(stories.unplaced) if x.role in ("hardware", "software")
     }

@@ -39,14 +39,14 @@ class Restarts:
         began, was = self._started.get(gpu, (0, None))
         first = self._first_line.setdefault(label, number)
         last = max(self._last_error, self._last_step)
+        moved_on = max(self._last_end, self._last_step)
         if self._steps_allowed is not None and (
             reading.kind == "launched" or self._last_step > self._boundary
         ):
             self._cut(0, last)
-        elif pid and began > self._boundary:
-            if pid == was or max(self._last_end, self._last_step) > began:
-                # Each label's lines may lie together, as when kubectl prints one pod after another.
-                self._cut(0 if label == NOBODY else first, max(last, began))
+        elif pid and began > self._boundary and (pid == was or moved_on > began):
+            # Each label's lines may lie together, as when kubectl prints one pod after another.
+            self._cut(0 if label == NOBODY else first, max(last, began))
         self._started[gpu] = number, pid
 
     def stepped(self, number: int, step: object) -> None:

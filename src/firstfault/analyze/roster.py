@@ -112,7 +112,7 @@ class Roster:
         """One line of Slurm's may be about several hosts, or several tasks."""
         hosts = list(filter(None, map(self.names.exactly, names.expand(note.who.host))))
         tasks = _tasks(text_in(note.reading, "tasks")) if len(hosts) == 1 else []
-        whos = [Who(host, task=task) for host in hosts for task in tasks or [None]]
+        whos = [Who(hosts[0], task=task) for task in tasks] or list(map(Who, hosts))
         return [Line(note, log, who, note.reading.role, note.reading.kind) for who in whos[::-1]]
 
     def _read_group_ranks(self) -> None:

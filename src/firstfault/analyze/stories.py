@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
 
+from firstfault.analyze import paths
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.logfile import RIDDEN_OUT_STEPS, Log
 from firstfault.analyze.roster import Line, Roster
@@ -22,7 +23,9 @@ TIMED_OUT = frozenset(("collective_timeout", "barrier_timeout", "stall_warning")
 BLOCKED = TIMED_OUT | {"pg_status", "remote_closed", "remote_error", "peer_lost"}
 NOTICED = BLOCKED | {"dump_signal", "store_lost", "sigterm", "ib_flushed"}
 # These describe the host, even when a rank prints them.
-_OF_THE_HOST = frozenset(("port_down", "port_up", "gid_changed", "driver_load", "oom_kill"))
+_OF_THE_HOST = frozenset(
+    ("port_down", "port_up", "gid_changed", "driver_load", "oom_kill", "gpu_cleanup")
+)
 _OF_THE_LAUNCHER = frozenset(("cancelled", "launcher_summary", "node_slow", "unkillable_task"))
 _FAILING_EXITS = frozenset(("worker_exit", "abort"))  # a victim's, or the sequel to an own error
 _KERNELS = ("process", "xid", "pci")  # fields that a process does not print of its own crash
@@ -98,6 +101,7 @@ class Stories:
         self.pids: dict[str, set[int]] = defaultdict(set)  # of the job's processes, by host
         self.ranks_by_bus: dict[str, dict[str, int | None]] = defaultdict(dict)
         self.setup: dict[str, dict[str, Line]] = defaultdict(dict)  # NCCL's, by host and field
+        self.torn_down: list[Line] = []  # own errors that followed an order to stop
         self.unplaced: list[Line] = []  # errors of no known host or rank
         self._by_address: dict[str, set[str]] = defaultdict(set)
         self._stopped: dict[str, Line] = {}  # by path: the scheduler's first order to stop
@@ -222,12 +226,13 @@ class Stories:
             story.survived, story.last_survived = story.survived + line.note.repeats, line
         elif line.note.is_exit or line.kind in _OF_THE_LAUNCHER:
             if line.note.is_exit and self._is_teardown(line):
+                self.torn_down.append(line)
                 line = replace(line, role="symptom", kind="sigterm")
             self.launcher[who.host].append(line)
             if line.note.is_exit and (who.host or who.rank is not None):
                 self._story(who).exits.append(line)
         elif self._is_teardown(line):
-            return
+            self.torn_down.append(line)
         elif who.is_a_process and who.host:
             self._story(who).lines.append(line)
         else:
@@ -237,9 +242,10 @@ class Stories:
         """Buffered steps can be written after a traceback. An exit shows that it was the end."""
         for story in self.all.values():
             last = story.last_survived
-            if last and story.failing_exit and not story.lines and not last.note.is_exit:
-                if last.note.traced or last.role != "software":
-                    story.lines.append(last)
+            if last is None or last.note.is_exit or story.lines or not story.failing_exit:
+                continue
+            if last.note.traced or last.role != "software":
+                story.lines.append(last)
 
     def _adopt_unsigned(self) -> None:
         """Gives each error that names no process to the one that must have printed it."""
@@ -279,8 +285,11 @@ class Stories:
             named = Who(self._names.of_file(log.path)).over(named_in(log.named))
             if named.is_a_process:
                 covered[self._resolve(named), log.path] = log
+        kernels = {log.path for log in logs if paths.is_a_kernel_log(log.path)}
         for line in lines:
-            if line.who != NOBODY and not _is_record(line) and line.kind not in _OF_THE_LAUNCHER:
+            if line.log.path in kernels or line.kind in _OF_THE_LAUNCHER:
+                continue
+            if line.who != NOBODY and not _is_record(line):
                 covered[line.who, line.log.path] = line.log
         hosts = {(who.host, path): log for (who, path), log in covered.items() if who.host}
         for (host, path), log in hosts.items():

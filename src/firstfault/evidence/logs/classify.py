@@ -59,6 +59,7 @@ _PATH = re.compile(r"""(?<!\w)(?:'[^'/]*/[^']*'|"[^"/]*/[^"]*")|(?<!\S)[^\s/]*/\
 _QUOTED = re.compile(r"""(?<!\w)(?:'[^']*'|"[^"]*")""")
 _WORD = re.compile(r"\w+(?:[.-]\w+)*")
 _VARIES = re.compile(r"\d|^(?:nan|inf)$")
+_RAISED = re.compile(r"(?P<exception>(?:\w++\.)*+[A-Z][a-z]\w*)(?:: (?P<message>.{0,300}).*)?")
 _LISTED_NUMBER = re.compile(r"[0-9]{1,9}")
 
 
@@ -169,6 +170,19 @@ def warm() -> None:
     for source in _built_in():
         for pattern in (*source.line, *source.field):
             _ = pattern.compiled
+
+
+def as_raised(line: str) -> Reading | None:
+    """Reads an unknown line that closely follows a traceback's frames.
+
+    Only that place shows it to be an exception, if its class has a name such as `Halt`.
+    """
+    line = strip_colour(line[:MAX_LINE_CHARS]).rstrip()
+    start = message_start(line)
+    found = _RAISED.fullmatch(line, start)
+    if found is None or line[:start].endswith("  "):  # indented, so it is a line of source
+        return None
+    return Reading("software", "exception", {k: v for k, v in found.groupdict().items() if v})
 
 
 def signature(reading: Reading, line: str, host: str = "", site: str = "") -> str:
