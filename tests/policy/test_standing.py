@@ -119,6 +119,12 @@ def test_a_root_that_was_only_evaluating_is_not_set_aside_when_its_neighbour_die
     assert (list(cluster.state.aside), cluster.state.held()) == (["h3"], [])
 
 
+def test_a_root_that_is_evaluating_is_not_killed_for_a_fault_that_shares_its_verdict():
+    cluster = Cluster(spares=4)
+    plan = cluster.fail(verdict_of(finding("h0", "between_steps"), finding("h5", "broken")))
+    assert (plan.replicas, list(cluster.state.standings.reasons)) == ((2,), ["h5"])
+
+
 def test_a_verdict_that_the_jobs_end_overtakes_closes_as_ended():
     cluster = Cluster()
     hold(cluster, finding("h3", "stuck"))

@@ -63,6 +63,7 @@ class Planner:
     """Makes the next epoch's plan. `verdicts`, by incident, are those that it must answer."""
 
     def __init__(self, state: JobState, supply: Supply, verdicts: Mapping[int, Verdict]) -> None:
+        verdicts = {number: _without_the_busy(verdict) for number, verdict in verdicts.items()}
         self._state, self._supply, self._verdicts = state, supply, verdicts
         self._job, self._view, self._topology = state.job, state.view, state.topology
         self._roots = {host for verdict in verdicts.values() for host in verdict.hosts}
@@ -323,6 +324,15 @@ class Planner:
             incidents=tuple(answered),
             closings=self._close(answered, self._spared | (excused - self._roots)),
         )
+
+
+def _without_the_busy(verdict: Verdict) -> Verdict:
+    """A root that is between steps is not killed for another's trouble. It is named again alone."""
+    others = tuple(each for each in verdict.findings if each.trouble != "between_steps")
+    if len(others) in (0, len(verdict.findings)):
+        return verdict
+    hosts = tuple(host for finding in others for host in finding.hosts)
+    return replace(verdict, hosts=hosts, findings=others)
 
 
 def begin(
