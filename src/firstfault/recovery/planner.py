@@ -308,8 +308,8 @@ class Planner:
             if replicas.issuperset(self._state.replicas_of(verdict))
         }
         # Of their hosts, one that keeps its place or was only busy has nothing held against it.
-        staying = set(map(placement.holder, placement.holders)) - self._barred
-        excused = self._hosts_waiting("between_steps", "starting") | staying
+        staying = set(map(placement.holder, placement.holders))
+        excused = (self._hosts_waiting("between_steps", "starting") | staying) - self._barred
         answered = dict(self._verdicts) | overtaken
         return Plan(
             epoch=self._view.epoch + 1,
