@@ -71,3 +71,7 @@ releases and jobs, and keeps the banned hosts in a plain set beside it.
 Six faults were planted, one at a time, and it caught each: clearing everything, a return that removes
 everything, no answer for overtaken verdicts, no bar on a held fatal record, moving a noted host, and
 a closing that can be overwritten.
+
+It also found two faults in this change itself, both where a plan overtakes a held verdict. A host that
+one held verdict excused escaped another's fatal record, and so did a host that had been released after
+an older verdict. Being spared was a property of a host, and is now one of a host in a verdict.

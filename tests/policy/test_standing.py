@@ -125,6 +125,14 @@ def test_a_root_that_is_evaluating_is_not_killed_for_a_fault_that_shares_its_ver
     assert (plan.replicas, list(cluster.state.standings.reasons)) == ((2,), ["h5"])
 
 
+def test_a_release_after_one_verdict_does_not_excuse_the_host_from_the_next():
+    cluster = Cluster(spares=2)
+    hold(cluster, finding("h0", "stuck"), finding("h5", "stuck"))
+    cluster.apply(records.Release(("h5",)))
+    cluster.fail(verdict_of(finding("h5", "broken")))
+    assert kinds(cluster, "h5") == ["record"]
+
+
 def test_a_verdict_that_the_jobs_end_overtakes_closes_as_ended():
     cluster = Cluster()
     hold(cluster, finding("h3", "stuck"))

@@ -70,27 +70,27 @@ class Planner:
         self._findings = [f for verdict in verdicts.values() for f in verdict.findings]
         # Held verdicts that are not due. A plan that ends their processes answers them too.
         self._waiting = {i.number: i.verdict for i in state.held() if i.number not in verdicts}
-        self._spared = {  # an operator has vouched for them since
-            host
-            for number, verdict in (self._waiting | dict(verdicts)).items()
-            for host in verdict.hosts
-            if state.released.get(host, 0) > self._slot_of(number) + 1
-        }
+        self._spared: set[str] = set()  # roots that the job cannot do without
         closings = self.closings()
         cleared = {key for each in closings for key in cleared_by(each, verdicts[each.incident])}
         self._barred = state.standings.aside_without(cleared)
         self._barred.update(host for closing in closings for host in closing.aside)
-        self._barred.update(self._hosts_waiting("broken") - self._spared)
+        self._barred.update(self._hosts_waiting("broken"))
 
     def closings(self, *, ending: bool = False) -> tuple[Closing, ...]:
         return self._close(self._verdicts, self._spared, ending)
 
     def _close(
-        self, verdicts: Mapping[int, Verdict], spared: Collection[str], ending: bool = False
+        self, verdicts: Mapping[int, Verdict], spared: set[str], ending: bool = False
     ) -> tuple[Closing, ...]:
-        sanctions = Sanctions(self._state, self._supply.wall_ns, spared, self._supply.unreachable)
+        sanctions = Sanctions(self._state, self._supply.wall_ns, self._supply.unreachable)
         return tuple(
-            sanctions.close(number, verdict, *self._how(number, verdict, ending))
+            sanctions.close(
+                number,
+                verdict,
+                *self._how(number, verdict, ending),
+                spared=spared | self._released_since(number, verdict),
+            )
             for number, verdict in verdicts.items()
         )
 
@@ -108,8 +108,18 @@ class Planner:
         return "replaced", "swapping cost less than waiting"
 
     def _hosts_waiting(self, *troubles: Trouble) -> set[str]:
-        findings = (finding for verdict in self._waiting.values() for finding in verdict.findings)
-        return {host for each in findings if each.trouble in troubles for host in each.hosts}
+        return {
+            host
+            for number, verdict in self._waiting.items()
+            for finding in verdict.findings
+            if finding.trouble in troubles
+            for host in set(finding.hosts) - self._released_since(number, verdict)
+        }
+
+    def _released_since(self, number: int, verdict: Verdict) -> set[str]:
+        """An operator has vouched for these of its hosts, though not against any later verdict."""
+        released, slot = self._state.released, self._slot_of(number)
+        return {host for host in verdict.hosts if released.get(host, 0) > slot + 1}
 
     def for_failure(self) -> Plan | Hold | None:
         """None if nothing that runs depends on the roots."""

@@ -53,17 +53,10 @@ def confirmation(state: JobState, host: str, reason: str) -> Closing | None:
 
 
 class Sanctions:
-    """Drafts what one record holds against hosts. Those that are `spared` stay in service."""
+    """Drafts what one record holds against hosts."""
 
-    def __init__(
-        self,
-        state: JobState,
-        wall_ns: int,
-        spared: Collection[str] = (),
-        unheard: Collection[str] = (),
-    ) -> None:
-        self._state, self._standings = state, state.standings
-        self._spared, self._unheard = spared, unheard
+    def __init__(self, state: JobState, wall_ns: int, unheard: Collection[str] = ()) -> None:
+        self._state, self._standings, self._unheard = state, state.standings, unheard
         self._oldest_ns = wall_ns - int(state.job.policy.strike_age_s * 1e9)
         self._lately_aside = {
             host
@@ -74,13 +67,16 @@ class Sanctions:
             and each.wall_ns > wall_ns - BREAKER_WINDOW_NS
         }
 
-    def close(self, number: int, verdict: Verdict, how: How, reason: str) -> Closing:
+    def close(
+        self, number: int, verdict: Verdict, how: How, reason: str, spared: Collection[str]
+    ) -> Closing:
+        """Hosts that are `spared` stay in service."""
         confirmed = how == "confirmed"
         aside: dict[str, Aside] = {}
         struck: dict[str, None] = {}
         for finding in verdict.findings if not self._state.job.policy.observe_only else ():
             for host in finding.hosts:
-                why = None if host in self._spared else self._aside(host, finding, verdict, number)
+                why = None if host in spared else self._aside(host, finding, verdict, number)
                 if why:
                     aside[host] = self._unless_breaker(host, why)
                 stays = not why or why.returns or finding.trouble == "crashed"
