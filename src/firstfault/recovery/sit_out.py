@@ -11,8 +11,8 @@ A replica *sits out* as soon as one of these holds, whether or not anyone waits 
 
 What a rank *needed* is the longest of what its own latest steps took and what its twins have just
 taken at the same point, so a pause that all replicas share drops nobody. A rank that waits in an
-operation may be waiting for one that moves. So a wait inside a replica counts only when none of the
-replica moves, and a wait across replicas only when no other replica could be its cause.
+operation may be waiting for one that moves. So a wait inside a replica counts only when all that it
+leads to have stopped, and a wait across replicas only when no other replica could be its cause.
 
 Replicas sit out all together or not at all, and only if `min_replicas` others hold the state.
 Hearing a heartbeat takes constant time. Only the replicas that have a late rank are looked at.
@@ -23,6 +23,7 @@ from math import inf
 from typing import NamedTuple
 
 from firstfault.effects import Send
+from firstfault.job import channels
 from firstfault.recovery import records
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.sit_out_limits import Limits
@@ -172,16 +173,42 @@ class SitOuts:
             if part.duty.phase == "down":
                 return Cause(part.host, "a process has ended")
         for part, late in _late(parts, "idle"):
-            if self._has_stopped(part, late, twins):
+            if twins.compare(part, late).is_behind and self._has_stopped(part, late, twins):
                 return Cause(part.host, f"rank {late.rank} has not moved for {late.for_s:.1f} s")
-        waiting = list(_late(parts, "inside"))
-        if cut_off:
-            return cut_off if any(self._is_held_up(*each, twins) for each in waiting) else None
-        if waiting and self._none_moves(parts):
-            for part, late in waiting:
-                if self._has_stopped(part, late, twins):
-                    why = f"rank {late.rank} has waited {late.for_s:.1f} s on its own replica"
-                    return Cause(part.host, f"{why}, none of which moves")
+        if cut_off and any(self._is_held_up(*each, twins) for each in _late(parts, "inside")):
+            return cut_off
+        return self._deadlock(parts, twins)
+
+    def _deadlock(self, parts: list[Part], twins: Twins) -> Cause | None:
+        """Ranks that have stopped in operations whose other members will not come to their help.
+
+        A GPU rank shows an operation as pending while it still computes, so each gets its own time.
+        """
+        firsts = (next(_late([part], "inside"), None) for part in parts)
+        if not any(twins.compare(*first).is_behind for first in firsts if first):
+            return None
+        stopped = {
+            late.rank: (part, late)
+            for part, late in _late(parts, "inside")
+            if channels.is_within(late.channel, self._state.job.ranks)
+            and self._has_stopped(part, late, twins)
+        }
+        topology, active = self._state.topology, set[int]()  # ranks that may yet move
+        for part in self._parts_of(parts[0].duty.replica) if stopped else ():
+            if not part.duty.waits_across:  # or it has done its share
+                active.update(topology.ranks_at(self._state.places[part.host]))
+        active -= stopped.keys() | {late.rank for _, late in _late(parts, "across")}
+        while freed := [
+            rank
+            for rank, (_, late) in stopped.items()
+            if not active.isdisjoint(channels.members(late.channel))
+        ]:
+            active.update(freed)
+            stopped = {rank: each for rank, each in stopped.items() if rank not in active}
+        for part, late in stopped.values():
+            if twins.compare(part, late).is_behind:
+                where = f"a {channels.label(late.channel)} operation for {late.for_s:.1f} s"
+                return Cause(part.host, f"rank {late.rank} has been stuck in {where}")
         return None
 
     def _all_wait_for(self, cut_off: dict[int, Cause], troubled: dict[int, list[Part]]) -> bool:
@@ -209,7 +236,7 @@ class SitOuts:
             for replica, parts in troubled.items()
             if replica not in self._state.unproven  # one that joins has run no passes
             for part, late in _late(parts, "across")
-            if (found := twins.compare(part, late)).past > found.alike
+            if twins.compare(part, late).is_behind
         }
         if len(behind) != 1:
             self._behind = None
@@ -229,19 +256,11 @@ class SitOuts:
         if late.needed_s is None and still_s < limits.warm_up_s:
             return False
         found = twins.compare(part, late)
-        needed_s = max(found.needed_s, found.unmatched_s)
-        return found.past > found.alike and still_s >= limits.stopped_s(needed_s)
+        return still_s >= limits.stopped_s(max(found.needed_s, found.unmatched_s))
 
     def _is_held_up(self, part: Part, late: Late, twins: Twins) -> bool:
         found = twins.compare(part, late)
         return found.past > 0 and self._still_s(part, late) >= self._limits.late_s(found.needed_s)
-
-    def _none_moves(self, parts: list[Part]) -> bool:
-        """A rank that has come to an operation across replicas has done its share."""
-        return all(
-            part.duty.waits_across or len(part.duty.late) == self._ranks_in(part)
-            for part in self._parts_of(parts[0].duty.replica)
-        )
 
     def _still_s(self, part: Part, late: Late) -> float:
         """A wait across replicas starts afresh in each view, and a joiner's once it is needed."""
@@ -257,11 +276,6 @@ class SitOuts:
     @property
     def _limits(self) -> Limits:
         return Limits(self._roster.timing)
-
-    def _ranks_in(self, part: Part) -> int:
-        first, replica = part.duty.first_rank, self._state.topology.replica
-        ranks = range(first, first + len(part.duty.points))
-        return sum(replica(rank) == part.duty.replica for rank in ranks)
 
     def _parts_of(self, replica: int) -> Iterator[Part]:
         places = self._state.topology.places_of(replica)

@@ -28,6 +28,11 @@ class Comparison(NamedTuple):
     needed_s: float  # by its own history, or by theirs at this very point
     unmatched_s: float  # the longest that one of them took at any point that may be this one
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether at least as many replicas have passed this point as stand at it."""
+        return self.past > self.alike
+
 
 class _Shard(NamedTuple):
     spots: list[Spot]  # in order

@@ -33,6 +33,7 @@ class Late(Struct, frozen=True, array_like=True, gc=False):
     doing: Doing
     for_s: float  # less what it declared in advance, and any time that the agent was paused
     needed_s: float | None  # by its own history; None until it has been through a whole step
+    channel: str = ""  # of the operation that it is in, if that is inside its replica
 
 
 class Lull(Struct, frozen=True, array_like=True, gc=False):

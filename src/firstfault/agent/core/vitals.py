@@ -120,7 +120,8 @@ class Vitals:
             else:
                 self.wake_at = min(self.wake_at, now_s + limit_s - for_s + PAST_S)
         is_late = at.suspended or for_s >= limits.late_s(needed_s or 0.0)
-        return Late(number, doing, for_s, needed_s) if is_late else None
+        channel = at.pending[0].channel if doing == "inside" else ""
+        return Late(number, doing, for_s, needed_s, channel) if is_late else None
 
     def _note(self, replica: int, lull: Lull) -> None:
         known = self._lulls.get(replica, ())
