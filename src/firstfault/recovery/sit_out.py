@@ -132,7 +132,7 @@ class SitOuts:
         for key, part in list(self._troubled.items()):
             if not self._is_current(part.duty):
                 del self._troubled[key]
-            elif state.view.trains(key[0]) and self._is_fresh(part):
+            elif state.view.trains(key[0]) and self._is_fresh(part) and not self._is_outrun(part):
                 troubled.setdefault(key[0], []).append(part)
         cut_off = {
             replica: Cause(host, why)
@@ -292,6 +292,11 @@ class SitOuts:
             return True
         age_s = self._looked_at_s - part.heard_at_s
         return part.host in self._reach.reached and age_s <= self._roster.timing.settle_s
+
+    def _is_outrun(self, part: Part) -> bool:
+        """Whether the job has since taken a step that needed this part, so that it has moved."""
+        is_needed = part.duty.replica not in self._state.unproven
+        return is_needed and self._roster.step > part.duty.step + 1
 
     def _is_held_for_its_data(self) -> bool:
         """Each replica that left would hand the same batch to the next."""
