@@ -195,8 +195,8 @@ class SitOuts:
         }
         topology, active = self._state.topology, set[int]()  # ranks that may yet move
         for part in self._parts_of(parts[0].duty.replica) if stopped else ():
-            if not part.duty.waits_across:  # or it has done its share
-                active.update(topology.ranks_at(self._state.places[part.host]))
+            active.update(topology.ranks_at(self._state.places[part.host]))
+        # A rank that has long waited across replicas has done its share.
         active -= stopped.keys() | {late.rank for _, late in _late(parts, "across")}
         while freed := [
             rank

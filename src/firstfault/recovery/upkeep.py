@@ -118,6 +118,7 @@ class Upkeep:
         for (replica, _), since_s in self._healing_since_s.items():
             stuck = self._stuck_hosts(replica, now_s - since_s, now_s)
             rules_have_it = any(host in suspected for host in self._phases(replica))
+            rules_have_it |= replica in state.sitting  # the others count as waiting on it
             # A suspicion that has come to nothing by now never will, as the job trains on.
             rules_have_it &= now_s - since_s < self._patience_s
             if stuck and supply.spares and not rules_have_it:
