@@ -57,6 +57,13 @@ def test_the_steady_overhead_of_real_processes_is_not_lost_time(healthy):
     assert cost.lost_s == pytest.approx(3.0, abs=0.05)
 
 
+def test_steps_that_load_slowed_do_not_make_the_quick_ones_a_gain(healthy):
+    real = delayed(healthy, lambda step: 0.04 * step + 2.0 * (min(step, 30) - 1), mode="processes")
+    cost = outcome.conclude(HEALTHY, real).cost
+    assert cost.overhead_s == pytest.approx(0.04, abs=0.001)
+    assert cost.lost_s == pytest.approx(58.0, abs=0.05)
+
+
 def test_work_that_a_rollback_discards_is_lost():
     result = outcome_of(scene(fault("common_cause", "all", at_s=7.8), duration_s=20))
     assert [plan.scope for plan in result.plans] == ["full"]

@@ -22,6 +22,7 @@ from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.run import play
 
 MAX_TWIN_RANKS = 256  # two replicas of the 24,576-rank job; such a twin takes seconds
+QUICK_SHARE = 0.1  # of a run's steps; fewer may only be catching up with a step that was late
 
 
 class Lag:
@@ -59,20 +60,22 @@ class Lag:
 
     def _overhead_s(self, whole: bool) -> float:
         """`whole` says that the twin has every replica of the job."""
-        beyond_s = [
-            (after.at_s - before.at_s)
-            - (self._twin_s[after.step - 1] - self._twin_s[before.step - 1])
-            for before, after in pairwise(self._run.steps)
-            if _undisturbed(self._run, before, after)
-        ]
+        steps = [pair for pair in pairwise(self._run.steps) if pair[1].step > pair[0].step]
+        beyond_s = [self._beyond_s(*pair) for pair in steps if _undisturbed(self._run, *pair)]
         if not beyond_s or (whole and self._run.virtual):
             return 0.0
-        # The median leaves a machine's hiccups to count as lost. But if passes vary, the missing
-        # replicas lengthen only some steps, and it is the mean of that which adds up.
         timing = self._run.scenario.timing
-        return (
-            fmean(beyond_s) if not whole and (timing.uneven or timing.trace) else median(beyond_s)
-        )
+        if timing.uneven or timing.trace:
+            # The missing replicas lengthen only some steps, and it is the mean that adds up.
+            return median(beyond_s) if whole else fmean(beyond_s)
+        # With even passes, load and faults can only lengthen a step. So the overhead is no more
+        # than the quick steps show, be they disturbed or not, or a loaded run could read as a gain.
+        every_s = sorted(self._beyond_s(*pair) for pair in steps)
+        return min(median(beyond_s), max(0.0, every_s[int(QUICK_SHARE * len(every_s))]))
+
+    def _beyond_s(self, before: Step, after: Step) -> float:
+        twin_s = self._twin_s[after.step - 1] - self._twin_s[before.step - 1]
+        return after.at_s - before.at_s - twin_s
 
 
 def undisturbed_twin(scenario: Scenario) -> Scenario:

@@ -13,12 +13,13 @@ from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
+from msgspec.structs import replace
 from pydantic import AfterValidator, Field, field_validator, model_validator
 
 from firstfault.config import loading
 from firstfault.config.job import PolicyTable, ShapeTable, TimingTable
 from firstfault.config.loading import ConfigError, FilePath, Table
-from firstfault.job.spec import Job
+from firstfault.job.spec import Job, Timing
 from firstfault.sim import targets, traces
 from firstfault.sim.faults import (
     CoordPartition,
@@ -86,6 +87,10 @@ class PaceTable(TimingTable):
     pass_s: float | None = Field(default=None, gt=0)
     trace: FilePath | None = None
     uneven: Share = 0.0  # the standard deviation of the logarithm of a pass's time
+    told_step_s: Seconds | None = None  # the site's guess, which the system gets for `step_s`
+
+    def spec(self) -> Timing:
+        return replace(super().spec(), step_s=self.told_step_s or self.step_s)
 
     @property
     def passes(self) -> int:

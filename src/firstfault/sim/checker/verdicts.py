@@ -36,10 +36,10 @@ def longest_pass_s(scenario: Scenario) -> float:
 
 def stops_the_job(run: Run, hit: Injected) -> bool:
     """Whether the job cannot ride this fault out, alone or with others that run into it."""
-    fault, timing = hit.fault, run.job.timing
+    fault, timing, step_s = hit.fault, run.job.timing, run.scenario.timing.step_s
     if isinstance(fault, faults.Straggler):
         if fault.factor > HEALTHY_SLOWDOWN:
-            return fault.factor * timing.step_s >= timing.stall_limit_s
+            return fault.factor * step_s >= timing.stall_limit_s
         return fault.factor * longest_pass_s(run.scenario) >= RIDES_OUT * timing.stall_limit_s
     if isinstance(fault, faults.CommonCause) and fault.mode == "raise":
         return True
@@ -47,7 +47,7 @@ def stops_the_job(run: Run, hit: Injected) -> bool:
         return isinstance(fault, KILLS)
     start_s, end_s = hit.at_s, hit.until_s
     for other in sorted(run.faults.values(), key=lambda other: abs(other.at_s - hit.at_s)):
-        adjoins = other.at_s <= end_s + timing.step_s and start_s <= other.until_s + timing.step_s
+        adjoins = other.at_s <= end_s + step_s and start_s <= other.until_s + step_s
         if isinstance(other.fault, BLOCKS) and adjoins and other.until_s < math.inf:
             start_s, end_s = min(start_s, other.at_s), max(end_s, other.until_s)
     held_s = end_s - start_s

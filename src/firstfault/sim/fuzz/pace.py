@@ -7,7 +7,7 @@ does a rank hold still, alone, for as long as the stall limit.
 import random
 from typing import Any
 
-from firstfault.job.spec import MAX_STALL_LIMIT_S
+from firstfault.job.spec import CAUTIOUS_TIMING, MAX_STALL_LIMIT_S
 from firstfault.sim.checker.verdicts import HEALTHY_SLOWDOWN
 
 Tables = dict[str, Any]
@@ -39,6 +39,12 @@ def draw(rng: random.Random, least_timeout_s: float = 0.0) -> Tables:
             break
     timing["resync_s"] = rng.choice(RESYNCS_S)
     return {"timing": timing, "pause": [pause(rng, timeout_s)] if rng.random() < 0.4 else []}
+
+
+def guess(rng: random.Random, step_s: float) -> Tables:
+    """What the site has said of its step: the truth, nothing, or a figure that is well off."""
+    told_s = rng.choice((step_s, step_s, CAUTIOUS_TIMING.step_s, step_s / 3, step_s * 3))
+    return {} if told_s == step_s else {"told_step_s": round(told_s, 3)}
 
 
 def passes(rng: random.Random, step_s: float) -> Tables:

@@ -126,7 +126,7 @@ def _exact(run: Run) -> Iterator[bool]:
 def _training(world: World) -> bool:
     idle_s = world.scheduler.now_s - world.observer.stepped_s
     pauses_s = sum(pause.for_s for pause in world.scenario.pauses)
-    return idle_s < IDLE_STEPS * world.job.timing.step_s + pauses_s
+    return idle_s < IDLE_STEPS * world.scenario.timing.step_s + pauses_s
 
 
 def _settled(world: World) -> bool:
@@ -137,7 +137,8 @@ def _settled(world: World) -> bool:
         return False
     if any(world.scenario.fault(name).until and not hit.ended_s for name, hit in fired):
         return False
-    return observer.stepped_s - observer.disturbed_s > timing.stall_limit_s + 2 * timing.step_s
+    calm_s = timing.stall_limit_s + 2 * world.scenario.timing.step_s
+    return observer.stepped_s - observer.disturbed_s > calm_s
 
 
 def _judged(world: World) -> bool:

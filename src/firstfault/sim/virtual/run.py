@@ -52,7 +52,7 @@ def digest(history: History) -> str:
 
 
 def _live(world: World, over: Callable[[World], bool]) -> None:
-    timing, hosts = world.job.timing, world.hosts.values()
+    timing, hosts = world.scenario.timing, world.hosts.values()
     patience_s = START_LIMIT_S + 10 * (
         timing.resync_s + timing.step_s + timing.collective_timeout_s
     )
