@@ -63,6 +63,7 @@ def test_blaming_a_fault_that_came_after_its_symptom(plant_in_rules):
         fault("telemetry_lag", "h2", at_s=0, lag_s=1.0),
         fault("gpu_fatal", "h3", on="target_notices", of="first"),
         job={"ranks_per_host": 1, "spares": 4},
+        policy={"sit_out": False},  # or the replica leaves before any rank has logged a symptom
     )
     plant_in_rules(
         lambda finding, events: replace(

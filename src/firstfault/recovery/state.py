@@ -73,6 +73,7 @@ class JobState:
         self.since: dict[int, int] = {}  # replica -> the view in which it last left or joined
         self.stopped: set[int] = set()  # parked replicas that wait for `resume`
         self.resumed = 0  # `slot` at the latest `resume`
+        self.resumed_in_view = -1  # the view then
         self.checkpoint: Checkpoint | None = None  # it never goes back within a job
         self.checkpoint_folder = 0
         self.full_restarts = 0  # in a row, with no progress between
@@ -185,6 +186,7 @@ class JobState:
             case records.Resume():
                 self.paused, self.full_restarts = False, 0
                 self.stopped, self.resumed = set(), self.slot
+                self.resumed_in_view = self.view.number
             case records.Stop():
                 self._next_view(False, stopping=True)
             case records.End():
