@@ -134,6 +134,21 @@ class Orders(Struct, frozen=True, array_like=True, gc=False, tag="orders"):
     released: dict[str, int]  # host -> `slot` when an operator last cleared its fatal records
     hlc: int
     ledger: int = 0  # tells this ledger from any other, whose slots and generations mean nothing
+    # If set, `released` and the view's `moved` and `generations` have only what has changed since
+    # this slot. Those three grow with every swap, and every host is sent them at each record.
+    amends: int = 0
+
+    def after(self, held: "Orders | None") -> "Orders | None":
+        """These orders in full, or None if they amend what their receiver does not hold."""
+        if not self.amends:
+            return self
+        if held is None or held.ledger != self.ledger or held.slot < self.amends:
+            return None
+        old, new = held.view, self.view
+        view = replace(
+            new, moved=old.moved | new.moved, generations=old.generations | new.generations
+        )
+        return replace(self, view=view, released=held.released | self.released, amends=0)
 
 
 class Ask(Struct, frozen=True, array_like=True, gc=False, tag="ask"):

@@ -1,15 +1,26 @@
-"""Tells agents what the ledger adds up to: all at once on a change, and again if one lags."""
+"""Tells agents what the ledger adds up to: all at once on a change, and again if one lags.
+
+Orders amend those of a few records ago, so their size does not grow with the swaps that the job has
+had. An agent that holds nothing as recent ignores them, and its next heartbeat gets it the whole.
+"""
+
+from collections import deque
+from collections.abc import Iterable, Mapping
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from firstfault.effects import Broadcast, Send
+from firstfault.job.view import View
 from firstfault.recovery import records
 from firstfault.recovery.records import Record
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Heartbeat, Orders, PackedJob
 
 IN_FLIGHT_S = 0.1  # a heartbeat this soon after an announcement may have crossed it
+AMENDED_RECORDS = 3  # so an agent that missed two in a row can still use the next
 
+_V = TypeVar("_V")
 _NOT_FOR_AGENTS = (
     records.Dismiss
     | records.Close
@@ -27,6 +38,8 @@ class Dispatcher:
         self.hlc = 0
         self._state, self._start_share = state, start_share
         self._changed_at_slot = 0
+        self._recent: deque[tuple[int, View]] = deque(maxlen=AMENDED_RECORDS + 1)  # by slot
+        self._amendment: Orders | None = None  # of the present slot
         self._announced_at_s = 0.0
         self._packed: dict[int, PackedJob] = {}  # by the slot at which the job began
 
@@ -35,13 +48,20 @@ class Dispatcher:
             return []
         if isinstance(record, records.Checkpointed):
             return self._tell_the_writer(hosts)
-        self._changed_at_slot, self._announced_at_s = self._state.slot, now_s
-        if not hosts or not self._state.begun:
+        state = self._state
+        self._changed_at_slot, self._announced_at_s = state.slot, now_s
+        before = self._recent[-1][1] if self._recent else state.view
+        if before.lineage != state.view.lineage or isinstance(record, records.Begin):
+            self._recent.clear()
+        self._recent.append((state.slot, state.view))
+        if not hosts or not state.begun:
             return []
-        hosts = sorted(hosts)
-        start = int(self._start_share * len(hosts))
-        orders = self._orders(with_job=isinstance(record, records.Begin))
-        return [Broadcast((*hosts[start:], *hosts[:start]), orders)]
+        if isinstance(record, records.Begin):
+            return [Broadcast(self._in_turn(hosts, ()), self._orders(with_job=True))]
+        plan = records.plan_of(record)
+        places = [p for r in (plan.replicas if plan else ()) for p in state.topology.places_of(r)]
+        acting = (view.holder(state.job, p) for view in (state.view, before) for p in places)
+        return [Broadcast(self._in_turn(hosts, acting), self._amended())]
 
     def catch_up(self, host: str, beat: Heartbeat, now_s: float) -> list[Send | Broadcast]:
         state = self._state
@@ -49,7 +69,31 @@ class Dispatcher:
         behind = lacks_job or beat.slot < self._changed_at_slot
         if not behind or not state.begun or now_s - self._announced_at_s < IN_FLIGHT_S:
             return []
-        return [Send(host, self._orders(with_job=lacks_job))]
+        if lacks_job or beat.slot < self._recent[0][0]:
+            return [Send(host, self._orders(with_job=lacks_job))]
+        return [Send(host, self._amended())]
+
+    def _in_turn(self, hosts: list[str], acting: Iterable[str]) -> tuple[str, ...]:
+        """Those that must start or stop ranks come first."""
+        hosts, heard = sorted(hosts), set(hosts)
+        start = int(self._start_share * len(hosts))
+        first = (host for host in acting if host in heard)
+        return tuple(dict.fromkeys((*first, *hosts[start:], *hosts[:start])))
+
+    def _amended(self) -> Orders:
+        if self._amendment is None or self._amendment.slot != self._state.slot:
+            whole, since = self._orders(with_job=False), self._recent[0][0]
+            view, earlier = whole.view, [view for _, view in self._recent]
+            moved = _changed(view.moved, [each.moved for each in earlier])
+            generations = _changed(view.generations, [each.generations for each in earlier])
+            amendment = replace(
+                whole,
+                view=replace(view, moved=moved, generations=generations),
+                released={host: slot for host, slot in whole.released.items() if slot > since},
+                amends=since,
+            )
+            self._amendment = amendment if len(self._recent) > 1 else whole
+        return replace(self._amendment, hlc=self.hlc)
 
     def _tell_the_writer(self, hosts: list[str]) -> list[Send | Broadcast]:
         """One rank prunes checkpoints. If it misses this, it prunes after the next."""
@@ -81,3 +125,9 @@ class Dispatcher:
             hlc=self.hlc,
             ledger=state.ledger,
         )
+
+
+def _changed(now: Mapping[int, _V], earlier: list[Mapping[int, _V]]) -> dict[int, _V]:
+    """Within a lineage no key is ever removed."""
+    changed = {key for each in earlier for key, _ in now.items() - each.items()}
+    return {key: now[key] for key in sorted(changed)}

@@ -178,6 +178,9 @@ class _Host:
                 lane.outbox.on_ack(coordinator, message, time.monotonic())
                 self._flush(lane)
         elif isinstance(message, Orders) and message.slot > self._known[1]:
+            if (whole := message.after(self.orders)) is None:
+                return
+            message = whole
             if message.view.epoch > self._known[0]:
                 self._driver.tally.ordered_s[message.view.epoch] = self._driver.clock_s()
             self.orders = message
