@@ -296,6 +296,9 @@ class Agent:
         held = self._orders
         if orders.slot < self._recorder.slot or (held and orders.slot == held.slot):
             return False
+        if (whole := orders.after(held)) is None:
+            return False  # the next heartbeat tells the sender how far behind it is
+        orders = whole
         if not held or held.begun != orders.begun:
             if orders.job is None:
                 return False  # the next heartbeat tells the sender that the job is needed
