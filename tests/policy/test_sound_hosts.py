@@ -60,8 +60,8 @@ def test_the_same_error_on_two_hosts_with_training_between_names_each():
     assert job.answers == [("attributed", "h3"), ("attributed", "h5")]
 
 
-def recurring(repeats, followed_rank):
-    failure = Failure("h3", 6, "KeyError", 9, 0, 1, False, True, (), repeats, followed_rank)
+def recurring(repeats, followed_rank, view=0):
+    failure = Failure("h3", 6, "KeyError", 9, 0, view, False, True, (), repeats, followed_rank)
     plain = verdict(outcome="unattributed", trouble="recurring")
     return replace(plain, findings=(replace(plain.findings[0], failure=failure),))
 
@@ -81,6 +81,16 @@ def test_a_bad_batch_holds_the_job_so_that_it_is_not_handed_to_every_replica():
     assert isinstance(cluster.planner({1: bad}).for_failure(), Hold)
     cluster.apply(records.Resume())
     assert cluster.planner({1: bad}).for_failure().replicas == (1,)
+
+
+def test_a_late_report_of_the_same_error_does_not_undo_resume():
+    cluster, bad = Cluster(spares=4), recurring(2, followed_rank=False)
+    cluster.apply(records.Ruling(bad, b"", held="the data"))
+    cluster.apply(records.Resume())
+    plan = cluster.planner({1: bad, 2: bad}).for_failure()
+    cluster.apply(records.Ruling(bad, b"", plan))
+    assert plan.replicas == (1,)
+    assert isinstance(cluster.fail(recurring(3, False, cluster.state.view.number)), Hold)
 
 
 def test_one_bug_that_fails_again_and_again_in_place_is_one_strike():

@@ -174,13 +174,17 @@ class Planner:
         return incidents[number - 1].slot if number <= len(incidents) else self._state.slot
 
     def _futile(self) -> list[Finding]:
-        """The findings that another try cannot help, unless an operator has asked for one since."""
+        """The findings that another try cannot help, unless an operator has asked for one since.
+
+        That goes by when the failure happened, since its report may come after the request.
+        """
         return [
             finding
-            for number, verdict in self._verdicts.items()
-            if self._slot_of(number) >= self._state.resumed
-            for finding in verdict.findings
-            if self._job.elastic and finding.failure and finding.failure.repeats >= MAX_REPEATS
+            for finding in self._findings
+            if self._job.elastic
+            and (failure := finding.failure)
+            and failure.repeats >= MAX_REPEATS
+            and failure.view > self._state.resumed_in_view
         ]
 
     def _restart(self, trigger: Trigger, reason: str) -> Plan | Hold | None:
