@@ -56,5 +56,32 @@ repair had the same rule, and has the same fix.
 |---|---|
 | Exhaustive, three members, with one batch of evidence or two rival values, an excusal and an empty or old disk | Clean: 10,158, 78,865 and 13,587 states |
 | The same with a cover that is not earned | Caught in each |
-| Walks with five members, any number of excusals and lost disks | Clean. They catch five planted bugs |
+| Exhaustive, where the excused one also comes back | Clean: 1,638,653 states |
+| Exhaustive, where both of the rest lose their disks in turn | Not finished in 12 minutes, and dropped. The walks cover it |
+| 10,000 walks each of three, four and five members, with any number of excusals and lost disks | Clean; 12,084 catch-ups used a cover. They catch five planted bugs |
+
+## What it costs
+
+`python -m experiments.availability.compare 60` runs both designs on the same 60 schedules of ten minutes.
+The figure is the share of the time with a majority up and in touch in which it could not decide. Failures
+are far denser than at any site, so only the ratios mean anything.
+
+| Coordinators | Failures | Never excuse | After 4 s | After 30 s |
+|---|---|---|---|---|
+| 3 | Machines die, and the rest restart | 30.4% | 7.6% | 16.9% |
+| 3 | Partitions | 0.0% | 12.0% | 7.0% |
+| 3 | Flapping | 4.5% | 5.5% | 4.5% |
+| 3 | All of them | 26.5% | 14.3% | 16.2% |
+| 5 | Machines die, and the rest restart | 18.4% | 3.6% | 10.0% |
+| 5 | Partitions | 0.0% | 1.7% | 1.2% |
+| 5 | Flapping | 0.9% | 1.0% | 0.9% |
+| 5 | All of them | 17.9% | 5.3% | 11.1% |
+
+I had expected the price under partitions to be negligible. With three it is not: one is cut off and
+excused, a second is cut off, the first returns, and it cannot catch up from one peer. I looked for a way to
+let a member that never lost its memory come back through one peer. There is none: that peer could then
+restart from the other's cover and forget that it had let it back. A core in the ledger has the same wait.
+
+Four seconds was chosen. It is the best of the three on the mixed schedules at both sizes, and the wait that it
+adds ends when a partition heals, where the one that it removes needed an operator.
 

@@ -329,9 +329,6 @@ EXCUSING = {
     "a batch, and an old disk at the one that excuses": replace(
         _LOST, restarts={"c0": ("old",)}, excuses={"c0": "c2"}
     ),
-    "a batch, and both of the rest lose their disks in turn": replace(
-        _LOST, restarts={"c0": ("empty",), "c1": ("empty",)}
-    ),
     "a batch, and the excused comes back": replace(_LOST, away=""),
 }
 

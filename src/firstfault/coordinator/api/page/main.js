@@ -176,6 +176,8 @@ const whyView = ({ host, answer, mentions, logged }) => [
   el("h2", {}, host.host, pill(host.standing), el("span", { class: "dim" }, host.doing),
     el("a", { class: "close", href: address("host", "") }, "close")),
   el("p", {}, el("b", {}, answer)),
+  host.against.map(({ kind, text, wall_ns: at }) =>
+    el("p", {}, `Against it since ${time(at)}, ${kind.replace("_", " ")}: ${text}`)),
   logged.map(({ incidents, because, path, sample }) => [
     el("p", {}, incidents.map((one) => [incidentLink(one, {}, `Incident ${one}`), " "]), because),
     path.map((link) => el("p", { class: "dim" }, link)),
