@@ -164,8 +164,9 @@ def _shows_a_time_out(snapshot: Snapshot, timing: Timing) -> bool:
     """A rank's clock starts a little before its agent sees it stop, so a heartbeat is allowed."""
     if snapshot.outage and snapshot.outage.lasted_s >= timing.collective_timeout_s:
         return True
+    timeout_s = timing.collective_timeout_s
     return any(
-        at.still_s + timing.heartbeat_s >= (at.timeout_s or timing.collective_timeout_s)
+        at.still_s - at.allowed_s + timing.heartbeat_s >= (at.timeout_s or timeout_s)
         for at in snapshot.positions
     )
 
