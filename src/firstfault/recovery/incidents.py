@@ -2,8 +2,6 @@
 
 import dataclasses
 
-from msgspec.structs import replace
-
 from firstfault.attribution import bundle as bundles
 from firstfault.attribution.case import Case
 from firstfault.attribution.recurrence import HANG
@@ -19,7 +17,6 @@ from firstfault.recovery.roster import Roster
 from firstfault.recovery.sanctions import has_record, is_away
 from firstfault.recovery.state import JobState
 
-MAX_SITTING_SHARE = 0.25  # of the replicas at once; more than that share a cause
 MAX_PRECEDENTS = 64  # recent incidents that are searched for the same failure
 _PAUSED = Hold("plans are paused", "run `firstfault resume`")
 
@@ -76,7 +73,7 @@ class Incidents:
         self._holds.look(case, now.mono_s)
         if case and (verdict := conclude(case)):
             return self._rule(case, verdict, now)
-        return self._settle_held(case, now) or (self._sit_out(case) if case else None)
+        return self._settle_held(case, now)
 
     def _rule(self, case: Case, verdict: Verdict, now: Now) -> Record:
         state, number = self._state, len(self._state.incidents) + 1
@@ -157,39 +154,6 @@ class Incidents:
         }
         suspected = {host for hosts, _ in case.open_ends() for host in hosts}
         return dataclasses.replace(supply, suspected=suspected | unplugged, away=away | unplugged)
-
-    def _sit_out(self, case: Case) -> Record | None:
-        state, job = self._state, self._state.job
-        allowed = job.policy.sit_out and job.elastic and not job.policy.observe_only
-        if not allowed or state.paused or self._is_held_for_its_data():
-            return None
-        # A doubt about a replica that is out of the view holds nobody up.
-        in_view = [
-            lead
-            for lead in case.leads
-            if not lead.hosts or any(map(state.view.trains, state.replicas_on(lead.hosts)))
-        ]
-        if not all(lead.local for lead in in_view):
-            return None
-        leads = case.open_ends()
-        hit = state.replicas_on(host for hosts, _ in leads for host in hosts)
-        replicas = state.topology.closure(filter(state.view.trains, hit))
-        if (
-            not replicas
-            or len(state.holders_of_state() - replicas) < job.min_replicas
-            or len(replicas) > max(2, MAX_SITTING_SHARE * job.dp)
-        ):
-            return None
-        named = [(hosts, why) for hosts, why in leads if state.replicas_on(hosts) & replicas]
-        reason = "; ".join(list(dict.fromkeys(f"{hosts[0]}: {why}" for hosts, why in named))[:3])
-        evidence = bundles.encode(replace(case.facts.bundle, pinned=()))
-        return records.SitOut(tuple(sorted(replicas)), reason, evidence)
-
-    def _is_held_for_its_data(self) -> bool:
-        """Each replica that left would hand the same batch to the next."""
-        rootless = (incident for incident in self._state.held() if not incident.verdict.hosts)
-        failures = (each for incident in rootless for each in incident.failures())
-        return any(each.repeats and not each.followed_rank for each in failures)
 
 
 def _stands(verdict: Verdict, case: Case | None) -> bool:

@@ -69,7 +69,7 @@ class JobState:
         self.standings = Standings()
         self.released: dict[str, int] = {}
         self.unproven: set[int] = set()  # replicas that have not trained since they last joined
-        self.sitting: dict[int, bytes] = {}  # replicas that sit out -> the evidence pinned then
+        self.sitting: dict[int, records.SitOut] = {}  # replicas that sit out, and why
         self.since: dict[int, int] = {}  # replica -> the view in which it last left or joined
         self.stopped: set[int] = set()  # parked replicas that wait for `resume`
         self.resumed = 0  # `slot` at the latest `resume`
@@ -156,7 +156,7 @@ class JobState:
             case records.Return():
                 self.standings.bring_back(record.hosts, entry.wall_ns)
             case records.SitOut():
-                self.sitting.update(dict.fromkeys(record.replicas, record.bundle))
+                self.sitting.update(dict.fromkeys(record.replicas, record))
                 self.unproven.update(record.replicas)
                 self._next_view(True, healing=_with(self.view.healing, record.replicas))
                 self.since.update(dict.fromkeys(record.replicas, self.view.number))

@@ -10,6 +10,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from firstfault.attribution import bundle as bundles
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import examine
@@ -36,6 +37,7 @@ from firstfault.recovery.incidents import Incidents
 from firstfault.recovery.records import Entry, Record, Request
 from firstfault.recovery.requests import Refused, resolve
 from firstfault.recovery.roster import Roster
+from firstfault.recovery.sit_out import SitOuts
 from firstfault.recovery.state import JobState
 from firstfault.recovery.upkeep import Upkeep
 from firstfault.wire.messages import Heartbeat, Unheard
@@ -67,6 +69,7 @@ class Decider:
         self._incidents = Incidents(self.state, self._roster)
         self._fatal_records = FatalRecords(self.state)
         self._ending = Ending(self.state, self._roster)
+        self._sit_outs = SitOuts(self.state, self._roster)
         self._upkeep = Upkeep(self.state, self._roster, job)
         self._dispatcher = Dispatcher(self.state, coordinators.index(name) / len(coordinators))
         self._stopwatch = Stopwatch()
@@ -104,6 +107,8 @@ class Decider:
             self._think_by(now_s)
         if beat.spare and host not in state.known:
             self._upkeep.volunteers[host] = None
+        if self._sit_outs.hear(host, beat, now_s):
+            self.wake_at = min(self.wake_at, self._sit_outs.wake_at)
         self._bookkeeper.hear(beat, now_s)
         if self._stopwatch.running:
             self._stopwatch.on_heartbeat(beat, now_s)
@@ -149,6 +154,7 @@ class Decider:
             roster.begin_lineage(state.job.timing)
             self._ending.begin_life()
             self._incidents.regrouped_at_step = None
+        self._sit_outs.on_record(now.mono_s)
         if state.view is not before:
             self._docket.on_new_view()
         match entry.record:
@@ -170,9 +176,15 @@ class Decider:
         return self._dispatcher.announce(entry.record, hosts, now.mono_s)
 
     def tick(self, now: Now) -> Effects:
+        effects: Effects = []
+        if now.mono_s >= self._sit_outs.wake_at:
+            asks = self._sit_outs.look(now.mono_s)
+            effects += asks if self.active else []
+            if self._sit_outs.next_record():
+                self._think_by(now.mono_s)
         self._think_at_s = max(self._think_at_s, self._gathered_at_s)
-        effects = self._think(now) if now.mono_s >= self._think_at_s else []
-        self.wake_at = self._think_at_s
+        effects += self._think(now) if now.mono_s >= self._think_at_s else []
+        self.wake_at = min(self._think_at_s, self._sit_outs.wake_at)
         return effects
 
     def rest(self, worked_s: float, now: Now) -> None:
@@ -323,7 +335,9 @@ class Decider:
             silences=self._service.mark(roster.silences(unheard_s, now_s), now_s),
             stalled_s=min(stalled_s, now_s - roster.listening_since_s),
             loudest=(loudest, errors) if errors else None,
-            pinned=tuple(dict.fromkeys(state.sitting.values())),
+            pinned=tuple(
+                dict.fromkeys(each.bundle for each in state.sitting.values() if each.bundle)
+            ),
             ruled=self._incidents.ruled(),
             precedents=self._incidents.precedents(events),
             refines=next((a.incident for a in suspects if a and a.standing == "suspect"), None),
@@ -336,6 +350,9 @@ class Decider:
         if self.state.running and not record:  # what a finished job's processes do is no fault
             record = self._ending.end(now_s) or self._incidents.next_record(case, now)
             record = record or self._end_without_a_verdict(now)
+            record = record or self._sit_outs.next_record()
+        if case and isinstance(record, records.SitOut):
+            record = replace(record, bundle=bundles.encode(replace(case.facts.bundle, pinned=())))
         if case and isinstance(record, records.Ruling):
             spent_s = self._stopwatch.until_decided(case, record.verdict, now_s)
             record = replace(record, spent_s=spent_s)
