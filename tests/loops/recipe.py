@@ -1,0 +1,173 @@
+"""Draws a training loop, and what befalls it, from a seed. Nothing here needs PyTorch."""
+
+import random
+from typing import NamedTuple
+
+from msgspec import Struct
+
+BLOCKS = (
+    "linear", "batch norm", "layer norm", "convolution", "channels last", "tied", "sparse",
+    "recurrent", "attention", "spectral norm", "weight norm", "counter", "branch", "unused",
+    "transposed", "scalars", "complex", "recomputed", "dropout", "frozen", "extra state",
+)  # fmt: skip
+OPTIMIZERS = (
+    "SGD", "momentum", "Adam", "amsgrad", "AdamW", "foreach", "fused", "tensor rate", "RMSprop",
+    "Adagrad", "Adadelta", "NAdam", "RAdam", "Adamax", "ASGD", "Rprop", "Adafactor",
+)  # fmt: skip
+SCHEDULES = ("", "step", "cosine", "one cycle", "lambda", "warm-up", "restarts")
+MANUAL_SCHEDULES = ("plateau", "by hand", "own class", "by epoch")
+PLACES = ("before forward", "before reduce", "after reduce", "after block")
+
+
+class Fault(NamedTuple):
+    """It happens once, at the first chance from `step` on."""
+
+    # kill, raise and freeze strike one rank. `kill all` strikes every rank. `stop` is an
+    # operator's, and `power loss` kills the launcher too; the job is run again after either.
+    kind: str
+    step: int
+    place: str
+    replica: int = 0
+    shard: int = 0
+    replicas_after: int = 0  # of the rerun
+    for_s: float = 0.0
+
+
+class Recipe(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    seed: int = 0
+    # The job
+    replicas: int = 2
+    split: str = ""  # a replica has one rank, or two: as a "tensor" group or a "pipeline"
+    named_groups: bool = False  # they use the job's groups, and not the default world
+    spares: int = 0
+    steps: int = 40
+    checkpoint_steps: int = 10
+    # The model
+    blocks: tuple[tuple[str, str], ...] = (("linear", "float32"),)  # each with its dtype
+    autocast: bool = False
+    seeded_by_replica: bool = False
+    # The update
+    manual: bool = False
+    optimizers: tuple[str, ...] = ("SGD",)
+    decay_groups: bool = False
+    schedule: str = ""
+    average: str = ""  # "module" or "dict"
+    average_in: str = "hook"  # or "block", or "after block"
+    clip: str = ""  # "norm" or "value"
+    overflow: str = ""  # some batches overflow, and a "scaler" or a "test" skips their steps
+    micro_batches: int = 1
+    scales_gradients: bool = False  # by hand, and not through the loss
+    update_every: int = 1  # gradients add up over this many steps
+    zeroes: str = "first"  # or "last", or "in place"
+    # Around the steps
+    data: str = "batch"  # or "sampler", "own loader" or "own generator"
+    epochs: int = 1
+    skips_by: str = "phases"  # or "step"
+    unfreezes: bool = False
+    exports: bool = False
+    score: str = ""  # an "evaluation", or the "shared" loss
+    leaves_at: int = 0  # early, if not 0
+    patience: int = 0  # it stops early, if not 0
+    leaves_by: str = "break"  # or "break in block", "return" or "exit"
+    faults: tuple[Fault, ...] = ()
+
+    @property
+    def shards(self):
+        return 2 if self.split else 1
+
+    @property
+    def reduces_by_hand(self):
+        return bool(self.manual or self.clip or self.overflow)
+
+    def epoch_end(self, epoch):
+        return self.steps * (epoch + 1) // self.epochs
+
+    def epoch_of(self, number):
+        return next(epoch for epoch in range(self.epochs) if number < self.epoch_end(epoch))
+
+
+def draw(seed):
+    rng = random.Random(seed)
+
+    def pick(*options):
+        return rng.choice(options)
+
+    def chance(share):
+        return rng.random() < share
+
+    manual, steps, replicas = chance(0.6), rng.randint(36, 60), pick(1, 2, 2, 2, 3, 3, 3, 4)
+    split = pick("", "", "", "tensor", "pipeline") if replicas < 4 else ""
+    names = rng.sample(BLOCKS, rng.randint(1, 5))
+    dtypes = ("float32", "float32", "float32", "float64", "bfloat16")
+    can_scale = manual and not split and "complex" not in names  # as GradScaler has it
+    overflow = pick("", "", "", "", "test", *["scaler" if can_scale else "test"] * 2)
+    schedule = pick(*SCHEDULES, *(MANUAL_SCHEDULES if manual else ()))
+    epochs = pick(2, 3, 5) if schedule == "by epoch" else pick(1, 1, 2, 3)
+    unfreezes = epochs > 1 and chance(0.4)
+    patience = pick(2, 3, 4) if chance(0.2) else 0
+    needs_score = patience or schedule == "plateau"
+    update_every = pick(2, 3) if manual and not overflow and chance(0.15) else 1
+    always_used = not unfreezes and "branch" not in names and "sparse" not in names
+    average_in = pick("hook", "after block", "block" if manual else "hook")
+    return Recipe(
+        seed=seed,
+        replicas=replicas,
+        split=split,
+        named_groups=bool(split) and chance(0.3),
+        spares=pick(0, 0, 1, 2),
+        steps=steps,
+        checkpoint_steps=pick(1, 3, 5, 10, 100),
+        blocks=tuple((name, pick(*dtypes)) for name in names),
+        autocast=chance(0.15),
+        seeded_by_replica=chance(0.4),
+        manual=manual,
+        optimizers=tuple(rng.sample(OPTIMIZERS, pick(1, 1, 1, 2))),
+        decay_groups=chance(0.4),
+        schedule=schedule,
+        average=pick("", "", "module", "dict"),
+        average_in=average_in,
+        clip=pick("", "", "norm", "value"),
+        overflow=overflow,
+        micro_batches=pick(1, 1, 2, 3),
+        scales_gradients=update_every == 1 and chance(0.2),
+        update_every=update_every,
+        zeroes="last"
+        if update_every > 1
+        else pick("first", "last", "in place" if always_used else "last"),
+        data=pick("batch", "batch", "sampler", "own loader", "own generator"),
+        epochs=epochs,
+        skips_by="phases" if schedule == "by epoch" else pick("phases", "phases", "step"),
+        unfreezes=unfreezes,
+        exports=chance(0.4),
+        score=pick("evaluation", "shared") if needs_score else pick("", "", "evaluation", "shared"),
+        leaves_at=rng.randint(steps * 2 // 3, steps - 1) if chance(0.25) else 0,
+        patience=patience,
+        leaves_by=pick(
+            "break",
+            "return",
+            "exit",
+            "break in block" if manual and average_in != "after block" else "break",
+        ),
+        faults=_draw_faults(rng, steps, epochs, replicas, 2 if split else 1),
+    )
+
+
+def _draw_faults(rng, steps, epochs, replicas, shards):
+    kinds = ("kill", "kill", "kill", "raise", "freeze", "freeze", "kill all", "stop", "power loss")
+    epoch_ends = [steps * (epoch + 1) // epochs for epoch in range(epochs)]
+
+    def when():
+        near_an_end = rng.choice(epoch_ends) + rng.choice((-2, -1, -1, 0))
+        return min(steps - 1, near_an_end) if rng.random() < 0.25 else rng.randrange(steps * 2 // 3)
+
+    faults = []
+    for step in sorted(when() for _ in range(rng.choice((0, 1, 1, 2, 2, 3, 3)))):
+        kind, place = rng.choice(kinds), rng.choice(PLACES)
+        fault = Fault(kind, step, place, rng.randrange(replicas), rng.randrange(shards))
+        if kind == "freeze":
+            fault = fault._replace(for_s=rng.choice((0.5, 2.0, 5.0)))
+        if kind in ("stop", "power loss"):
+            replicas = rng.choice((replicas, replicas, rng.randint(1, 3)))
+            fault = fault._replace(replicas_after=replicas)
+        faults.append(fault)
+    return tuple(faults)

@@ -1,0 +1,169 @@
+"""A generated loop as a user of firstfault would write it: script.py FOLDER.
+
+FOLDER holds the recipe, and gets the checkpoints and each process's journal. A fault is due if
+FOLDER has its file `due-N`, and whoever renames that file to `done-N` acts it out.
+"""
+
+import json
+import os
+import signal
+import sys
+import time
+import warnings
+from pathlib import Path
+
+import msgspec
+import torch
+import torch.distributed as dist
+
+import firstfault.torch
+
+sys.path.insert(0, str(Path(__file__).parents[2]))
+from tests.loops.journal import Journal
+from tests.loops.parts import DATASET_ROWS, ROWS, Parts, Sum, draw_from, own_source
+from tests.loops.recipe import Recipe
+
+STEP_S = 0.02
+SLOW_STEP_S = 0.35  # while a replica is away or a stop is coming, so that the job outlasts that
+
+
+class Loop:
+    def __init__(self, folder):
+        self.folder = folder
+        recipe = self.recipe = msgspec.json.decode((folder / "recipe").read_bytes(), type=Recipe)
+        job = self.job = firstfault.torch.join(folder / "checkpoints", recipe.checkpoint_steps)
+        self.shard = dist.get_rank()
+        self.replicas = int((folder / "replicas").read_text())
+        named = job.tensor_group if recipe.split == "tensor" else job.pipeline_group
+        self.group = named if recipe.named_groups else None
+        self.parts = Parts(recipe, self.shard, job.replica, firstfault.torch.Counts)
+        self.source = own_source(recipe, job.replica)
+        self.sampler = job.sampler(DATASET_ROWS, ROWS) if recipe.data == "sampler" else None
+        self.journal = Journal(folder, job.replica, self.shard)
+        self.is_whole = True
+        job.track(*self.parts.tracked(), own=[self.source] if self.source is not None else [])
+        if not recipe.reduces_by_hand:
+            self.parts.optimizers[0].register_step_pre_hook(lambda *_: self.decided())
+
+    def run(self):
+        recipe, job, parts = self.recipe, self.job, self.parts
+        epochs = range(recipe.epochs)
+        for epoch in (
+            job.phases(epochs) if recipe.epochs > 1 and recipe.skips_by == "phases" else epochs
+        ):
+            end = recipe.epoch_end(epoch)
+            if recipe.skips_by == "step" and job.step >= end and end < recipe.steps:
+                continue
+            parts.begin_epoch(epoch)
+            if not self.train_until(end):
+                return
+            if parts.is_done(job.step):
+                return
+            parts.end_epoch()
+            if recipe.exports and recipe.skips_by == "phases":
+                self.export(f"epoch-{epoch}")
+
+    def train_until(self, end):
+        recipe, parts = self.recipe, self.parts
+        for step in self.job.steps(end, manual=True) if recipe.manual else self.job.steps(end):
+            if parts.is_done(step.number):  # as after a rerun
+                break
+            with step:
+                self.step, self.before = step, parts.fingerprint()
+                self.block(step)
+                if recipe.leaves_by == "break in block" and step.number + 1 == recipe.leaves_at:
+                    break
+            if step.committed:
+                self.is_whole = len(step.batches) == self.replicas
+                self.suffer("after block")
+                self.communicate(parts.after_block(step.number, self.shared_loss))
+                if parts.is_done(step.number + 1):
+                    if recipe.leaves_by == "exit":
+                        self.end()
+                        sys.exit(0)
+                    if recipe.leaves_by == "return":
+                        return False
+                    break
+        return True
+
+    def block(self, step):
+        recipe, parts = self.recipe, self.parts
+        self.suffer("before forward")
+        is_calm = self.is_whole and not (self.folder / "stopping").exists()
+        time.sleep(STEP_S if is_calm else SLOW_STEP_S)
+        parts.begin_step()
+        rows = [int(row) for row in self.sampler[step.batch]] if self.sampler else None
+        seed = hash(tuple(rows)) % 10**6 if rows else step.batch
+        seed = seed if self.source is None else draw_from(self.source)
+        self.journal.note("forward", number=step.number, batch=step.batch, seed=seed, rows=rows)
+        loss = self.communicate(parts.backward(step.batch, seed))
+        if recipe.score == "shared":
+            self.job.share(loss=loss)
+        self.suffer("before reduce")
+        if recipe.reduces_by_hand:
+            step.reduce()
+            self.decided()
+            self.communicate(parts.after_reduce(step.number))
+
+    def decided(self):
+        step = self.step
+        self.shared_loss = float(step.shared["loss"]) if self.recipe.score == "shared" else None
+        gradients = self.parts.gradients()
+        self.journal.note(
+            "decided", number=step.number, batches=dict(step.batches), before=self.before,
+            gradients={name: gradient.detach().clone() for name, gradient in gradients.items()},
+            shared_loss=self.shared_loss,
+        )  # fmt: skip
+        self.suffer("after reduce")
+
+    def communicate(self, requests):
+        try:
+            request = next(requests)
+            while True:
+                if isinstance(request, Sum):
+                    dist.all_reduce(request.tensor, group=self.group)
+                elif request.source == self.shard:
+                    dist.send(request.tensor, group=self.group, group_dst=1 - self.shard)
+                else:
+                    dist.recv(request.tensor, group=self.group, group_src=request.source)
+                request = requests.send(request.tensor)
+        except StopIteration as stop:
+            return stop.value
+
+    def export(self, name):
+        data = json.dumps(self.parts.fingerprint()).encode()
+        self.job.write(self.folder / f"export-{name}-{self.shard}", lambda file: file.write(data))
+
+    def end(self):
+        self.journal.note("end", number=self.job.step, state=self.parts.fingerprint())
+        if self.recipe.exports:
+            self.export("last")
+
+    def suffer(self, place):
+        for index, fault in enumerate(self.recipe.faults):
+            if fault.place == place and self.step.number >= fault.step:
+                is_for_all = fault.kind in ("kill all", "stop", "power loss")
+                if is_for_all or (fault.replica, fault.shard) == (self.job.replica, self.shard):
+                    self.act_out(index, fault.kind)
+
+    def act_out(self, index, kind):
+        try:
+            (self.folder / f"due-{index}").rename(self.folder / f"done-{index}")
+        except FileNotFoundError:
+            return
+        self.journal.note("fault", fault=kind, number=self.step.number)
+        if kind == "raise":
+            raise RuntimeError(f"fault {index}")
+        if kind == "stop":
+            (self.folder / "stopping").touch()
+        (self.folder / f"asked-{index}-{os.getpid()}").touch()  # the trial does the rest
+        if kind != "stop":
+            os.kill(os.getpid(), signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
+
+
+if __name__ == "__main__":
+    warnings.simplefilter("ignore")
+    torch.set_num_threads(1)
+    loop = Loop(Path(sys.argv[1]))
+    loop.run()
+    loop.end()

@@ -1,0 +1,56 @@
+"""Generated loops train under firstfault, through their faults, as in plain PyTorch.
+
+`python -m tests.loops.batch` tries as many fresh ones as you like.
+"""
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from tests.loops import journal  # noqa: E402
+from tests.loops.recipe import Recipe, draw  # noqa: E402
+from tests.loops.replay import Replay, Wrong  # noqa: E402
+from tests.loops.trial import Trial  # noqa: E402
+
+pytestmark = pytest.mark.job
+
+RICH = Recipe(
+    replicas=3, steps=12, manual=True, optimizers=("fused", "momentum"), schedule="plateau",
+    blocks=(("channels last", "float32"), ("sparse", "float64"), ("branch", "bfloat16")),
+    average="dict", clip="norm", micro_batches=2, data="own loader", score="evaluation",
+    seeded_by_replica=True,
+)  # fmt: skip
+
+
+@pytest.fixture(autouse=True)
+def one_thread():
+    """As the ranks have, since results are compared bit for bit."""
+    threads = torch.get_num_threads()
+    torch.set_num_threads(1)
+    yield
+    torch.set_num_threads(threads)
+
+
+def test_the_replay_agrees_with_real_ddp_and_not_with_a_run_that_is_a_little_off(tmp_path):
+    assert Trial(RICH, tmp_path).under_ddp()["steps"] == RICH.steps
+
+    def with_a_change(change, complaint):
+        notes = journal.read(tmp_path)
+        change(next(note for note in notes if note.kind == "decided" and note.number == 5))
+        with pytest.raises(Wrong, match=complaint):
+            Replay(RICH, notes)
+
+    with_a_change(lambda note: note.gradients["head.bias"].mul_(1.0001), "is off by")
+    with_a_change(lambda note: note.gradients.pop("stem.bias"), "has no gradient")
+    with_a_change(lambda note: note.batches.pop(2), "gradient")
+    with_a_change(lambda note: note.before.popitem(), "1 wrong value")
+    with_a_change(
+        lambda note: note.gradients.update(
+            {k: g.contiguous() for k, g in note.gradients.items() if g.dim() == 4}
+        ),
+        "gradient is",
+    )
+
+
+def test_a_seed_always_draws_the_same_loop():
+    assert draw(7) == draw(7) != draw(8)

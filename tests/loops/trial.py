@@ -1,0 +1,234 @@
+"""Runs one recipe on real processes, with its faults, and judges what they noted."""
+
+import json
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections import Counter, defaultdict
+from contextlib import suppress
+from itertools import pairwise
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from tests.loops import journal
+from tests.loops.parts import DATASET_ROWS, ROWS
+from tests.loops.replay import Replay, Wrong, difference
+from tests.run.conftest import shared_memory
+
+HERE = Path(__file__).parent
+FIRSTFAULT = [sys.executable, "-m", "firstfault"]
+PATIENCE_S = 150  # for one run, which takes about 15 s
+
+
+class Trial:
+    def __init__(self, recipe, folder):
+        self.recipe, self.folder = recipe, folder
+        folder.mkdir(parents=True, exist_ok=True)
+        (folder / "recipe").write_bytes(msgspec.json.encode(recipe))
+        self.output = ""
+        self._last_run_s = 0.0
+        self._wake_at_s = {}  # by process
+
+    def under_ddp(self):
+        """Real DDP must pass the same judge, or the replay is wrong."""
+        ranks = self.recipe.replicas * self.recipe.shards
+        torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone"]
+        command = [*torchrun, f"--nproc-per-node={ranks}", HERE / "under_ddp.py", self.folder]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+        self.output = done.stdout + done.stderr
+        if done.returncode:
+            raise Wrong(f"torchrun exited with {done.returncode}: {_first_error(self.output)}")
+        notes = journal.read(self.folder)
+        return Counter(steps=self._check_ends(notes, Replay(self.recipe, notes)).number)
+
+    def under_firstfault(self):
+        """Raises `Wrong`, or returns counts of what happened."""
+        for index in range(len(self.recipe.faults)):
+            (self.folder / f"due-{index}").touch()
+        replicas = self.recipe.replicas
+        while replicas:
+            replicas = self._run(replicas)
+        notes = journal.read(self.folder)
+        last = self._check_ends(notes, Replay(self.recipe, notes))
+        self._check_data(notes, last)
+        self._check_exports(last, notes)
+        self._check_nothing_redone(notes)
+        return _what_happened(notes, last)
+
+    # Running
+
+    def _run(self, replicas):
+        """Returns how many replicas to run it again with, if it was stopped or lost power."""
+        recipe, folder = self.recipe, self.folder
+        (folder / "replicas").write_text(str(replicas))
+        (folder / "stopping").unlink(missing_ok=True)
+        logs = folder / f"run-{len(list(folder.glob('run-*')))}"
+        logs.mkdir()
+        shape = {"tensor": ["--tp=2", "--nproc-per-node=2"], "pipeline": ["--pp=2"]}
+        hosts = replicas * (2 if recipe.split == "pipeline" else 1)
+        command = [
+            *(*FIRSTFAULT, "run", "--elastic", "--log-dir", logs, "--max-restarts=4"),
+            *(f"--local-hosts={hosts}", f"--spares={recipe.spares}", *shape.get(recipe.split, ())),
+            *(HERE / "script.py", folder),
+        ]
+        self._last_run_s = time.monotonic()
+        with (logs / "output").open("wb") as output:
+            launcher = psutil.Popen(command, stdout=output, stderr=output)
+        try:
+            return self._follow(launcher, logs)
+        finally:
+            _kill_all(launcher)
+            self.output += (logs / "output").read_text(errors="replace")
+
+    def _follow(self, launcher, logs):
+        rerun_with, operators = 0, []
+        try:
+            while launcher.poll() is None:
+                if time.monotonic() > self._last_run_s + PATIENCE_S:
+                    raise Wrong(f"the job had not ended after {PATIENCE_S} s")
+                for fault, pid in self._asked():
+                    if fault.kind == "power loss":
+                        return fault.replicas_after
+                    if fault.kind == "stop":
+                        rerun_with = fault.replicas_after
+                        config = next(logs.glob("*/firstfault.toml"))
+                        stop = [*FIRSTFAULT, "stop", "--yes", "--wait=0", "-c", config]
+                        # A second stop would end it with no checkpoint.
+                        operators = operators or [subprocess.Popen(stop, stdout=subprocess.DEVNULL)]
+                    elif fault.kind == "kill all":
+                        _signal(_ranks(launcher), signal.SIGKILL)
+                    elif fault.kind == "freeze":
+                        self._wake_at_s[pid] = time.monotonic() + fault.for_s
+                self._wake(launcher)
+                time.sleep(0.02)
+        finally:
+            for operator in operators:
+                operator.kill()
+                operator.wait()
+        if launcher.returncode:
+            said = (logs / "output").read_text(errors="replace")
+            raise Wrong(f"`run` exited with {launcher.returncode}: {_last_word(said)}")
+        return rerun_with
+
+    def _asked(self):
+        for path in sorted(self.folder.glob("asked-*")):
+            path.unlink()
+            _, index, pid = path.name.split("-")
+            yield self.recipe.faults[int(index)], int(pid)
+
+    def _wake(self, launcher):
+        for pid in [pid for pid, at_s in self._wake_at_s.items() if at_s < time.monotonic()]:
+            del self._wake_at_s[pid]
+            _signal([rank for rank in _ranks(launcher) if rank.pid == pid], signal.SIGCONT)
+
+    # Judging
+
+    def _check_ends(self, notes, replay):
+        """Every process that got past the loop holds the one final state. Returns its node."""
+        ends = [note for note in notes if note.kind == "end" and note.at_s > self._last_run_s]
+        if {note.shard for note in ends} != set(range(self.recipe.shards)):
+            raise Wrong("the job exited with 0, but no whole replica reached the script's end")
+        nodes = [replay.find(note, note.state) for note in ends]
+        for note, node in zip(ends, nodes, strict=True):
+            if not node.is_last:
+                raise Wrong(f"replica {note.replica} ended too soon, after {note.number} steps")
+        if any(node.states != nodes[-1].states for node in nodes):
+            raise Wrong("replicas ended in different states")
+        self._replay = replay
+        return nodes[-1]
+
+    def _check_data(self, notes, last):
+        used = Counter(batch for step in last.path for batch in step[0].batches.values())
+        if twice := [batch for batch, times in used.items() if times > 1]:
+            raise Wrong(f"batch {twice[0]} was used twice")
+        last_offered = max(max(last.path[-1][0].batches.values()), len(used))
+        if left_out := [b for b in range(last_offered - 2 * self.recipe.replicas) if b not in used]:
+            raise Wrong(f"batch {left_out[0]} was left out")
+        read = {(n.batch, tuple(n.rows)) for n in notes if n.kind == "forward" and n.rows}
+        rounds = defaultdict(list)
+        for batch, rows in read:
+            rounds[batch // (DATASET_ROWS // ROWS)] += rows
+        if any(len(set(rows)) < len(rows) for rows in rounds.values()):
+            raise Wrong("the sampler gave a row twice in one pass over the data")
+
+    def _check_exports(self, last, notes):
+        recipe = self.recipe
+        if not recipe.exports:
+            return
+        wanted = {"last": last}
+        for epoch in range(recipe.epochs) if recipe.skips_by == "phases" else ():
+            end = recipe.epoch_end(epoch)
+            if end < last.number:
+                ours = (n for n in self._replay.nodes if n.number == end and _leads_to(n, last))
+                wanted[f"epoch-{epoch}"] = next(ours)
+        for name, node in wanted.items():
+            for shard, state in enumerate(node.states):
+                path = self.folder / f"export-{name}-{shard}"
+                if not path.exists():
+                    raise Wrong(f"{path.name} was not written")
+                if (found := json.loads(path.read_text())) != state:
+                    raise Wrong(f"{path.name} holds {difference(found, state)}")
+
+    def _check_nothing_redone(self, notes):
+        """Only a replica that has itself sat out may run a step's passes again."""
+        passes = Counter((n.process, n.replica, n.number) for n in notes if n.kind == "forward")
+        for (_, replica, number), times in passes.items():
+            if times > 1 and not re.search(rf"replica {replica}\b.* sits? out", self.output):
+                raise Wrong(f"replica {replica} ran step {number}'s forward pass {times} times")
+
+
+def _leads_to(node, last):
+    return all(ours is theirs for ours, theirs in zip(node.path, last.path, strict=False))
+
+
+def _what_happened(notes, last):
+    happened = Counter(note.fault for note in notes if note.kind == "fault")
+    members = [set(step[0].batches) for step in last.path]
+    happened["steps"] = len(members)
+    happened["rejoins"] = sum(bool(now - before) for before, now in pairwise(members))
+    return happened
+
+
+def _ranks(launcher):
+    found = []
+    for process in launcher.children(recursive=True):
+        with suppress(psutil.Error):
+            if shared_memory(process) and not process.children():
+                found.append(process)
+    return found
+
+
+def _signal(processes, number):
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def _kill_all(launcher):
+    if launcher.poll() is not None:
+        return
+    processes = []
+    with suppress(psutil.NoSuchProcess):
+        while new := [p for p in (launcher, *launcher.children(True)) if p not in processes]:
+            _signal(new, signal.SIGSTOP)  # so that none starts another
+            processes += new
+    shared = set(map(shared_memory, processes)) - {None}
+    _signal(processes, signal.SIGKILL)
+    launcher.wait()
+    for folder in shared:
+        shutil.rmtree(folder, ignore_errors=True)
+
+
+def _last_word(output):
+    told = re.findall(r"^\[firstfault\] (.*)", output, re.MULTILINE)
+    return f"{told[-1] if told else ''} ({_first_error(output)})"
+
+
+def _first_error(output):
+    errors = re.findall(r"\b\w*Error: (?!fault \d).*", output)
+    return errors[0][:300] if errors else "no error"
