@@ -94,6 +94,39 @@ def test_a_job_may_be_named_in_any_script_and_follow_no_kernel_log(run, tmp_path
 
 
 @pytest.mark.job
+@pytest.mark.parametrize("node", [0, 1])
+def test_a_node_waits_for_the_others_as_long_as_it_is_told_to(run, tmp_path, node):
+    flags = "--nnodes=2", f"--node-rank={node}", f"--master-port={free_ports(16)}"
+    job = run(*flags, "--rdzv-conf=join_timeout=5", script(tmp_path, "print('began')"))
+
+    assert job.wait() == 1
+    assert job.told("giving up") and "began" not in job.output
+
+
+@pytest.mark.job
+def test_commands_with_a_rendezvous_endpoint_share_out_the_nodes(run, tmp_path):
+    flags = "--nnodes=2", "--rdzv-backend=c10d", f"--rdzv-endpoint=localhost:{free_ports(16)}"
+    path = script(tmp_path, "import os\nprint('I am node', os.environ['GROUP_RANK'])")
+    jobs = [run(*flags, path) for _ in range(2)]
+
+    assert [job.wait() for job in jobs] == [0, 0]
+    assert sorted("I am node 0" in job.output for job in jobs) == [False, True]
+
+
+@pytest.mark.job
+@needs_torch
+def test_a_script_may_meet_on_a_port_of_its_own(run, tmp_path):
+    text = f"""
+        import os, torch.distributed as dist
+        os.environ["MASTER_PORT"] = "{free_ports(1)}"
+        dist.init_process_group("gloo")
+        dist.barrier()
+        dist.destroy_process_group()
+        """
+    assert run("--nproc-per-node=2", script(tmp_path, text)).wait() == 0
+
+
+@pytest.mark.job
 @needs_torch
 def test_a_rendezvous_port_that_is_taken_is_named_at_once(run, tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as other:

@@ -40,6 +40,18 @@ def test_a_rank_that_never_reaches_the_rendezvous_is_named(start):
     assert "Verdict: attributed node1:" in job.told("Verdict")[0]
 
 
+def test_the_users_timer_for_the_start_needs_no_other(run, tmp_path):
+    text = """
+        import os, time, torch.distributed as dist
+        time.sleep(600 if os.environ["RANK"] == "1" else 0)
+        dist.init_process_group("gloo")
+        """
+    job = run("--local-hosts=2", "--startup-timeout=5", script(tmp_path, text))
+
+    assert job.wait() == 1
+    assert "Verdict: attributed node1:" in job.told("Verdict")[0]
+
+
 def test_it_is_named_too_when_the_others_give_up_first(start):
     job = start(
         "time.sleep(600 if rank == 1 else 0)", arguments="timeout=datetime.timedelta(seconds=6)"

@@ -23,6 +23,7 @@ from firstfault.store.disk import open_private
 
 FORMAT = 1
 VARIABLE = "FIRSTFAULT_SEAT"
+STORE_VARIABLE = "FIRSTFAULT_STORE_PORT"  # MASTER_PORT as the agent gave it
 AGENT_BELL = "bell"
 # In a followed log, this prefix and a number give the epoch of the lines after it. A log and a
 # board are read at different moments, so only the log itself can say which lines came first.

@@ -268,7 +268,7 @@ class Planner:
         if policy.max_full_restarts:
             tried = f"{repeats} full restarts have reached no new checkpoint"
             return Hold(f"{reason}, and {tried}", _AFTER_A_FIX)
-        if any(self._slot_of(number) < state.resumed for number in self._verdicts):
+        if any(self._slot_of(number) < state.retried for number in self._verdicts):
             return None  # an operator has asked for this one
         return Hold(f"{reason}, and no restart is allowed", _TO_ASK_FOR_RESTARTS)
 

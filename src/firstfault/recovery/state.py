@@ -73,7 +73,8 @@ class JobState:
         self.since: dict[int, int] = {}  # replica -> the view in which it last left or joined
         self.stopped: set[int] = set()  # parked replicas that wait for `resume`
         self.resumed = 0  # `slot` at the latest `resume`
-        self.resumed_in_view = -1  # the view then
+        self.retried = 0  # likewise, of one that ended no pause, and so asks for another try
+        self.resumed_in_view = -1  # the view at the latest `resume`
         self.checkpoint: Checkpoint | None = None  # it never goes back within a job
         self.checkpoint_folder = 0
         self.full_restarts = 0  # in a row, with no progress between
@@ -184,6 +185,7 @@ class JobState:
             case records.Pause():
                 self.paused = True
             case records.Resume():
+                self.retried = self.retried if self.paused else self.slot
                 self.paused, self.full_restarts = False, 0
                 self.stopped, self.resumed = set(), self.slot
                 self.resumed_in_view = self.view.number

@@ -219,6 +219,7 @@ class Subprocesses:
             "TORCH_NCCL_ASYNC_ERROR_HANDLING": given.get("TORCH_NCCL_ASYNC_ERROR_HANDLING", 1),
         }
         if not job.elastic:
+            variables[files.STORE_VARIABLE] = port
             variables["PYTHONPATH"] = with_hook(given.get("PYTHONPATH", ""))
         return {name: str(value) for name, value in variables.items()}
 

@@ -196,6 +196,7 @@ def _own_cluster(flags: Flags, options: Options, stack: ExitStack) -> tuple[Path
     with open_private(path, "wb") as file:
         file.write(dump_toml(data).encode())
     terms = Terms(lasting=False, shutdown_s=flags.shutdown_timeout, signals=flags.signals_to_handle)
+    terms = replace(terms, join_s=flags.rdzv_conf if nodes > 1 else terms.join_s)
     if node:
         return path, [hosts[node]], terms
     coordinator = stack.enter_context(local.coordinator(path, log))
@@ -231,6 +232,7 @@ def _tables(flags: Flags, options: Options, hosts: int, port: int | None) -> dic
     if options.elastic:
         start_s, timeout_s = ELASTIC_START_S, CAUTIOUS_TIMING.collective_timeout_s
     policy: dict[str, Any] = {**_restarts(flags, options), "sit_out": options.sit_out}
+    policy["join_timeout_s"] = NO_TIMER_S  # the job never begins short of a node; the run gives up
     if options.startup_timeout and not options.elastic:
         policy["startup_timeout_s"] = options.startup_timeout
     return local.tables(job, port, agent) | {

@@ -19,6 +19,7 @@ from typing import Any, Protocol
 
 from firstfault.cli.run.host import LocalHost
 from firstfault.cli.run.local import Coordinator
+from firstfault.cli.run.torchrun import DEFAULT_JOIN_S
 from firstfault.coordinator.api.client import Client
 from firstfault.coordinator.api.errors import Rejected, Unreachable
 from firstfault.coordinator.api.models import Status
@@ -37,7 +38,6 @@ POLL_S = 0.5
 STATUS_READS_PER_S = 16  # by all the commands of a job together, however many hosts it has
 SPARE_PATIENCE_S = 5.0  # a spare may be a moment from ready
 KILL_WAIT_S = 10.0
-JOIN_WAIT_S = 120.0  # for the run's own coordinator, which another command may be starting
 RETURN_WAIT_S = 20.0  # for a coordinator that is starting again, on a busy machine
 REVIVE_GAP_S = 5.0  # so that a coordinator that cannot start does not take a core from the job
 LINGER_S = 2.0  # so that the other commands of this run, or `firstfault stop`, read its end too
@@ -59,6 +59,7 @@ class Terms:
     lasting: bool  # the cluster outlives this run, and has an operator to end a hold
     serves_others: bool = False  # this command runs the coordinator of other commands
     shutdown_s: float
+    join_s: float = DEFAULT_JOIN_S  # for the run's own coordinator, and for its other nodes
     signals: Sequence[int] = ()  # that are passed on to the ranks as they are
     coordinator: Coordinator | None = None  # if this command runs it
 
@@ -73,7 +74,7 @@ class Session:
         self._signal = 0
         self._heard = False
         self._took_part = not terms.lasting  # a lasting cluster may show an earlier job's end
-        self._answered_at_s = time.monotonic()
+        self._began_at_s = self._answered_at_s = time.monotonic()
         self._status_at_s = self._revived_at_s = -inf
         self._held_at_s = inf
         self._agent_error: BaseException | None = None
@@ -121,6 +122,8 @@ class Session:
     async def _follow(self) -> int:
         while not self._signal:
             answered = await self._read()
+            if self._signal:
+                break
             if self._took_part and self._state.ended:
                 return 0 if self._state.ended in SUCCESSES else FAILED
             reason = self._why_held() if answered else self._mend_coordinator()
@@ -172,6 +175,9 @@ class Session:
                 self._console.say(f"Needs attention: {shown}")
 
     def _why_held(self) -> str:
+        waited_s, terms = time.monotonic() - self._began_at_s, self._terms
+        if not (terms.lasting or self._state.begun) and waited_s > terms.join_s:
+            return f"the job's other nodes have not joined in {terms.join_s:g} s"
         if not self._status or self._status.slot != self._state.slot:
             return ""
         unready = set(self._status.spares).difference(self._status.ready_spares)
@@ -184,7 +190,7 @@ class Session:
             return ""
         now_s, own = time.monotonic(), self._terms.coordinator
         trouble = own.trouble() if own else ""
-        patience_s = RETURN_WAIT_S if self._heard else 0.0 if trouble else JOIN_WAIT_S
+        patience_s = RETURN_WAIT_S if self._heard else 0.0 if trouble else self._terms.join_s
         # A healthy job trains on without a coordinator, so only an idle host stops waiting.
         if now_s - self._answered_at_s > patience_s and all(host.idle for host in self._hosts):
             return trouble or "the coordinator, which node 0 runs, does not answer"

@@ -15,10 +15,11 @@ from firstfault.wire.peers import is_loopback, parse_address
 
 DEFAULT_MASTER_PORT = 29_500
 DEFAULT_RENDEZVOUS_PORT = 29_400
+DEFAULT_JOIN_S = 900.0
 
 # These tune parts of torchrun that have no counterpart here, and change nothing for the script.
 _WITHOUT_EFFECT = (
-    ("rdzv-backend",), ("rdzv-conf",), ("monitor-interval",), ("start-method",), ("local-addr",),
+    ("rdzv-backend",), ("monitor-interval",), ("start-method",), ("local-addr",),
     ("redirects", "-r"), ("tee", "-t"), ("event-log-handler",), ("logs-specs",),
     ("duplicate-stdout-filters",), ("duplicate-stderr-filters",), ("log-line-prefix-template",),
 )  # fmt: skip
@@ -36,6 +37,7 @@ class Flags:
     standalone: bool
     rdzv_endpoint: str | None
     rdzv_id: str | None
+    rdzv_conf: float  # all that is read of it: the seconds that a node waits for the others
     max_restarts: int | None
     module: bool
     no_python: bool
@@ -111,6 +113,15 @@ def _ranks(_: click.Context, __: click.Parameter, text: str | None) -> frozenset
         raise click.BadParameter("should be local ranks, such as 0,1") from None
 
 
+def _join_s(_: click.Context, __: click.Parameter, text: str | None) -> float:
+    pairs = (pair.partition("=") for pair in (text or "").split(","))
+    given = {key.strip(): value for key, _equals, value in pairs}
+    try:
+        return float(given.get("join_timeout", given.get("timeout", DEFAULT_JOIN_S)))
+    except ValueError:
+        raise click.BadParameter("a time-out should be seconds, as in join_timeout=60") from None
+
+
 def _signals(_: click.Context, __: click.Parameter, text: str) -> tuple[signal.Signals, ...]:
     names = [name.strip() for name in text.split(",")]
     for name in names:
@@ -139,6 +150,7 @@ def torchrun_options(command: _Command) -> _Command:
         _option("master-port", type=click.IntRange(1, 65_000), help="The first of a row of ports."),
         _option("standalone", is_flag=True, help="One host, on any free ports."),
         _option("rdzv-endpoint", metavar="HOST:PORT", help="The same as the master's."),
+        _option("rdzv-conf", callback=_join_s, metavar="join_timeout=S", help="To wait for nodes."),
         _option("rdzv-id", help="The job's name."),
         _option(
             "max-restarts",

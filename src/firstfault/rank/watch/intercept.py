@@ -11,13 +11,14 @@ import os
 import time
 from collections.abc import Callable
 from functools import cache, partial, wraps
+from importlib import import_module
 from typing import Any
 
 import torch
 import torch.distributed as dist
 
 from firstfault.job.channels import group_channel
-from firstfault.rank.seat import VARIABLE
+from firstfault.rank.seat import STORE_VARIABLE, VARIABLE
 from firstfault.rank.watch import cuda, groups
 from firstfault.rank.watch.cpu import blocked
 from firstfault.rank.watch.observer import Observer
@@ -53,6 +54,7 @@ def install() -> Any:
                 kernel = _kernel(operator, name.strip("_"), names)
                 library.impl(name, _hide_from_compiler(kernel), "BackendSelect", with_keyset=True)
     for owner, name, around in (
+        (import_module("torch.distributed.rendezvous"), "_create_c10d_store", _create_store),
         (dist.Work, "wait", _wait),
         (dist.Work, "get_future", _get_future),
         (torch._C.Future, "then", _add_callback),
@@ -124,6 +126,18 @@ def _kernel(operator: Any, name: str, names: list[str]) -> Callable[..., Any]:
         )
 
     return kernel
+
+
+def _create_store(plain: Any, hostname: str, port: int, *arguments: Any, **options: Any) -> Any:
+    """Nobody would serve a port that the script has chosen, so rank 0 does."""
+    name = "TORCHELASTIC_USE_AGENT_STORE"
+    if os.environ.get(name) != "True" or os.environ.get(STORE_VARIABLE, str(port)) == str(port):
+        return plain(hostname, port, *arguments, **options)
+    os.environ[name] = "False"
+    try:
+        return plain(hostname, port, *arguments, **options)
+    finally:
+        os.environ[name] = "True"
 
 
 def _wait(plain: Any, work: Any, *arguments: Any, **options: Any) -> Any:

@@ -117,11 +117,11 @@ class Observer:
             if device >= 0:
                 self._streams.mark_start(call, device)
             return run()
-        except dist.DistError:  # a peer's doing, where the backend waits inside the call
-            self.tracker.fail(call)
-            raise
-        except BaseException:
-            self.tracker.withdraw(call)
+        except BaseException as error:
+            # Some backends wait inside the call, and Gloo's barrier fails with a plain error.
+            waits = call.ops[0].name == "monitored_barrier" and isinstance(error, RuntimeError)
+            by_a_peer = waits or isinstance(error, dist.DistError)
+            (self.tracker.fail if by_a_peer else self.tracker.withdraw)(call)
             raise
 
     def _follow(self, call: Call, work: Any, group: Any, device: int, lazy: bool) -> None:

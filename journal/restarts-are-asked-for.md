@@ -1,15 +1,28 @@
 # A restarted script that does not resume
 
-A site restarts an unchanged script by default. One that never loads its checkpoint then began at
+A site used to restart an unchanged script by default. One that never loads its checkpoint then began at
 step 0, and replaced the checkpoint of step 340 with one of step 70. The restart had destroyed work
 that the fault had not.
 
 | Option | Why it lost, or won |
 |---|---|
-| Restart no unchanged script unless asked | Most scripts do resume, and a site that does not restart them idles after every fault |
+| Restart no unchanged script unless asked | Lost at first: most scripts do resume, and a site that does not restart them idles after every fault. Chosen in the end |
 | Refuse a save until something has been loaded | A sound script whose first life saved nothing has nothing to load, and one that loads pretrained weights passes without having resumed |
 | Keep a copy before every first overwrite after a restart | Safe, but a sound script leaves a checkpoint's worth of disk behind at each restart, until the disk is full |
-| Keep it unless this process has loaded one from the same folder that is at least as new | Chosen |
+| Keep it unless this process has loaded one from the same folder that is at least as new | Built, released, and removed |
+
+## Why moving checkpoints aside was removed
+
+It failed both ways in fresh trials. A script that does resume, and rotates its weights by listing
+their folder, met our `before-restart-1` there and raised in every later life. And a script whose
+`torch.load` failed had still opened the file, which counted as resuming, so its checkpoint of step
+90 was replaced by one of step 10. No rule over file accesses can tell whether a script resumed.
+
+The user knows. So `max_full_restarts` is 0 for an unchanged script unless its file says otherwise,
+as `--max-restarts` is for torchrun. The cost that had ruled this out, an idle site, is met by saying
+so twice: when `init` writes the file, and when the job is held. `resume` restarts it once.
+
+## How it had worked
 
 Comparing ages is what separates the cases. Pretrained weights are older than the checkpoint, so
 loading them excuses nothing. A script that resumed from `last.pt` may replace an older `best.pt`.

@@ -1,0 +1,65 @@
+# torchrun as the oracle
+
+People first try `firstfault run` as torchrun. Eight small scripts that torchrun runs well ended
+otherwise under it: one never ended, two were ended by our timers, one lost its store, one its
+upload, one its signal, and two had their files moved. Each had a local fix. Reading torchrun's
+agent showed that they came from three ideas of ours that it does not have.
+
+## A job ended only through a verdict
+
+A failed rank led to a restart only if a rule spoke, and the rules wanted a twin to compare with.
+When rank 0 raised after the rest had exited there was none, and the job sat for 1,000 s until it
+was stopped.
+
+| Option | Why it lost, or won |
+|---|---|
+| The agent ends its other ranks at once, as torchrun's does | The survivors are the evidence. Without them, an error that all ranks would raise names the first host to get there |
+| Add a rule for this case | The next case has no rule either |
+| Decide the end from exits alone, and give the rules a bounded time to speak first | Chosen: `recovery/ending.py`. 5 s if they follow nothing up, and 65 s if they do |
+
+The bound is only a net. With the rules of that day, a rank that raised while its peers had no
+process group, or had finished, took 57 to 70 s to end a job that torchrun ended in 2 to 6. The fix
+for that is in the rules, which now judge a death whatever the other ranks do.
+
+The same file fixes two elastic endings. A replica that failed after the last step was "replaced",
+and the job reported success while the replacement waited for a donor. And progress was any
+checkpoint with a new name, so a job that failed after its loop saved step 20 for ever.
+
+## Our timer copied PyTorch's
+
+We read each wait's time-out, and killed the job when it passed. Every misreading killed a sound
+job: a barrier given exactly the default 30 minutes was taken to have none. Reading better cannot
+be enough, since a script may catch the time-out and go on. So a time-out that we read now only
+times the verdict. Unless the user sets a timer, the plan waits for a rank to exit badly, which is
+PyTorch's own timer at work. The price is torchrun's: a hang on Gloo idles for 30 minutes, though it
+is named in 50 s.
+
+## Rank 0 owned the store
+
+| Option | Why it lost, or won |
+|---|---|
+| Serve the store's protocol from the agent | A private protocol of PyTorch's, to be kept up with |
+| Import torch in the agent | Seconds of its event loop, and the store dies when the agent is upgraded |
+| Start a server at the first connection | No cost for a script without torch, but its import of torch would come after the ranks' in every life |
+| The agent binds the port, and hands it to PyTorch's `TCPStore` in a process beside rank 0 | Chosen. A taken port is an error at once, and early ranks queue on the socket |
+
+The server ends itself, once rank 0 is gone and no agent holds its seat, so nothing leaks if the
+launcher is killed.
+
+## Signals and children
+
+Before a restart we sent SIGKILL, since a fenced rank must not act. But scripts save on SIGTERM, and
+torchrun sends it. It is safe where the host keeps its place: its new rank starts only when the old
+one is gone, and the rendezvous waits for that. A host that has lost its place still gets SIGKILL.
+
+A second signal used to mean SIGKILL. Under Slurm, SIGTERM follows SIGUSR1 while ranks are saving.
+
+We kept exit status 128 + N, where torchrun gives 1 with a traceback. It is released behaviour, and
+it tells a batch script a preemption from a failure.
+
+## What the table showed of PyTorch
+
+- `monitored_barrier(timeout=T)` applies T only on rank 0. The others wait for the group's time-out.
+- A process whose `Work.wait(T)` has timed out can hang as it exits, and torchrun then never ends.
+- On two nodes, torchrun's sound node runs on, or waits 300 s and exits 0. The table ends it, as a
+  scheduler would, and compares the job's status.

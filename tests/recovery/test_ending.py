@@ -1,0 +1,101 @@
+"""When a job ends, from what its hosts' heartbeats say."""
+
+from functools import partial
+
+import pytest
+
+from firstfault.job.spec import Policy
+from firstfault.job.view import Checkpoint
+from firstfault.recovery import records
+from firstfault.recovery.ending import EXIT_BARRIER_S, INQUIRY_WAIT_S, VERDICT_WAIT_S, Ending
+from firstfault.recovery.planner import Hold
+from firstfault.recovery.roster import Roster
+from firstfault.wire.messages import Duty, Heartbeat
+from tests.recovery.test_planner import Cluster, verdict
+
+
+class Pair(Cluster):
+    """Two replicas of one host each."""
+
+    def __init__(self, **job):
+        super().__init__(tp=1, pp=1, dp=2, ranks_per_host=1, **job)
+        self.roster, self.now_s = Roster("c0", 1, 0.0), 0.0
+        self.ending = Ending(self.state, self.roster)
+
+    def say(self, replica, phase, step=0, **duty):
+        view, host = self.state.view, f"h{replica}"
+        duties = (Duty(replica, view.generation(replica), phase, view.number, step, **duty),)
+        beat = Heartbeat(1, self.state.slot, 1, 0, duties, True)
+        self.roster.hear(host, beat, view.lineage, self.now_s)
+        self.ending.hear(host, beat)
+
+    def after(self, seconds, inquiring=False):
+        self.now_s += seconds
+        planner = partial(self.planner, {})
+        return self.ending.end(self.now_s) or self.ending.last_resort(
+            planner, inquiring, self.now_s
+        )
+
+
+@pytest.mark.parametrize("other", ["finished", "training", "loading"])
+@pytest.mark.parametrize(("inquiring", "wait_s"), [(False, VERDICT_WAIT_S), (True, INQUIRY_WAIT_S)])
+def test_a_failed_script_that_gets_no_verdict_fails_the_job_all_the_same(other, inquiring, wait_s):
+    job = Pair(elastic=False, policy=Policy(max_full_restarts=0))
+    job.say(0, "down")
+    job.say(1, other)
+
+    assert job.after(0, inquiring) is None
+    assert job.after(wait_s - 1, inquiring) is None
+    end = job.after(1, inquiring)
+    assert end.reason == "failed" and "h0" in end.failure
+
+
+@pytest.mark.parametrize(("trained_to", "ends"), [(20, records.Replan), (21, records.End)])
+def test_a_replaced_replica_fails_the_job_only_if_no_step_came_after_it(trained_to, ends):
+    job = Pair()
+    job.say(0, "down", 20)
+    job.fail(verdict("h0", sound=True))
+    job.say(0, "loading")
+    job.say(1, "finished", trained_to)
+
+    assert isinstance(job.after(0) or job.after(VERDICT_WAIT_S), ends)
+
+
+def test_a_host_that_is_unheard_for_a_moment_may_still_be_exporting():
+    job = Pair(elastic=False, policy=Policy(max_full_restarts=0))
+    job.say(0, "training")
+    job.say(1, "finished")
+
+    assert job.after(60) is None and job.after(60) is None
+    assert (job.after(EXIT_BARRIER_S) or job.after(VERDICT_WAIT_S)).reason == "failed"
+
+
+def test_a_job_does_not_finish_without_a_replica_that_evaluates():
+    job = Pair()
+    job.apply(records.SitOut((0,), "it is still", b""))
+    job.say(0, "training", 10, between_steps=True)
+    job.say(1, "finished", 20)
+
+    assert job.after(0) is None and job.after(100) is None
+
+
+def test_saving_the_same_step_again_is_no_progress():
+    job, plans = Pair(policy=Policy(max_full_restarts=2)), []
+    for lineage in range(3):
+        job.apply(records.Checkpointed(saved := Checkpoint(lineage, 20)))
+        plans.append(job.fail(verdict(outcome="unattributed", trouble="raised"), checkpoint=saved))
+
+    assert [type(plan) for plan in plans] == [records.Plan, records.Plan, Hold]
+
+
+def test_resume_restarts_a_held_script_once_but_not_if_it_only_ends_a_pause():
+    job = Pair(elastic=False, policy=Policy(max_full_restarts=0))
+    crash = verdict("h0", sound=True)
+    job.apply(records.Pause())
+    job.apply(records.Ruling(crash, b"", held="paused"))
+    job.apply(records.Resume())
+    assert "max_full_restarts" in job.planner({1: crash}).for_failure().advice
+
+    job.apply(records.Resume())
+    job.apply(records.Replan(job.planner({1: crash}).for_failure()))
+    assert isinstance(job.fail(crash), Hold)
