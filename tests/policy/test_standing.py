@@ -1,6 +1,7 @@
 """Each reason against a host stands by itself, and each verdict closes as what really happened."""
 
 import pytest
+from msgspec.structs import replace
 
 from firstfault.recovery import records
 from firstfault.recovery.fatal_records import FatalRecords
@@ -131,6 +132,12 @@ def test_a_release_after_one_verdict_does_not_excuse_the_host_from_the_next():
     cluster.apply(records.Release(("h5",)))
     cluster.fail(verdict_of(finding("h5", "broken")))
     assert kinds(cluster, "h5") == ["record"]
+
+
+def test_a_whole_replica_that_evaluates_past_the_time_out_restarts_alone_with_no_blame():
+    cluster, busy = Cluster(spares=2), finding("h0", "between_steps")
+    plan = cluster.fail(verdict_of(replace(busy, outcome="unattributed", hosts=(), ranks=(0, 2))))
+    assert (plan.scope, plan.replicas, cluster.state.standings.reasons) == ("partial", (0,), {})
 
 
 def test_a_verdict_that_the_jobs_end_overtakes_closes_as_ended():

@@ -27,6 +27,8 @@ _TO_ASK_FOR_RESTARTS = (
     "if the script resumes from its own checkpoint, run `firstfault resume` to restart it once, "
     "or start the job with policy.max_full_restarts = 3"
 )
+# A finding of these kinds may name no host, and yet concern only the replicas of its ranks.
+_OF_SOME_REPLICAS: tuple[Trouble, ...] = ("healing", "recurring", "between_steps")
 _WHY: dict[Escalation, str] = {
     "closure_is_whole_job": "every replica depends on the failed ranks",
     "no_live_holder": "no surviving replica holds the state",
@@ -191,7 +193,7 @@ class Planner:
         rootless = [finding for finding in self._findings if not finding.hosts]
         stalled = [rank for f in rootless if f.trouble != "recurring" for rank in f.ranks]
         holders = {self._view.holder(self._job, self._topology.place(rank)) for rank in stalled}
-        if any(finding.trouble not in ("healing", "recurring") for finding in rootless):
+        if any(finding.trouble not in _OF_SOME_REPLICAS for finding in rootless):
             if self._state.full_restarts:  # the last one did not help, so try other hosts
                 self._roots.update(holders)
             return self._full(trigger, "no_root", reason)
