@@ -130,6 +130,7 @@ class SitOut(_Record, frozen=True):
     reason: str
     bundle: bytes = b""
     hosts: tuple[str, ...] = ()  # where heartbeats showed the trouble. Nobody is blamed on this
+    upset: str = ""  # the one host that had gone silent or lost its port, if that was the cause
 
 
 class Regroup(_Record, frozen=True):

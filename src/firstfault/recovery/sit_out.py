@@ -116,7 +116,8 @@ class SitOuts:
         named = list(dict.fromkeys(causes[replica] for replica in sorted(causes)))
         reason = "; ".join(f"{host}: {why}" for host, why in named[:REASONS_GIVEN])
         hosts = tuple(dict.fromkeys(cause.host for cause in named))
-        return records.SitOut(tuple(sorted(replicas)), reason, hosts=hosts)
+        upset = hosts[0] if list(self._reach.cut_off) == list(hosts) == [hosts[0]] else ""
+        return records.SitOut(tuple(sorted(replicas)), reason, hosts=hosts, upset=upset)
 
     def _is_allowed(self) -> bool:
         job = self._state.job

@@ -65,6 +65,8 @@ class Duty(Struct, frozen=True, array_like=True, gc=False):
     late: tuple[Late, ...] = ()
     lulls: tuple[Lull, ...] = ()  # the longest in `step`, and in the one before it
     usual_s: float = 0.0  # their longest stillness in a typical step, but for waits across replicas
+    computed_s: float = 0.0  # the longest that one of them computed for in `step`; 0 if not known
+    long_passes_s: tuple[float, ...] = ()  # one's latest spells of computing, if all were long
 
 
 class Overheard(Struct, frozen=True, array_like=True, gc=False):

@@ -6,6 +6,7 @@ heartbeat goes at once when a rank that waits on no other replica has been late 
 only its twins could excuse it. firstfault.recovery.sit_out decides.
 """
 
+from collections import deque
 from collections.abc import Sequence
 from functools import lru_cache
 from math import inf
@@ -24,6 +25,7 @@ from firstfault.recovery.sit_out_limits import Limits
 from firstfault.wire.messages import PAST_STEP, Doing, Duty, Late, Lull
 
 MAX_LULLS = 3  # for each step; the longest are kept
+PASSES_KEPT = 3
 
 
 class _Rank:
@@ -32,6 +34,7 @@ class _Rank:
         self.at = at
         self.since_s = at.moved_at_s  # since when it has been at this point, doing this
         self.own_s: dict[str, float] = {}  # what it has lately needed, but for waits across
+        self.passes_s: deque[float] = deque(maxlen=PASSES_KEPT)  # computed between its moves
         self.has_stopped = False
 
 
@@ -87,10 +90,19 @@ class Vitals:
             late=tuple(late),
             lulls=tuple(each for each in lulls if abs(each.step - duty.step) <= 1),
             usual_s=usual_s,
+            computed_s=max([process.progress.step_computed_s for process in processes]),
+            long_passes_s=self._long_passes_s(processes),
         )
+
+    def _long_passes_s(self, processes: Sequence[Process]) -> tuple[float, ...]:
+        """A host that is so slow that it sits out ends no step, so only these can show why."""
+        longest = max([self._ranks[p].passes_s for p in processes], key=_shortest_s)
+        return tuple(longest) if _shortest_s(longest) >= self._limits.stopped_s(0.0) else ()
 
     def _follow(self, rank: _Rank, at: Progress, replica: int, now_s: float) -> None:
         before, rank.at = rank.at, at
+        if at.computed_s > before.computed_s:
+            rank.passes_s.append(at.computed_s - before.computed_s)
         if at.moved_at_s != before.moved_at_s:
             still_s = self._pauses.awake_s(before.moved_at_s, at.moved_at_s)
             doing, needed_s = self._doing(before), rank.rhythm.needed_s(before)
@@ -150,6 +162,10 @@ def _is_part_of(process: Process, duty: Duty) -> bool:
 
 def _point(at: Progress) -> int:
     return 2 * max(0, at.enqueued - len(at.pending)) + bool(at.pending)
+
+
+def _shortest_s(passes_s: deque[float]) -> float:
+    return min(passes_s, default=0.0)
 
 
 def _length_s(lull: Lull) -> float:

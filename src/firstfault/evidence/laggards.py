@@ -1,0 +1,42 @@
+"""What is known of a host that keeps the job waiting without ever stopping it for good."""
+
+from msgspec import Struct
+
+
+class Sample(Struct, frozen=True, array_like=True, gc=False):
+    """A host's compute time in one step. Waiting in operations is left out."""
+
+    own_s: float
+    twins_s: float  # their median
+    peers_ratio: float = 1.0  # how the rest of its replica compared with their twins: the median
+
+    @property
+    def ratio(self) -> float:
+        return self.own_s / self.twins_s
+
+    @property
+    def own_ratio(self) -> float:
+        """Less what its whole replica shared, as it does a batch of long sequences."""
+        return self.ratio / self.peers_ratio
+
+
+class Slowness(Struct, frozen=True):
+    host: str
+    samples: tuple[Sample, ...]  # oldest first
+    # How much the logarithms of a host's `ratio` and `own_ratio` vary between steps in this job.
+    spread: float
+    own_spread: float
+    delay_s: float  # what it adds to each of the job's steps, beyond the next slowest host
+    step_s: float  # the job's step, with that delay
+    # It is so slow that it sits out, and ends no step. The times are of successive passes, and
+    # its twins' is the longest that they take over one.
+    of_passes: bool = False
+
+
+class Upsets(Struct, frozen=True):
+    """The times that a host alone froze or lost its port, so that its replica had to sit out."""
+
+    host: str
+    slots: tuple[int, ...]  # of those records in the ledger
+    reasons: tuple[str, ...]
+    within_s: float

@@ -1,0 +1,96 @@
+"""Each host's compute time beside its twins', over the job's latest steps.
+
+A *round* takes one step's time from every host. Twins are the hosts that run the same shards in
+other replicas, and peers are the other hosts of its own replica. A round costs time in proportion
+to the hosts, and a heartbeat costs nothing.
+"""
+
+from collections import deque
+from collections.abc import Callable, Container, Iterable, Iterator
+from math import log
+from statistics import median
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from firstfault.attribution.slow import NAMED_RATIO, NOTED_RATIO, WINDOWS, slowdown
+from firstfault.evidence.laggards import Sample, Slowness
+
+SPREAD_HOSTS = 256  # whose steps show how uneven the job is
+# The median size of the difference of two normal draws is this many of their standard deviations.
+MEDIAN_DIFFERENCE = 0.954
+
+
+class Timed(NamedTuple):
+    host: str
+    replica: int
+    shard: int  # the first that it runs
+    computed_s: float
+
+
+class Speeds:
+    def __init__(self) -> None:
+        self._samples: dict[tuple[str, int], deque[Sample]] = {}  # by host and replica
+        # By round: how much some hosts' logarithms changed, beside their twins and their peers.
+        self._changes: deque[list[tuple[float, float]]] = deque(maxlen=max(WINDOWS))
+        self.slow: dict[str, Slowness] = {}  # the hosts that are slower beyond doubt
+
+    def take_round(self, times: Iterable[Timed], step_s: float) -> None:
+        twins_s = dict(_others_median(list(times), lambda t: t.shard, lambda t: t.computed_s))
+        fresh = list(twins_s)
+        peers = dict(
+            _others_median(fresh, lambda t: t.replica, lambda t: t.computed_s / twins_s[t])
+        )
+        histories = []
+        for timed in fresh:
+            if (key := (timed.host, timed.replica)) not in self._samples:
+                self._samples[key] = deque(maxlen=max(WINDOWS))
+            histories.append(self._samples[key])
+            histories[-1].append(Sample(timed.computed_s, twins_s[timed], peers.get(timed, 1.0)))
+        spreads = self._spreads(histories[:: max(1, len(histories) // SPREAD_HOSTS)])
+        found: dict[str, Slowness] = {}
+        for timed, samples in zip(fresh, histories, strict=True):
+            lags = len(samples) > 1 and min(samples[-1].ratio, samples[-2].ratio) >= NOTED_RATIO
+            if lags or timed.host in self.slow:
+                seen = Slowness(timed.host, tuple(samples), *spreads, 0.0, step_s)
+                if slowdown(seen):
+                    found[timed.host] = seen
+        rest_s = max((timed.computed_s for timed in fresh if timed.host not in found), default=0.0)
+        for timed in fresh if self.slow else ():
+            self.slow.pop(timed.host, None)
+        for host, seen in found.items():
+            self.slow[host] = replace(seen, delay_s=max(0.0, seen.samples[-1].own_s - rest_s))
+
+    def keep_only(self, hosts: Container[str]) -> None:
+        self._samples = {key: each for key, each in self._samples.items() if key[0] in hosts}
+        self.slow = {host: seen for host, seen in self.slow.items() if host in hosts}
+
+    def has_kept_up(self, host: str, replica: int) -> bool:
+        """Whether it has been timed for a whole window, and was never slow enough to be named."""
+        window = list(self._samples.get((host, replica), ()))[-min(WINDOWS) :]
+        return len(window) == min(WINDOWS) and all(each.ratio < NAMED_RATIO for each in window)
+
+    def _spreads(self, histories: list[deque[Sample]]) -> tuple[float, float]:
+        """From the changes between steps, which a host that stays slow does not affect."""
+        pairs = ((samples[-2], samples[-1]) for samples in histories if len(samples) > 1)
+        self._changes.append(
+            [(abs(log(b.ratio / a.ratio)), abs(log(b.own_ratio / a.own_ratio))) for a, b in pairs]
+        )
+        changes = [each for in_round in self._changes for each in in_round] or [(0.0, 0.0)]
+        whole, own = (median(each) / MEDIAN_DIFFERENCE for each in zip(*changes, strict=True))
+        return whole, own
+
+
+def _others_median(
+    times: list[Timed], group: Callable[[Timed], int], value: Callable[[Timed], float]
+) -> Iterator[tuple[Timed, float]]:
+    """For each, the median value of the others in its group, if there are any."""
+    groups: dict[int, list[Timed]] = {}
+    for timed in times:
+        groups.setdefault(group(timed), []).append(timed)
+    for members in (each for each in groups.values() if len(each) > 1):
+        members.sort(key=value)
+        middle = (len(members) - 1) // 2
+        below, above = value(members[middle]), value(members[middle + 1])
+        for index, timed in enumerate(members):
+            yield timed, above if index <= middle else below
