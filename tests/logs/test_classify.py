@@ -129,8 +129,7 @@ def test_a_bad_pattern_file_is_refused_with_its_cause(tmp_path, old, new, cause)
 def test_the_built_in_files_pass_the_checks_for_a_site():
     folder = Path(patterns.__file__).with_name("data")
     assert sorted(path.stem for path in folder.iterdir()) == sorted(patterns.BUILT_IN)
-    parsed = [patterns.parse(path.read_text()) for path in folder.iterdir()]
-    assert all(each.line or each.label for each in parsed)
+    assert all(patterns.parse(path.read_text()).line for path in folder.iterdir())
 
 
 def test_signatures_ignore_prefixes_and_numbers():

@@ -130,8 +130,11 @@ def _lone_exit(stories: Stories) -> list[Record]:
     if len(hosts) != 1 or not (spoke | stories.launcher.keys()) - hosts - {""}:
         return []
     first = min((record.line for record in exits), key=lambda line: line.note.first)
-    unplaced = (x for x in stories.unplaced if x.log is first.log)
-    return [] if any(x.note.first < first.note.first for x in unplaced) else exits
+    timed_out = filter(None, (story.first(TIMED_OUT) for story in stories.all.values()))
+    troubles = (x for x in (*stories.unplaced, *timed_out) if x.log is first.log)
+    if stories.ran_out or any(line.note.first < first.note.first for line in troubles):
+        return []
+    return [record for record in exits if stories.all[record.line.who].is_whole]
 
 
 def _raised_by_most(firm: list[Record], hosts: int) -> str:

@@ -9,6 +9,7 @@
 | nothing: the log just ends                              | terminated                    |
 """
 
+from collections import Counter
 from collections.abc import Collection
 
 from firstfault.analyze import waits
@@ -42,7 +43,11 @@ class Endings:
         """Hosts whose logs all stop at the job's last step, while the rest went on to fail."""
         stories, layout = self._stories, self._stories.layout
         silent = []
-        for host in sorted(stories.job_logs):
+        # In a file that hosts share, a host with nothing to say looks the same.
+        sharers = Counter(log.path for logs in stories.job_logs.values() for log in logs)
+        for host, logs in sorted(stories.job_logs.items()):
+            if all(sharers[log.path] > 1 for log in logs):
+                continue
             told = [self._told.get(rank) for rank in layout.ranks_on(host)]
             quiet = all(told) and not any(
                 s.cut or s.lines or s.exits for s in stories.on_host[host]

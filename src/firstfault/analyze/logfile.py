@@ -5,13 +5,15 @@ what its line, and the lines around it, say of whose it is.
 """
 
 import sys
+from bisect import bisect_right
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
+from operator import itemgetter
 
 from msgspec import Struct
 
 from firstfault.analyze.restarts import Restarts
-from firstfault.analyze.who import NOBODY, Labels, Who, named_in
+from firstfault.analyze.who import NOBODY, Labels, Who, named_in, of_joined_file
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.classify import Classifier, Reading, as_raised, signature
 from firstfault.evidence.logs.prefixes import strip_colour
@@ -32,7 +34,7 @@ _IDENTITY = (
 _FIELDS_KEPT = frozenset(("address", "bus_id", "group_size", "world_size", "adapters", "network"))
 _KINDS_KEPT = frozenset(
     ("port_up", "driver_load", "started", "launched", "placement", "introduction")
-) | {"summary_row", "relayed", "progress"}
+) | {"next_file", "summary_row", "relayed", "progress"}
 _REPEATED = frozenset(("remote_error", "nccl_error", "abort"))
 _OF_A_PROCESS = ("host", "printed_by", "rank", "local_rank", "pid")
 
@@ -87,6 +89,7 @@ class _Condenser:
         self.restarts = Restarts()
         self.last_frame = -sys.maxsize
         self._read_label = labels.read
+        self._section = NOBODY  # in a file that was joined from several
         self._whos: dict[tuple[object, ...], Who] = {}
         self._paces: dict[object, _Pace] = {}
         self._anyone = _Pace(0)  # stands in for those that log no steps: the job needs them too
@@ -99,6 +102,11 @@ class _Condenser:
         if "\x1b" in line:
             line = strip_colour(line)
         label, kind, fields = self._read_label(line), reading.kind, reading.fields
+        if label is NOBODY:
+            label = self._section
+        if kind == "next_file":
+            self._section = of_joined_file(str(fields["path"]))
+            return
         if kind == "summary_row":
             if rows := self._rows.get(label):
                 reading = Reading("benign", kind, rows.fields | fields)
@@ -224,7 +232,7 @@ def condense(lines: Iterable[str], log: Log, classifier: Classifier, labels: Lab
                 raised_by = number + LINES_OF_A_FRAME if 'File "' in line else 0
     finally:
         log.notes, log.earlier_runs_end = condenser.finished(), condenser.restarts.boundary
-        _date_by_later_lines(log.notes, enumerate(tail, number - len(tail) + 1))
+        _date_by_later_lines(log.notes, enumerate(tail, number - len(tail) + 1), labels)
         log.ended = next(filter(None, map(stamps.wall, reversed(tail))), None)
         log.lines, log.last_uptime_s = number, stamps.uptime_s(line)
 
@@ -236,14 +244,24 @@ def _is_exit(reading: Reading) -> bool:
     return "exit_code" in fields or "tasks" in fields
 
 
-def _date_by_later_lines(notes: Iterable[Note], tail: Iterator[tuple[int, str]]) -> None:
+def _date_by_later_lines(
+    notes: list[Note], tail: Iterable[tuple[int, str]], labels: Labels
+) -> None:
+    """An undated error is no later than the next dated line of the same host."""
     undated = [note for note in notes if note.stamp is None and note.reading.role != "benign"]
-    at, stamp = 0, None
-    for note in sorted(undated, key=lambda note: note.last):
-        if at <= note.last:
-            later = ((n, found) for n, x in tail if n > note.last and (found := stamps.wall(x)))
-            at, stamp = next(later, (sys.maxsize, None))
-        note.latest = stamp
+    if not undated:
+        return
+    since = min(note.last for note in undated)
+    stamped = [(note.last, note.text, note.stamp) for note in notes if note.last > since]
+    stamped += [(number, line, stamps.wall(line)) for number, line in tail if number > since]
+    dated: dict[str, list[tuple[int, Stamp]]] = {}
+    for number, line, stamp in sorted(stamped, key=itemgetter(0)):
+        if stamp:
+            dated.setdefault(labels.read(line).host, []).append((number, stamp))
+    for note in undated:
+        later = dated.get(labels.read(note.text).host, [])
+        if (at := bisect_right(later, note.last, key=itemgetter(0))) < len(later):
+            note.latest = later[at][1]
 
 
 def number_in(reading: Reading, field: str) -> int | None:

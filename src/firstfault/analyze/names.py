@@ -27,8 +27,11 @@ class Names:
         self._found: dict[str, str] = {}
         speakers = {log.path: _speakers(log) for log in collected.logs}
         self._add(listed)
-        self._add({name for names in speakers.values() for name in names})
-        self._add({host for log in collected.logs for host in _mentioned(log)})
+        spoke = {name for names in speakers.values() for name in names}
+        mentioned = {host for log in collected.logs for host in _mentioned(log)}
+        self._add(spoke.union(name for name in mentioned if name == _short(name)))
+        for name in sorted(mentioned):  # a launcher may reach one host by several networks
+            self._add([name])
         self._merge_labels(collected.logs)
         files = [*speakers, *(dump.path for dump in collected.dumps.values())]
         files += [each.path for each in collected.skipped if each.why == EMPTY]

@@ -19,8 +19,8 @@ from firstfault.analyze.who import NOBODY, Who, named_in
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 
-TIMED_OUT = frozenset(("collective_timeout", "barrier_timeout", "stall_warning"))
-BLOCKED = TIMED_OUT | {"pg_status", "remote_closed", "remote_error", "peer_lost"}
+TIMED_OUT = frozenset(("collective_timeout", "barrier_timeout", "stall_warning", "peer_lost"))
+BLOCKED = TIMED_OUT | {"pg_status", "remote_closed", "remote_error"}
 NOTICED = BLOCKED | {"dump_signal", "store_lost", "sigterm", "ib_flushed"}
 # These describe the host, even when a rank prints them.
 _OF_THE_HOST = frozenset(
@@ -59,6 +59,12 @@ class Story:
     @property
     def blocked(self) -> bool:
         return any(line.kind in BLOCKED or line.role == "link" for line in self.lines)
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether all that it printed is here, so that its having said nothing means something."""
+        own = (named_in(log.named).rank in (None, self.who.rank) for log in self.logs)
+        return any(own) and not self.cut
 
     @property
     def failing_exit(self) -> Line | None:
@@ -116,6 +122,13 @@ class Stories:
             for line in errors
             if not _is_record(line)
         )
+        failed = {x.log.path for x in errors if x.note.is_exit and not self._follows_a_stop(x)}
+        # No process had failed when these orders came, so the job was stopped from outside.
+        self._from_outside = {
+            path
+            for path, line in self._stopped.items()
+            if line.text("reason") or path not in failed
+        }
         for line in sorted(errors, key=lambda line: not line.note.is_exit):
             self._file(line)
         self._restore_last_words()
@@ -167,9 +180,9 @@ class Stories:
             return
         if line.note.who.pid is not None and ("gpu" in fields or line.note.is_exit):
             self.pids[who.host].add(line.note.who.pid)
+        if "address" in fields:
+            self._by_address[bare(line.text("address"))].add(who.host)
         if line.role == "benign":
-            if address := line.text("address"):
-                self._by_address[bare(address)].add(who.host)
             if bus_id := line.text("bus_id"):
                 self.ranks_by_bus[who.host][bus_id[:-1].lstrip("0")] = who.rank  # 3b000 is 3b:00.0
             for name in ("interface", "adapters", "network"):
@@ -198,16 +211,19 @@ class Stories:
             steps_after += max(0, steps[current] - steps[path])
         return steps_after >= RIDDEN_OUT_STEPS
 
-    def _is_teardown(self, line: Line) -> bool:
-        """Output can lag, so a process whose exit came before the order did fail before it.
-
-        So did one whose own launcher lived to report it, since Slurm kills a launcher too.
-        """
+    def _follows_a_stop(self, line: Line) -> bool:
         stopped = self._stopped.get(line.log.path)
-        if stopped is None or line.note.first < stopped.note.first or line.kind == "oom_kill":
+        return stopped is not None and line.note.first > stopped.note.first
+
+    def _is_teardown(self, line: Line) -> bool:
+        """Output can lag, so if a failure led to the order, the first of them may come after it.
+
+        Then a process failed by itself if its own launcher lived to say so. Slurm's are killed too.
+        """
+        if not self._follows_a_stop(line) or line.kind == "oom_kill":
             return False
         if line.note.is_exit:
-            return "tasks" in line.note.reading.fields or bool(stopped.text("reason"))
+            return "tasks" in line.note.reading.fields or line.log.path in self._from_outside
         exited = story.failing_exit if (story := self.all.get(line.who)) else None
         return line.role == "software" and exited is None
 

@@ -50,6 +50,13 @@ def named_in(fields: Mapping[str, object]) -> Who:
     return Who(host, number("rank"), number("local_rank"), number("task"), number("pid", 1 << 30))
 
 
+def of_joined_file(path: str) -> Who:
+    """Whose a file was, before it was joined to others."""
+    hosts = {host for part in path.split("/") for host in paths.possible_hosts(part)}
+    numbered = [host for host in hosts if any(map(str.isdigit, host))]
+    return named_in(paths.fields(path)).over(Who(numbered[0] if len(numbered) == 1 else ""))
+
+
 class Labels:
     """Reads what launchers put before each line. One search finds a label, and few are new."""
 
