@@ -26,7 +26,7 @@ from msgspec import Struct
 from firstfault.analyze import dumps, logfile, paths
 from firstfault.analyze.dumps import Dump
 from firstfault.analyze.logfile import Log
-from firstfault.analyze.who import Labels
+from firstfault.analyze.who import Labels, named_in
 from firstfault.evidence.logs.classify import Classifier
 
 JOB_FILE = "job.json"
@@ -209,7 +209,8 @@ def _read(root: str, path: str, shown: str, patterns: tuple[str, ...]) -> Dump |
 
 
 def _read_log(stream: io.FileIO | gzip.GzipFile, path: str, patterns: tuple[str, ...]) -> Log:
-    log = Log(path, paths.fields(path))
+    named = paths.fields(path)
+    log = Log(path, named, named_in(named))
     text = io.TextIOWrapper(stream, "utf-8-sig", "replace")
     try:
         lines = iter(partial(text.readline, MAX_LINE_CHARS), "")

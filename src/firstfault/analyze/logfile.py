@@ -13,9 +13,9 @@ from operator import itemgetter
 from msgspec import Struct
 
 from firstfault.analyze.restarts import Restarts
-from firstfault.analyze.who import NOBODY, Labels, Who, named_in, of_joined_file
+from firstfault.analyze.who import NOBODY, Labels, Who, of_joined_file, said_in
 from firstfault.evidence.logs import stamps
-from firstfault.evidence.logs.classify import Classifier, Reading, as_raised, signature
+from firstfault.evidence.logs.classify import Classifier, Fields, Reading, as_raised, signature
 from firstfault.evidence.logs.prefixes import strip_colour
 from firstfault.evidence.logs.stamps import Stamp
 
@@ -27,16 +27,16 @@ LINES_OF_A_FRAME = 3  # its source, a line of carets, and then the next frame or
 CONTINUED_WITHIN_LINES = 40  # a C++ stack trace may lie between an error and its repetition
 
 # Lines of one process that are alike in kind and in these fields are repeats.
-_IDENTITY = (
-    *("group", "group_rank", "seq", "group_size", "xid", "tasks", "network"),
-    *("peer", "address", "pci", "device", "bus_id"),
+_IDENTITY = frozenset(
+    {"group", "group_rank", "seq", "group_size", "xid", "tasks", "network"}
+    | {"peer", "address", "pci", "device", "bus_id"}
 )
+_OF_LATER_LINES = frozenset(("next_file", "summary_row", "relayed"))
 _FIELDS_KEPT = frozenset(("address", "bus_id", "group_size", "world_size", "adapters", "network"))
 _KINDS_KEPT = frozenset(
-    ("port_up", "driver_load", "started", "launched", "placement", "introduction")
-) | {"next_file", "summary_row", "relayed", "progress"}
+    {"port_up", "driver_load", "started", "launched", "placement", "introduction"} | _OF_LATER_LINES
+)
 _REPEATED = frozenset(("remote_error", "nccl_error", "abort"))
-_OF_A_PROCESS = ("host", "printed_by", "rank", "local_rank", "pid")
 
 
 class Note(Struct, array_like=True, gc=False):
@@ -58,6 +58,7 @@ class Note(Struct, array_like=True, gc=False):
 class Log(Struct, array_like=True, gc=False, tag="log"):
     path: str
     named: dict[str, str]  # what its path says of it
+    who: Who  # whose it is, by that
     lines: int = 0
     notes: list[Note] = []  # in the order of their first lines
     began: Stamp | None = None
@@ -73,14 +74,8 @@ class _Pace:
     def __init__(self, first: int) -> None:
         self.first = first
         self.lines = deque([0], maxlen=RIDDEN_OUT_STEPS)
-        self._steps: deque[object] = deque(maxlen=2)  # ranks that share a label may be one apart
-
-    def is_new(self, step: object, number: int) -> bool:
-        if step in self._steps:
-            return False
-        self._steps.append(step)
-        self.lines.append(number)
-        return True
+        self.steps: deque[object] = deque(maxlen=2)  # ranks that share a label may be one apart
+        self.latest: dict[object, tuple[Who, int, str, Reading]] = {}  # by rank
 
 
 class _Condenser:
@@ -94,79 +89,89 @@ class _Condenser:
         self._paces: dict[object, _Pace] = {}
         self._anyone = _Pace(0)  # stands in for those that log no steps: the job needs them too
         # For each label: a summary's rows so far, whose error comes next, and its last error.
-        self._rows: dict[Who, Reading] = {}
+        self._rows: dict[Who, Fields] = {}
         self._relayed: dict[Who, Who] = {}
         self._last_error: dict[Who, tuple[Who, int]] = {}
 
+    def step(self, number: int, line: str, reading: Reading) -> None:
+        """Most of a long log is steps, and only each process's last one becomes a note."""
+        label, rank = self._read_label(line) or self._section, reading.fields.get("rank")
+        voice = rank if label is NOBODY else label
+        if (pace := self._paces.get(voice)) is None:
+            pace = self._paces[voice] = _Pace(0 if voice is None else number)
+            if len(self._paces) == 1:
+                self._anyone = pace
+        if (step := reading.fields.get("step", line)) not in pace.steps:
+            pace.steps.append(step)
+            pace.lines.append(number)
+            self.restarts.stepped(number, step)
+        pace.latest[rank] = label, number, line, reading
+
     def take(self, number: int, line: str, reading: Reading) -> None:
-        if "\x1b" in line:
-            line = strip_colour(line)
-        label, kind, fields = self._read_label(line), reading.kind, reading.fields
-        if label is NOBODY:
-            label = self._section
-        if kind == "next_file":
-            self._section = of_joined_file(str(fields["path"]))
+        label, kind, fields = self._read_label(line) or self._section, reading.kind, reading.fields
+        if kind in _OF_LATER_LINES:
+            self._hold(label, reading, number)
             return
-        if kind == "summary_row":
-            if rows := self._rows.get(label):
-                reading = Reading("benign", kind, rows.fields | fields)
-            self._rows[label] = reading
-            return
-        voice = fields.get("rank") if label is NOBODY else label
         is_error = reading.role != "benign"
-        if label in self._rows and ("signal" in fields or "exit_code" in fields):
-            fields = self._rows.pop(label).fields | fields
-            reading = Reading(reading.role, kind, fields)
-        is_exit = is_error and _is_exit(reading)
+        is_exit = False
+        if "signal" in fields or "exit_code" in fields or "tasks" in fields:
+            if rows := self._rows.pop(label, None):
+                fields = rows | fields
+                reading = Reading(reading.role, kind, fields)
+            is_exit = is_error and _is_exit(reading)
+        voice = fields.get("rank") if label is NOBODY else label
         who = self._who(label, reading, is_exit)
-        if kind == "relayed":
-            self._relayed[label] = who if who.is_a_process else self._before(label, who, number)
-            return
-        key: tuple[object, ...]
-        if kind == "progress":
-            self._step(voice, fields.get("step", line), number)
-            key = (voice, self.restarts.run, who, kind)
-        else:
-            if is_error:
-                who = self._owner(label, who, reading, is_exit, number)
-                self.restarts.failed(number, reading, is_exit)
-            elif kind in ("started", "launched"):
-                self.restarts.started(number, label, reading)
-            # Errors that nobody signs may be different processes', so only equal ones are repeats.
-            unsigned = reading.role == "software" and not who.is_a_process
-            key = (voice, self.restarts.run, who, kind, is_exit, *map(fields.get, _IDENTITY))
-            if unsigned or "missing_ranks" in fields:
-                key += (str(fields.get("missing_ranks") or signature(reading, line)),)
-        if (note := self.notes.get(key)) is None:
+        detail: object = None if _IDENTITY.isdisjoint(fields) else tuple(map(fields.get, _IDENTITY))
+        if is_error:
+            if who.is_a_process or is_exit or "host" in fields:
+                self._last_error[label] = who, number
+            else:
+                who = self._owner(label, who, reading, number)
+                if reading.role == "software":  # they may be different processes' errors
+                    detail = (detail, signature(reading, line))
+            if "missing_ranks" in fields:
+                detail = (detail, str(fields["missing_ranks"]))
+            self.restarts.failed(number, reading, is_exit)
+        elif kind in ("started", "launched"):
+            self.restarts.started(number, label, reading)
+        note = self.notes.get(key := (voice, who, kind, is_exit, detail))
+        if note is None:
             note = self.notes[key] = Note(who, reading, line, number, number, is_exit=is_exit)
         else:
-            if is_error and self._paces.get(voice, self._anyone).lines[-1] > note.last:
+            last, note.repeats = note.last, note.repeats + 1
+            if last <= self.restarts.boundary:
+                note.first, note.repeats = number, 1
+            elif is_error and self._paces.get(voice, self._anyone).lines[-1] > last:
                 note.first = number  # the job moved on since, so this is no mere repeat
             note.reading, note.text, note.last = reading, line, number
-            note.repeats += 1
         note.traced = is_error and number - self.last_frame <= CONTINUED_WITHIN_LINES
 
     def finished(self) -> list[Note]:
         """The last run's notes."""
+        for voice, pace in self._paces.items():
+            for rank, (label, at, line, reading) in pace.latest.items():
+                who = self._who(label, reading, is_exit=False)
+                self.notes[voice, rank] = Note(who, reading, line, at, at)
         kept = []
         for (voice, *_), note in self.notes.items():
-            if self.restarts.is_earlier(note.last):
+            if self.restarts.boundary and self.restarts.is_earlier(note.last):
                 continue
             pace = self._paces.get(voice, self._anyone)
             # Under a label that begins further down, steps may be from any time.
-            if pace.first < note.last:
+            if pace.first < note.last < pace.lines[-1]:
                 note.steps_after = sum(at > note.last for at in pace.lines)
-            note.text = note.text.strip()[:MAX_TEXT_CHARS]
+            note.text = strip_colour(note.text).strip()[:MAX_TEXT_CHARS]
             note.stamp = note.latest = stamps.wall(note.text)
             kept.append(note)
         return sorted(kept, key=lambda note: note.first)
 
     def _who(self, label: Who, reading: Reading, is_exit: bool) -> Who:
         """A line about another host or process says nothing of the one that printed it."""
-        fields = reading.fields
-        key = (label, is_exit, reading.kind == "dataloader_killed", *map(fields.get, _OF_A_PROCESS))
+        fields, get = reading.fields, reading.fields.get
+        said = get("host"), get("printed_by"), get("rank"), get("local_rank"), get("pid")
+        key = label, is_exit, said
         if (who := self._whos.get(key)) is None:
-            who = named_in(fields)
+            who = said_in(fields)
             if reading.kind == "dataloader_killed":  # its pid is a child's
                 who = Who(rank=who.rank, local_rank=who.local_rank)
             if is_exit and who.is_a_process:
@@ -177,37 +182,39 @@ class _Condenser:
                 self._whos[key] = who
         return who
 
-    def _owner(self, label: Who, who: Who, reading: Reading, is_exit: bool, number: int) -> Who:
+    def _hold(self, label: Who, reading: Reading, number: int) -> None:
+        """Takes a line that says only whose the next ones are."""
+        if reading.kind == "next_file":
+            self._section = of_joined_file(str(reading.fields["path"]))
+        elif reading.kind == "summary_row":
+            self._rows[label] = self._rows.get(label, {}) | reading.fields
+        else:
+            who = self._who(label, reading, is_exit=False)
+            self._relayed[label] = who if who.is_a_process else self._before(label, who, number)
+
+    def _owner(self, label: Who, who: Who, reading: Reading, number: int) -> Who:
         """A line that names no process may go on from one that did, as after "Last error:".
 
         Only NCCL's symptoms are taken to. Any other error would be put on whoever spoke last.
         """
-        if not (who.is_a_process or is_exit or "host" in reading.fields):
-            if label in self._relayed:
-                return self._relayed.pop(label)
-            if reading.kind in _REPEATED or reading.role == "link":
-                return self._before(label, who, number)
-        self._last_error[label] = who, number
+        if label in self._relayed:
+            return self._relayed.pop(label)
+        if reading.kind in _REPEATED or reading.role == "link":
+            return self._before(label, who, number)
+        self._last_error.pop(label, None)
         return who
 
     def _before(self, label: Who, otherwise: Who, number: int) -> Who:
         who, at = self._last_error.get(label, (NOBODY, 0))
         return who if who.is_a_process and number - at <= CONTINUED_WITHIN_LINES else otherwise
 
-    def _step(self, voice: object, step: object, number: int) -> None:
-        if (pace := self._paces.get(voice)) is None:
-            pace = self._paces[voice] = _Pace(0 if voice is None else number)
-            if len(self._paces) == 1:
-                self._anyone = pace
-        if pace.is_new(step, number):
-            self.restarts.stepped(number, step)
-
 
 def condense(lines: Iterable[str], log: Log, classifier: Classifier, labels: Labels) -> None:
     """Fills in `log`, which keeps what was read even if `lines` raises."""
     condenser = _Condenser(labels)
     tail: deque[str] = deque(maxlen=STAMPED_WITHIN_LINES)
-    classify, take, notes = classifier.classify, condenser.take, condenser.notes
+    classify, notes = classifier.classify, condenser.notes
+    step, take = condenser.step, condenser.take
     number, line, raised_by = 0, "", 0
     try:
         for number, line in enumerate(lines, 1):
@@ -217,7 +224,9 @@ def condense(lines: Iterable[str], log: Log, classifier: Classifier, labels: Lab
                 log.began = stamps.wall(line)
             if number <= raised_by and reading.kind == "unknown" and (raised := as_raised(line)):
                 reading = Reading(raised.role, raised.kind, reading.fields | raised.fields)
-            if (
+            if reading.kind == "progress":
+                step(number, line, reading)
+            elif (
                 reading.role != "benign"
                 or reading.kind in _KINDS_KEPT
                 or not _FIELDS_KEPT.isdisjoint(reading.fields)
@@ -257,17 +266,8 @@ def _date_by_later_lines(
     dated: dict[str, list[tuple[int, Stamp]]] = {}
     for number, line, stamp in sorted(stamped, key=itemgetter(0)):
         if stamp:
-            dated.setdefault(labels.read(line).host, []).append((number, stamp))
+            dated.setdefault((labels.read(line) or NOBODY).host, []).append((number, stamp))
     for note in undated:
-        later = dated.get(labels.read(note.text).host, [])
+        later = dated.get((labels.read(note.text) or NOBODY).host, [])
         if (at := bisect_right(later, note.last, key=itemgetter(0))) < len(later):
             note.latest = later[at][1]
-
-
-def number_in(reading: Reading, field: str) -> int | None:
-    value = reading.fields.get(field)
-    return value if isinstance(value, int) else None
-
-
-def text_in(reading: Reading, field: str) -> str:
-    return str(reading.fields.get(field, ""))

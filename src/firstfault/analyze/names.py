@@ -11,7 +11,7 @@ from collections.abc import Iterable, Sequence
 
 from firstfault.analyze import paths
 from firstfault.analyze.collect import EMPTY, Collected
-from firstfault.analyze.logfile import Log, text_in
+from firstfault.analyze.logfile import Log
 from firstfault.job import hostlist
 
 _SEPARATORS = re.compile(r"[._-]")
@@ -101,7 +101,7 @@ class Names:
             (note.who.host, inner)
             for log in logs
             for note in log.notes
-            if (inner := text_in(note.reading, "printed_by" if not note.is_exit else "host"))
+            if (inner := str(note.reading.fields.get("host" if note.is_exit else "printed_by", "")))
             if inner != note.who.host
         }
         self._add(inner for _, inner in pairs if inner not in _NOWHERE)

@@ -15,6 +15,7 @@ _COMMON_WORDS = _KIND_WORDS.union(_DATA["common_words"])
 _WORD = re.compile(r"[a-z]+")
 ADDRESS = re.compile(r"\d{1,3}(?:\.\d{1,3}){3}")
 _TOKEN = re.compile(rf"{ADDRESS.pattern}|[A-Za-z0-9][A-Za-z0-9-]*")
+_KERNEL_WORD = re.compile(rf"(?:{'|'.join(sorted(_KERNEL_WORDS))})(?![a-z])")
 _KIND = "|".join(sorted(_KIND_WORDS))
 # As in slurm-88412-HOST-stderr. A long number that stands by itself is a job's, or a date.
 _AROUND_A_NAME = re.compile(rf"^(?:(?:{_KIND}|\d+)-)+|(?:-(?:{_KIND}|\d{{5,}}))+$")
@@ -30,7 +31,7 @@ def is_unread(path: str) -> bool:
 
 
 def is_a_kernel_log(path: str) -> bool:
-    return not _KERNEL_WORDS.isdisjoint(_WORD.findall(path.lower()))
+    return _KERNEL_WORD.search(path.lower()) is not None
 
 
 def could_be_a_host(name: str) -> bool:

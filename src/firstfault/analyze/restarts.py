@@ -16,18 +16,13 @@ GRACE_STEPS = 20  # a job that is warned of its time limit may take a few more b
 
 class Restarts:
     def __init__(self) -> None:
-        self.run = 0
+        self.boundary = 0  # the last line that is known to be of an earlier run
         self._earlier: list[tuple[int, int]] = []  # the lines of earlier runs, as sorted spans
         self._first_line: dict[Who, int] = {}  # of each label
         self._started: dict[tuple[object, object], tuple[int, object]] = {}  # line and pid, by GPU
-        self._last_error = self._last_end = self._last_step = self._boundary = 0
+        self._last_error = self._last_end = self._last_step = 0
         self._step = -1
         self._steps_allowed: int | None = None  # set once the scheduler has ended the job
-
-    @property
-    def boundary(self) -> int:
-        """The last line that is known to be of an earlier run, or 0."""
-        return self._boundary
 
     def is_earlier(self, number: int) -> bool:
         at = bisect_right(self._earlier, number, key=lambda span: span[0])
@@ -41,10 +36,10 @@ class Restarts:
         last = max(self._last_error, self._last_step)
         moved_on = max(self._last_end, self._last_step)
         if self._steps_allowed is not None and (
-            reading.kind == "launched" or self._last_step > self._boundary
+            reading.kind == "launched" or self._last_step > self.boundary
         ):
             self._cut(0, last)
-        elif pid and began > self._boundary and (pid == was or moved_on > began):
+        elif pid and began > self.boundary and (pid == was or moved_on > began):
             # Each label's lines may lie together, as when kubectl prints one pod after another.
             self._cut(0 if label == NOBODY else first, max(last, began))
         self._started[gpu] = number, pid
@@ -76,4 +71,4 @@ class Restarts:
             before = self._earlier.pop()
             first, last = min(first, before[0]), max(last, before[1])
         self._earlier.append((first, last))
-        self.run, self._boundary, self._steps_allowed = self.run + 1, last, None
+        self.boundary, self._steps_allowed = last, None

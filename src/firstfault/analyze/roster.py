@@ -7,15 +7,16 @@ two of them ties them together, as NCCL's "Init" lines and torchrun's summary do
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from firstfault.analyze import layout, names, paths
 from firstfault.analyze.collect import Collected
 from firstfault.analyze.dumps import MAX_RANKS
 from firstfault.analyze.jobfile import JobFile
 from firstfault.analyze.layout import UNNAMED, Ties
-from firstfault.analyze.logfile import Log, Note, number_in, text_in
-from firstfault.analyze.who import NOBODY, Who, named_in
+from firstfault.analyze.logfile import Log, Note
+from firstfault.analyze.who import NOBODY, Who, said_in
+from firstfault.evidence.logs.classify import Fields
 from firstfault.evidence.logs.patterns import LineRole
 from firstfault.evidence.logs.stamps import Stamp
 
@@ -31,16 +32,18 @@ class Line:
     who: Who
     role: LineRole
     kind: str
+    fields: Fields
 
     @property
     def stamp(self) -> Stamp | None:
         return self.note.stamp
 
     def number(self, name: str) -> int | None:
-        return number_in(self.note.reading, name)
+        value = self.fields.get(name)
+        return value if isinstance(value, int) else None
 
     def text(self, name: str) -> str:
-        return text_in(self.note.reading, name)
+        return str(self.fields.get(name, ""))
 
 
 class Roster:
@@ -52,7 +55,7 @@ class Roster:
         for rank, dump in collected.dumps.items():
             if host := self.names.of_file(dump.path):
                 ties.hosts[rank] = host
-        ranked_files = [named_in(log.named).rank for log in collected.logs]
+        ranked_files = [log.who.rank for log in collected.logs]
         ties.ranks = max([ties.ranks, *(rank + 1 for rank in ranked_files if rank is not None)])
         self._read_group_ranks()
         self._read_tasks(ties)
@@ -79,7 +82,7 @@ class Roster:
 
     def _lines_of(self, log: Log) -> Iterator[Line]:
         """With what the file's path says, and what its other lines say of the same pid."""
-        file = replace(named_in(log.named), host=self.names.of_file(log.path))
+        file = replace(log.who, host=self.names.of_file(log.path))
         own = {n.who.rank for n in log.notes if not n.is_exit and n.reading.role != "benign"}
         if not own <= {None, file.rank}:  # its number is not a rank after all
             file = replace(file, rank=None)
@@ -95,7 +98,7 @@ class Roster:
                 elif not (who.host or file.host):
                     who = who.over(known.get(who.pid, NOBODY))
             if reading.kind == "introduction":  # it counts only if that is a known host
-                host = self.names.exactly(who.host or text_in(reading, "place"))
+                host = self.names.exactly(who.host or str(reading.fields.get("place", "")))
                 who = replace(who, host=host) if host else NOBODY
             of_another = "host" in reading.fields or (note.is_exit and who.is_a_process)
             key = who, of_another or reading.kind in _OF_THE_LAUNCHER
@@ -105,27 +108,29 @@ class Roster:
             if key not in whos:
                 named = replace(who, host=self.names.exactly(who.host))
                 whos[key] = named.over(whole if key[1] else file)
-            lines.append(Line(note, log, whos[key], reading.role, reading.kind))
+            lines.append(Line(note, log, whos[key], reading.role, reading.kind, reading.fields))
         return reversed(lines)
 
     def _about_hosts(self, note: Note, log: Log) -> list[Line]:
         """One line of Slurm's may be about several hosts, or several tasks."""
         hosts = list(filter(None, map(self.names.exactly, names.expand(note.who.host))))
-        tasks = _tasks(text_in(note.reading, "tasks")) if len(hosts) == 1 else []
+        tasks = _tasks(str(note.reading.fields.get("tasks", ""))) if len(hosts) == 1 else []
         whos = [Who(hosts[0], task=task) for task in tasks] or list(map(Who, hosts))
-        return [Line(note, log, who, note.reading.role, note.reading.kind) for who in whos[::-1]]
+        return [Line(note, log, who, *astuple(note.reading)) for who in whos[::-1]]
 
     def _read_group_ranks(self) -> None:
         """A number within a group is the rank itself, if that group is the whole job.
 
         It is if no two processes have the same number, and it has room for every rank.
         """
-        unranked = [x for x in self.lines if "group_rank" in x.note.reading.fields]
+        numbered = [line for line in self.lines if "group_rank" in line.fields]
+        if all(line.who.rank is not None for line in numbered):
+            return
         highest = max((line.who.rank or 0 for line in self.lines), default=0)
-        size = max((line.number("group_size") or 0 for line in unranked), default=0)
-        joined = [line for line in unranked if line.number("group_size") == size > highest]
+        size = max((line.number("group_size") or 0 for line in numbered), default=0)
+        joined = [line for line in numbered if line.number("group_size") == size > highest]
         # Before 2.2 PyTorch put no rank before its watchdog's lines.
-        watched = [x for x in unranked if x.role != "benign" and not x.who.is_a_process]
+        watched = [x for x in numbered if x.role != "benign" and not x.who.is_a_process]
         one_group = len({line.number("seq") for line in watched} - {None}) <= 1
         for lines in (joined, watched if one_group else []):
             claims = {(line.number("group_rank"), line.who) for line in lines}
@@ -133,11 +138,13 @@ class Roster:
             holders = {(rank, who.host, who.pid) for rank, who in claims}
             if agreed and len(holders) == len(dict(claims)):
                 for line in lines:
-                    line.who = line.who.over(named_in({"rank": line.number("group_rank")}))
+                    line.who = line.who.over(said_in({"rank": line.fields["group_rank"]}))
 
     def _read_tasks(self, ties: Ties) -> None:
         """A task is one rank, or else a launcher with all the ranks of its host."""
         tasked = {line.who for line in self.lines if line.who.task is not None}
+        if not tasked:
+            return
         hosts = {who.task: who.host for who in tasked if who.host and who.task is not None}
         highest = max((line.who.rank or 0 for line in self.lines), default=0)
         launchers = any(who.rank not in (None, who.task) for who in tasked) or any(
@@ -149,13 +156,13 @@ class Roster:
         for who in tasked if launchers and one_each else ():
             if who.task is not None:
                 ties.order[hosts.setdefault(who.task, f"{UNNAMED}task {who.task}")] = who.task
-        for line in self.lines if tasked else ():
+        for line in self.lines:
             if (task := line.who.task) is not None:
                 line.who = line.who.over(Who(hosts.get(task, ""), None if launchers else task))
 
     def _tie(self, collected: Collected, ties: Ties) -> None:
         for log in collected.logs:
-            rank, host = named_in(log.named).rank, self.names.of_file(log.path)
+            rank, host = log.who.rank, self.names.of_file(log.path)
             if rank is not None and host and not log.notes:
                 ties.hosts[rank] = host
             if host and not log.notes and not paths.is_a_kernel_log(log.path):
@@ -172,10 +179,10 @@ class Roster:
                     ties.local_ranks[who.rank] = who.local_rank
         stated = 0
         for line in self.lines:
-            for name in ("group_size", "world_size"):
-                if (size := line.number(name)) and size <= MAX_RANKS:
-                    stated = max(stated, size)
-            if isinstance(missing := line.note.reading.fields.get("missing_ranks"), list):
+            size = line.fields.get("group_size") or line.fields.get("world_size")
+            if isinstance(size, int) and stated < size <= MAX_RANKS:
+                stated = size
+            if isinstance(missing := line.fields.get("missing_ranks"), list):
                 ties.ranks = max(ties.ranks, min(max(missing, default=0) + 1, MAX_RANKS))
             if line.note.is_exit or line.kind in ("started", "progress"):
                 ties.ran.add(line.who.host)

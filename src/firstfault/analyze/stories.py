@@ -15,7 +15,7 @@ from firstfault.analyze import paths
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.logfile import RIDDEN_OUT_STEPS, Log
 from firstfault.analyze.roster import Line, Roster
-from firstfault.analyze.who import NOBODY, Who, named_in
+from firstfault.analyze.who import NOBODY, Who
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 
@@ -63,7 +63,7 @@ class Story:
     @property
     def is_whole(self) -> bool:
         """Whether all that it printed is here, so that its having said nothing means something."""
-        own = (named_in(log.named).rank in (None, self.who.rank) for log in self.logs)
+        own = (log.who.rank in (None, self.who.rank) for log in self.logs)
         return any(own) and not self.cut
 
     @property
@@ -151,7 +151,7 @@ class Stories:
 
     def peer(self, line: Line) -> str:
         """The host that a line names as its peer, if only one answers to that address."""
-        if isinstance(missing := line.note.reading.fields.get("missing_ranks"), list):
+        if isinstance(missing := line.fields.get("missing_ranks"), list):
             hosts = {self.layout.host(rank) for rank in missing if rank < self.layout.ranks}
         elif not (name := bare(line.text("peer"))):
             return ""
@@ -168,7 +168,7 @@ class Stories:
 
     def _learn(self, line: Line) -> None:
         """Ties addresses, process ids and GPUs to hosts, and finds each process's last step."""
-        who, fields = line.who, line.note.reading.fields
+        who, fields = line.who, line.fields
         if line.kind == "progress":
             story = self._story(who)
             story.steps[line.log.path] = step = line.number("step") or 0
@@ -223,7 +223,7 @@ class Stories:
         if not self._follows_a_stop(line) or line.kind == "oom_kill":
             return False
         if line.note.is_exit:
-            return "tasks" in line.note.reading.fields or line.log.path in self._from_outside
+            return "tasks" in line.fields or line.log.path in self._from_outside
         exited = story.failing_exit if (story := self.all.get(line.who)) else None
         return line.role == "software" and exited is None
 
@@ -298,8 +298,8 @@ class Stories:
         """Which logs cover each rank. One that is not a rank's own covers its hosts' every rank."""
         covered: dict[tuple[Who, str], Log] = {}
         for log in logs:
-            named = Who(self._names.of_file(log.path)).over(named_in(log.named))
-            if named.is_a_process:
+            if log.who.is_a_process:
+                named = Who(self._names.of_file(log.path)).over(log.who)
                 covered[self._resolve(named), log.path] = log
         kernels = {log.path for log in logs if paths.is_a_kernel_log(log.path)}
         for line in lines:
@@ -310,7 +310,7 @@ class Stories:
         hosts = {(who.host, path): log for (who, path), log in covered.items() if who.host}
         for (host, path), log in hosts.items():
             self.job_logs[host].append(log)
-            if not named_in(log.named).is_a_process and not host.startswith(UNNAMED):
+            if not log.who.is_a_process and not host.startswith(UNNAMED):
                 covered |= {(Who(host, rank), path): log for rank in self.layout.ranks_on(host)}
         for (who, _), log in covered.items():
             self._story(who).logs.append(log)
@@ -347,7 +347,7 @@ def _is_record(line: Line) -> bool:
     """Whether it is a host's word, and not a process's or its launcher's."""
     if line.note.is_exit:
         return False
-    fields = line.note.reading.fields
+    fields = line.fields
     by_the_kernel = line.kind in ("segfault", "gpu_app_fault") and any(map(fields.get, _KERNELS))
     return line.role == "hardware" or line.kind in _OF_THE_HOST or by_the_kernel
 

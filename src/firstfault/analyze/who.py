@@ -7,6 +7,8 @@ from msgspec import Struct
 
 from firstfault.analyze import paths
 from firstfault.analyze.dumps import MAX_RANKS
+from firstfault.evidence.logs.classify import Fields
+from firstfault.evidence.logs.prefixes import strip_colour
 
 MAX_CACHED_LABELS = 1 << 15
 _GROUP_NAME = re.compile(r"\(\?P<\w+>")
@@ -41,13 +43,29 @@ class Who(Struct, frozen=True, array_like=True, gc=False):
 NOBODY = Who()
 
 
-def named_in(fields: Mapping[str, object]) -> Who:
-    def number(name: str, limit: int = MAX_RANKS) -> int | None:
-        text = str(fields.get(name, ""))
-        return int(text) if text.isdecimal() and len(text) < 10 and int(text) < limit else None
+def named_in(texts: Mapping[str, str | None]) -> Who:
+    """From the groups of a label's or a path's format."""
+    numbers = (texts.get(name) or "" for name in ("rank", "local_rank", "task", "pid"))
+    rank, local_rank, task, pid = (
+        int(x) if x.isdecimal() and len(x) < 10 else None for x in numbers
+    )
+    return Who(texts.get("host") or "", _rank(rank), _rank(local_rank), _rank(task), pid)
 
-    host = str(fields.get("host") or "")
-    return Who(host, number("rank"), number("local_rank"), number("task"), number("pid", 1 << 30))
+
+def said_in(fields: Fields) -> Who:
+    """From a line's fields."""
+    get = fields.get
+    pid = get("pid")
+    return Who(
+        str(get("host", "")),
+        _rank(get("rank")),
+        _rank(get("local_rank")),
+        pid=pid if isinstance(pid, int) else None,
+    )
+
+
+def _rank(number: object) -> int | None:
+    return number if isinstance(number, int) and 0 <= number < MAX_RANKS else None
 
 
 def of_joined_file(path: str) -> Who:
@@ -66,14 +84,16 @@ class Labels:
         self._find = re.compile(f"{_STAMP}(?P<labels>(?:{either}){{1,3}})", re.ASCII).match
         self._known: dict[str, Who] = {}
 
-    def read(self, line: str) -> Who:
+    def read(self, line: str) -> Who | None:
+        if "\x1b" in line:
+            line = strip_colour(line)
         if (found := self._find(line)) is None:
-            return NOBODY
+            return None
         if (who := self._known.get(text := found["labels"])) is None:
             if len(self._known) >= MAX_CACHED_LABELS:
                 self._known.clear()
             who = self._known[text] = self._parse(line, *found.span("labels"))
-        return who
+        return None if who is NOBODY else who
 
     def _parse(self, line: str, at: int, end: int) -> Who:
         who = NOBODY

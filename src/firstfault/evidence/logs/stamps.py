@@ -37,6 +37,8 @@ class Stamp(Struct, frozen=True, array_like=True, gc=False):
     def since(self, other: "Stamp") -> float:
         """Negative if this is the earlier. The smaller gap, if zones or years leave a choice."""
         written = self.second - other.second
+        if self.zone_s == other.zone_s and abs(written) < DAY_S / 2:
+            return written
         across_leap_day = (self.second < _LEAP_DAY_S) != (other.second < _LEAP_DAY_S)
         if across_leap_day and abs(written) < YEAR_S / 2:
             written = min(written, written - copysign(DAY_S, written), key=abs)
