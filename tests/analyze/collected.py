@@ -331,7 +331,7 @@ def a_file_for_each_pod():
 
 @incident
 def deepspeed_loses_a_host():
-    lines = under("dune-3: ", steps()) + ["dune-12: client_loop: send disconnect: Broken pipe"]
+    lines = [*under("dune-3: ", steps()), "dune-12: client_loop: send disconnect: Broken pipe"]
     lines += ["pdsh@dune-3: dune-12: ssh exited with exit code 255"]
     for place in (0, 1, 3):
         exited = "[2026-05-04 09:10:50,1] [ERROR] [launch.py:325:sigkill_handler] ['python'] exits with return code = -6"
