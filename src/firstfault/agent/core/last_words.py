@@ -10,11 +10,12 @@ from math import inf
 from msgspec import Struct
 
 from firstfault.evidence.events import SYMPTOM_ROLES
-from firstfault.evidence.logs.classify import KILLS, MAX_LINE_CHARS, Reading
+from firstfault.evidence.logs.classify import KILLS, MAX_LINE_CHARS, Reading, as_raised
 from firstfault.evidence.logs.prefixes import message_start, strip_colour
 
 # A rank's last operation can complete a little after its traceback is read.
 CLUE_SLACK_S = 1.0
+LINES_TO_EXCEPTION = 3  # from a traceback's last frame: its source, its carets, and the exception
 
 _FRAME = re.compile(r'File "(?:[^"]*/)?(?P<file>[^"/]+)", line (?P<line>\d+)')
 _RAISED = re.compile(r"[\w.]*(?:Error|Exception)\w*: |what\(\): ")
@@ -46,13 +47,18 @@ class LastWords:
         self._site = ""
         self._site_at_s = -inf
         self._chained = False
+        self._lines_since_frame = inf
 
     def note(self, reading: Reading, line: str, now_s: float) -> None:
         """Takes in every line that the process printed, in order."""
         previous, self._previous = self._previous, line
+        self._lines_since_frame += 1
+        if reading.kind == "unknown" and self._lines_since_frame <= LINES_TO_EXCEPTION:
+            reading = as_raised(line) or reading
         if reading.role == "benign":
             if reading.kind == "stack_frame" and (frame := _FRAME.search(line)):
                 self._site, self._site_at_s = f"{frame['file']}:{frame['line']}", now_s
+                self._lines_since_frame = 0
             elif line.endswith(_CHAINED):
                 self._chained = True
         elif reading.role in SYMPTOM_ROLES:
