@@ -234,6 +234,68 @@ def a_port_in_use_on_the_first_host():
     return {"slurm-61.out": lines}, "dune-3"
 
 
+@incident
+def every_task_crashes_though_teardown_began_after_the_first():
+    crashed = [
+        f"srun: error: {h}: task {at}: Bus error (core dumped)" for at, h in enumerate(HOSTS)
+    ]
+    return {"slurm-61.out": [crashed[1], "srun: Terminating StepId=61.0", *crashed[2:]]}, None
+
+
+@incident
+def a_slow_rank_starts_after_the_error():
+    failed = nccl(2, 0, "init.cc:9 NCCL WARN Cuda failure 'unknown error'")
+    lines = started(places=[0, 1, 2])
+    return {"fit.log": [*lines[:-3], failed, *lines[-2:], *started(places=[3])]}, "dune-12"
+
+
+@incident
+def an_exception_with_a_plain_name():
+    own = raised("loader.Halt: no more shards", 5)
+    return {"slurm-61.out": started() + steps() + own + timed_out(0, 1, 2, 3, 6, 7)}, "dune-12"
+
+
+@incident
+def one_host_falls_back_to_sockets():
+    chosen = [
+        nccl(p, 0, f"NCCL INFO Using network {'Socket' if p == 1 else 'IB'}") for p in range(4)
+    ]
+    return {"slurm-61.out": started() + chosen + reset(0) + reset(2)}, "dune-8"
+
+
+@incident
+def the_same_error_on_two_hosts_of_four():
+    stale = "OSError: [Errno 116] Stale file handle: '/nfs/{}.so'"
+    own = raised(stale.format("a"), 1) + raised(stale.format("b"), 6)
+    return {"slurm-61.out": started() + steps() + own + timed_out(2, 3, 4, 5)}, None
+
+
+@incident
+def horovod_misses_a_rank():
+    stalled = under("[0] ", ["Missing ranks:", "5: [allreduce.fc.weight, allreduce.fc.bias]"])
+    return {"out": started() + steps() + stalled + [cancelled(what="JOB 61")]}, "dune-12"
+
+
+@incident
+def the_stores_host_is_lost():
+    lost = "[c10d] recvValue failed on SocketImpl(fd=3, addr=[{}]:5, remote=[dune-3]:29500): reset"
+    files = {f"{host}.log": [lost.format(host)] for host in HOSTS[1:]}
+    return files | {"dune-3.log": steps()}, "dune-3"
+
+
+@incident
+def an_address_changes_at_one_end_of_the_failed_paths():
+    retry = "NCCL WARN NET/IB: Got completion from peer 10.9.0.{}<9> with status=12 opcode=0"
+    lines = [nccl(1, 0, "NCCL WARN NET/IB : mlx5_0:1 GID table changed")]
+    lines += [nccl(0, 0, retry.format(2)), nccl(1, 0, retry.format(3))]
+    return {"slurm-61.out": started() + steps() + lines + timed_out(4, 5, 6, 7)}, "dune-8"
+
+
+@incident
+def only_victims_were_collected():
+    return {"pod.log": steps() + timed_out(6, 7)}, None
+
+
 # ---- files and folders named by host
 
 

@@ -244,3 +244,30 @@ def test_real_gloo_dumps_taken_after_the_time_out(tmp_path):
     for rank in [subprocess.Popen([*command, str(n), str(tmp_path)], env=env) for n in range(4)]:
         rank.wait()
     assert named(tmp_path / "pickle") == named(tmp_path / "json") == ("attributed", {3})
+
+
+@pytest.mark.parametrize("form", ["a list", "groups by number"])
+def test_the_dumps_of_early_releases(tmp_path, form):
+    def dump(rank):
+        entries = [
+            {"pg_id": 0, "seq_id": seq, "profiling_name": "nccl:all_reduce", "state": state}
+            for seq, state in [(7, "completed"), (8, "scheduled")][: 1 if rank == 2 else 2]
+        ]
+        described = {"version": "1.3", "entries": entries, "pg_config": {0: [0, 1, 2, 3]}}
+        return entries if form == "a list" else described
+
+    save(tmp_path, {rank: dump(rank) for rank in range(4)})
+    assert named(tmp_path) == ("attributed", {2})
+
+
+def test_a_stream_that_never_started_what_its_peers_did(tmp_path):
+    def dump(rank):
+        entry = {"process_group": ("0", ""), "profiling_name": "nccl:all_reduce"}
+        entries = [
+            entry | {"collective_seq_id": 7, "state": "completed", "time_discovered_started_ns": 5},
+            entry | {"collective_seq_id": 8, "state": "scheduled" if rank == 1 else "started"},
+        ]
+        return {"version": "2.10", "entries": entries, "pg_config": {"0": {"ranks": "[0, 1, 2]"}}}
+
+    save(tmp_path, {rank: dump(rank) for rank in range(3)})
+    assert named(tmp_path) == ("attributed", {1})

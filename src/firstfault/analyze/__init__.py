@@ -1,13 +1,18 @@
-"""From the files that a dead job left behind to an evidence bundle, for the same rules.
+"""From the files that a dead job left behind to an evidence bundle, and so to a verdict.
 
-`report` calls the rest, in this order:
+`report` calls the rest, in this order. Reading says who said what, and judges nothing:
 
     collect, logfile, dumps           read each file by itself
+    paths, who, restarts              what its path, its labels and its start-up lines say of it
     runs                              which files are of the run that failed
-    layout                            which host ran which rank
-    stories                           what the logs say of each rank and host
-    log_positions, waits              where its log shows each rank to have ended
+    names                             the hosts' names, and which host each file is from
+    roster, layout, jobfile           the process that each line is of, and each rank's host
+
+The rest turns that into the facts that a live job's agents would have reported:
+
+    stories                           how each process ended
+    log_positions, waits              where its log shows each rank to have been
     dump_positions                    where the dumps do
     records, faults                   which alarming lines are this failure's
-    evidence                          the bundle, for firstfault.attribution.postmortem
+    evidence                          the bundle, for firstfault.attribution
 """

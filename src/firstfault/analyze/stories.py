@@ -156,7 +156,8 @@ class Stories:
         elif not (name := bare(line.text("peer"))):
             return ""
         elif not (hosts := self._by_address.get(name, set())):
-            return self._names.within(name)
+            # EC2 names a host after its address.
+            return self._names.within(name) or self._names.exactly(f"ip-{name.replace('.', '-')}")
         return min(hosts) if len(hosts) == 1 else ""
 
     def before_last_step_s(self, stamp: Stamp | None) -> float:

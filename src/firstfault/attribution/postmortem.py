@@ -8,6 +8,7 @@ further, and a rank with no last words is named only when nothing else can be th
 
 from collections import Counter
 from collections.abc import Sequence
+from dataclasses import replace
 
 from firstfault.attribution import collectives, records
 from firstfault.attribution.case import Case, Claim, Rule, name_hosts, name_op, name_ranks
@@ -20,6 +21,14 @@ from firstfault.job import channels
 MAX_CANDIDATES = 16  # hosts; a longer list is no better than none
 # One member can finish these before another has begun.
 _ONE_SIDED = frozenset(("broadcast", "reduce", "gather", "scatter", "coalesced", "operation"))
+MIN_KILLED_ALIKE_HOSTS = 3  # two hosts do run out of memory, or get killed, together
+# Failures that only collected files can show.
+_SUMMARIES = {
+    "node_failure": "was reported lost by the job's scheduler or launcher",
+    "gid_changed": "changed its RDMA address, and every failed path leads to or from it",
+    "odd_network": "fell back to sockets, while its peers chose a faster network",
+    "exited": "had a process exit without a word, while the others were sound",
+}
 _ROLL_CALLS = ("peer_lost", "stall_warning")
 
 
@@ -50,7 +59,9 @@ def own_records(case: Case) -> None:
             named = event.host in case.blamed or event.host in excused or event.id in killed
             if event.fault and event.fault.cause == cause and not named:
                 rule = "own_exception" if cause == "exception" else "fatal_record"
-                case.claim(records.record_claim(case, rule, event, []))
+                claim = records.record_claim(case, rule, event, [])
+                words = _SUMMARIES.get(event.kind)
+                case.claim(replace(claim, summary=f"{event.host} {words}") if words else claim)
     for events in shared:
         case.claim(records.job_wide_claim(case, events[0], _failed_ranks(case, events)))
 
@@ -285,8 +296,10 @@ def _failed_ranks(case: Case, events: Sequence[Event]) -> list[int]:
 
 
 def _is_job_wide(case: Case, events: Sequence[Event]) -> bool:
-    """Processes that die alike on two hosts have one cause. So do all the ranks of a job."""
-    if len({event.host for event in events}) > 1:
+    """Processes that die alike on several hosts have one cause. So do all the ranks of a job."""
+    hosts, killed = {event.host for event in events}, events[0].kind in ("killed", "oom_kill")
+    many = min(MIN_KILLED_ALIKE_HOSTS, len(case.facts.job.hosts)) if killed else 2
+    if len(hosts) >= max(2, many):
         return True
     everyone = len(_failed_ranks(case, events)) == case.facts.job.ranks > 1
     return everyone and all(event.rank >= 0 for event in events)

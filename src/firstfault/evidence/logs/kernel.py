@@ -12,6 +12,7 @@ _LEVELS = 8
 # /dev/kmsg gives "priority,sequence,time,flags;", and `dmesg --raw` gives "<priority>".
 _RECORD = re.compile(r"(\d{1,4}),(\d{1,20}),\d+,[^;]*;", re.ASCII)
 _RAW = re.compile(r"<(\d{1,4})>", re.ASCII)
+_RAW_WITH_UPTIME = re.compile(rf"{_RAW.pattern}\[ *\d+\.", re.ASCII)  # and so not syslog's
 # Other formats drop the facility, and name the program instead.
 # `dmesg --time-format iso` names no host, and differs from syslog by the comma in its stamp.
 _PROGRAM = re.compile(
@@ -23,8 +24,8 @@ _PROGRAM = re.compile(
 
 
 def has_a_programs_facility(line: str) -> bool:
-    """Whether this is a record of /dev/kmsg that the kernel did not write."""
-    found = _RECORD.match(line)
+    """Whether this is a record of the kernel's own buffer that the kernel did not write."""
+    found = _RECORD.match(line) or _RAW_WITH_UPTIME.match(line)
     return found is not None and int(found[1]) >= _LEVELS
 
 
