@@ -22,3 +22,20 @@ The price is that a gap of one old batch scans every newer file once.
 **Knowing when it is over.** Gap filling first had no end that anyone could see. After a start, `missing` read 0 until a peer's offer came, and `/healthz` followed only the ledger. The outside audit replaced disks one at a time, as soon as both said so, and lost 126 acknowledged events. Making votes wait for bulk would have held up verdicts behind gigabytes. So each gateway applies the ledger's catch-up rule by itself (`store/repair.py`), and only the operator's signals wait for it.
 
 **Gateways** take hosts by a hash of the name, each on a port of its own, rather than sharing a port with `SO_REUSEPORT`. A resend then always meets the process that holds the original, and gateway n fills only from gateway n. The price is that a data folder keeps its number of gateways.
+
+## Hundreds of thousands of streams
+
+A post is a stream, so that a retry at any coordinator counts once. With 340,000 of them a gateway took 425 MiB
+and 70% of a core, and a repair stalled for as long as posts kept coming. Three messages listed every stream:
+each offer, each repair answer (twice a second), and each page's request. The stall had a cause of its own. A
+repair waited for the store to have no pass, and a trickle of posts always gave it one.
+
+One stream for each API process would have been cheapest, but a retry at another coordinator would then count
+twice. Digests over buckets of streams would not help, since every bucket also holds an agent's growing stream.
+So an offer now lists the 4,096 streams that grew last and a moving window of the rest, a repair is sent each
+inventory once, and a long request asks for the whole page. Together: 2% of a core, 133 MiB, and a repair in
+8.4 s. They were not measured apart.
+
+The first version dropped offers that came during a pass, as before. With windows, the same ones were dropped on
+every sweep, and a test's gap was never filled. They are now kept for the next pass.
+That took the gateway to 8% of a core and 153 MiB, and the repair to 7.3 s.

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from firstfault.effects import Now, Send
 from firstfault.evidence.batch import BadBatch
-from firstfault.store import core
+from firstfault.store import core, gaps
 from firstfault.store.core import EvidenceStore
 from firstfault.store.holdings import Holdings
 from firstfault.store.messages import Fetch, Load, Store
@@ -171,3 +171,20 @@ def test_what_has_expired_is_not_fetched_back():
     group.stores["c0"].forget(Holdings.of(BATCHES[:6]))
     group.run(30)
     assert group.fetches == 0
+
+
+def test_offers_stay_short_and_still_find_a_gap_among_very_many_streams(monkeypatch):
+    monkeypatch.setattr(gaps, "MAX_LISTED_STREAMS", 4)
+    posts = [batch(incarnation=number) for number in range(60)]
+    group = Group({"c0": [*posts], "c1": posts[:7] + posts[30:]})
+    assert len(group.stores["c0"].tick(group.now)[0].message.inventory.streams) == 8
+    group.run(60)
+    assert len(group.disks["c1"]) == 60
+
+
+def test_what_has_expired_is_remembered_only_while_a_peer_may_hold_it():
+    store = serving(batch(1), batch(2), batch(3))
+    for first, at_s in ((1, 0), (2, 101), (3, 202)):
+        store.tick(Now(at_s, 0))
+        store.forget(Holdings.of([batch(first)]), keep_s=100)
+    assert [store.gaps.wants(batch(first)) for first in (1, 2, 3)] == [True, False, False]

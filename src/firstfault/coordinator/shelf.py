@@ -90,7 +90,7 @@ class Shelf:
 
     def _expired(self, held: Holdings | OSError | None) -> None:
         if isinstance(held, Holdings):
-            self._store.forget(held)
+            self._store.forget(held, self._segments.keep_s)
             self._note_size()
             self._expire()
             return

@@ -9,6 +9,7 @@
 """
 
 from collections.abc import Iterable
+from math import inf
 
 from firstfault.effects import Now, Send
 from firstfault.evidence.batch import BadBatch, Batch
@@ -110,8 +111,8 @@ class EvidenceStore:
                 return self._on_fill(peer, message)
 
     def on_loaded(self, load: Load, batches: Iterable[Batch], older: int | None) -> list[Effect]:
-        fetch, wanted = load.fetch, Holdings(load.fetch.wanted)
-        found = tuple(filter(wanted.covers, batches))
+        fetch = load.fetch
+        found = tuple(filter(Holdings(fetch.wanted).covers, batches) if fetch.wanted else batches)
         return [Send(load.peer, Fill(self.lane, fetch.began_s, fetch.page, older, found))]
 
     def tick(self, now: Now) -> list[Effect]:
@@ -130,15 +131,15 @@ class EvidenceStore:
         """Whether all of it is synced here, but for what retention has dropped at either end."""
         return self.gaps.covers(inventory)
 
-    def forget(self, expired: Holdings) -> None:
+    def forget(self, expired: Holdings, keep_s: float = inf) -> None:
         self.held.discard(expired)
-        self.gaps.expired.update(expired)
+        self.gaps.on_expired(expired, keep_s, self._now_s)
 
     def _on_fill(self, peer: str, fill: Fill) -> list[Effect]:
         if self._fetched and self._queued_bytes >= MAX_QUEUED_BYTES:
             return []  # as if it were lost on the way
         self.gaps.on_fill(peer, fill)
-        unsynced = [batch for batch in fill.batches if not self.held.covers(batch)]
+        unsynced = list(filter(self.gaps.wants, fill.batches))
         for batch in unsynced:
             if (key := (batch.host, batch.incarnation, batch.first)) not in self._senders:
                 self._enqueue(key, "", batch)

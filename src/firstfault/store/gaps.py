@@ -4,12 +4,16 @@ Each store tells one peer a round what it has. A peer that still lacks some of i
 (batches on their way from agents are not gaps) makes a *pass* over that store's pages, newest
 first, one at a time, until nothing is missing. So the cost follows the age of the gap, and
 nothing is asked for faster than the disk takes it.
+
+Each post from a monitor is a stream, so there can be millions. No routine message lists them all:
+an offer has the streams that grew last and a part of the rest, which moves on each time.
 """
 
 from dataclasses import dataclass
 from math import inf
 
 from firstfault.effects import Now, Send
+from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Lane
 from firstfault.store.holdings import Holdings, Inventory
 from firstfault.store.messages import Fetch, Fill, Have
@@ -19,6 +23,7 @@ UNCHANGED_OFFER_GAP_S = 8.0
 GRACE_S = 1.0
 RETRY_S = 1.0
 MAX_TRIES = 5
+MAX_LISTED_STREAMS = 4096
 
 
 @dataclass
@@ -30,11 +35,17 @@ class _Pass:
     tries: int = 0
     at_end: bool = False
     newer: Inventory | None = None  # what to go after next, if more is asked meanwhile
+    left: Holdings | None = None  # of the inventory, as of the last page
+    chased: bool = False  # a new life needs it, and no mere offer began it
 
 
 class GapFiller:
     def __init__(self, lane: Lane, peers: tuple[str, ...], held: Holdings) -> None:
-        self.expired = Holdings()  # dropped by retention, so not to be fetched again
+        # Dropped by retention, so not to be fetched again: lately, and in the period before.
+        self._expired = [Holdings(), Holdings()]
+        self._expired_since_s: float | None = None
+        self._put_off: dict[str, Holdings] = {}  # what each peer offered during a pass
+        self._swept: dict[str, int] = {}  # how far each peer's offers have got through the streams
         self.missing = 0  # events that a peer is known to hold, and this store does not
         self.wake_at = 0.0 if peers else inf
         self._lane, self._peers, self._held = lane, peers, held
@@ -50,10 +61,25 @@ class GapFiller:
     def busy(self) -> bool:
         return bool(self._passes)
 
+    @property
+    def chasing(self) -> bool:
+        return any(each.chased or each.newer for each in self._passes.values())
+
+    def on_expired(self, expired: Holdings, keep_s: float, now_s: float) -> None:
+        """A peer that fetched a batch late keeps it for up to one more retention period."""
+        if self._expired_since_s is None or now_s - self._expired_since_s > keep_s:
+            self._expired, self._expired_since_s = [Holdings(), self._expired[0]], now_s
+        self._expired[0].update(expired)
+
+    def wants(self, batch: Batch) -> bool:
+        return not any(known.covers(batch) for known in (self._held, *self._expired))
+
     def lacking(self, inventory: Inventory) -> Holdings:
-        wanted = Holdings(inventory)
-        wanted.discard(self._held)
-        wanted.discard(self.expired)
+        return self._less_known(Holdings(inventory))
+
+    def _less_known(self, wanted: Holdings) -> Holdings:
+        for known in (self._held, *self._expired):
+            wanted.discard(known)
         return wanted
 
     def covers(self, inventory: Inventory) -> bool:
@@ -63,12 +89,15 @@ class GapFiller:
         return inventory in self._exhausted.values() and not sought
 
     def on_have(self, peer: str, have: Have, now: Now) -> None:
-        if self.missing and not self._passes:  # a pass gave up, and the rest may have come since
+        if self.missing and not self.busy:  # a pass gave up, and the rest may have come since
             source, counted = self._counted
             self.missing = self.lacking(have.inventory if peer == source else counted).count()
-        # One pass at a time, or every peer would send the same batches.
-        if not self._passes and self.lacking(have.inventory):
-            self._passes[peer] = _Pass(have.inventory, now.mono_s, now.mono_s + GRACE_S)
+        wanted = self._put_off.pop(peer, Holdings())
+        wanted.update(self.lacking(have.inventory))
+        if self.busy:  # one at a time, or every peer would send the same batches
+            self._put_off[peer] = wanted
+        elif self._less_known(wanted):
+            self._passes[peer] = _Pass(wanted.inventory(), now.mono_s, now.mono_s + GRACE_S)
             self._plan_wake()
 
     def chase(self, peer: str, inventory: Inventory, now: Now) -> list[Send]:
@@ -76,7 +105,7 @@ class GapFiller:
             under_way.newer = inventory
             if under_way.tries or under_way.due_s == inf:
                 return []  # to start again from the newest page each time might never end
-        self._passes[peer] = _Pass(inventory, now.mono_s, now.mono_s)
+        self._passes[peer] = _Pass(inventory, now.mono_s, now.mono_s, chased=True)
         return self._fetch_due(now.mono_s)
 
     def on_fill(self, peer: str, fill: Fill) -> None:
@@ -115,8 +144,12 @@ class GapFiller:
         peer = self._peers[self._turn % len(self._peers)]
         if not self._held or now_s < self._offered_s.get(peer, -inf) + UNCHANGED_OFFER_GAP_S:
             return []
-        self._offered_s[peer] = now_s
-        return [Send(peer, Have(self._lane, self._held.inventory()))]
+        start = self._swept.pop(peer, 0)
+        if start + 2 * MAX_LISTED_STREAMS < len(self._held):
+            self._swept[peer] = start + MAX_LISTED_STREAMS
+        else:
+            self._offered_s[peer] = now_s
+        return [Send(peer, Have(self._lane, self._held.sample(start, MAX_LISTED_STREAMS)))]
 
     def _fetch_due(self, now_s: float) -> list[Send]:
         sends = []
@@ -128,17 +161,19 @@ class GapFiller:
 
     def _next_fetch(self, peer: str, now_s: float) -> Fetch | None:
         current = self._passes[peer]
-        wanted = self.lacking(current.inventory)
+        left = Holdings(current.inventory) if current.left is None else current.left
+        wanted = current.left = self._less_known(left)
         self.missing, self._counted = wanted.count(), (peer, current.inventory)
         if wanted and not current.at_end and current.tries < MAX_TRIES:
             current.tries, current.due_s = current.tries + 1, now_s + RETRY_S
-            return Fetch(self._lane, current.began_s, current.page, wanted.inventory())
+            listed = wanted.inventory() if len(wanted) <= 2 * MAX_LISTED_STREAMS else None
+            return Fetch(self._lane, current.began_s, current.page, listed)
         if wanted and current.at_end:
             self._exhausted[peer], self.missing = current.inventory, 0
         del self._passes[peer]
         if current.newer is None:
             return None
-        self._passes[peer] = _Pass(current.newer, now_s, now_s)
+        self._passes[peer] = _Pass(current.newer, now_s, now_s, chased=True)
         return self._next_fetch(peer, now_s)
 
     def _plan_wake(self) -> None:

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
+from itertools import chain, islice
+from sys import intern
 
 from msgspec import Struct
 
@@ -19,7 +21,10 @@ class Inventory(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Holdings:
-    """A stream's runs are one ascending list of edges: first held, first missing, first held..."""
+    """A stream's runs are one ascending list of edges: first held, first missing, first held...
+
+    Streams are kept in the order in which they last grew.
+    """
 
     def __init__(self, inventory: Inventory | None = None) -> None:
         streams = inventory.streams if inventory else ()
@@ -32,11 +37,13 @@ class Holdings:
             holdings.add(batch)
         return holdings
 
-    def __bool__(self) -> bool:
-        return bool(self._edges)
+    def __len__(self) -> int:
+        """How many streams."""
+        return len(self._edges)
 
     def add(self, batch: Batch) -> None:
-        edges = self._edges.setdefault((batch.host, batch.incarnation), [])
+        stream = (intern(batch.host), batch.incarnation)
+        edges = self._edges[stream] = self._edges.pop(stream, [])
         if edges and edges[-1] == batch.first:
             edges[-1] += batch.count
         else:
@@ -58,7 +65,8 @@ class Holdings:
                 _paint(edges, start, end, held=True)
 
     def discard(self, other: Holdings) -> None:
-        for stream in [stream for stream in self._edges if stream in other._edges]:
+        few, many = sorted((self._edges, other._edges), key=len)
+        for stream in [stream for stream in few if stream in many]:
             edges, theirs = self._edges[stream], other._edges[stream]
             if not (len(theirs) == 2 and edges and theirs[0] <= edges[0] <= edges[-1] <= theirs[1]):
                 for start, end in zip(theirs[::2], theirs[1::2], strict=False):
@@ -69,6 +77,12 @@ class Holdings:
 
     def inventory(self) -> Inventory:
         return Inventory(tuple([(stream, tuple(edges)) for stream, edges in self._edges.items()]))
+
+    def sample(self, start: int, size: int) -> Inventory:
+        """The `size` streams that grew last, and as many from `start` on."""
+        streams = self._edges.items()
+        some = dict(chain(islice(reversed(streams), size), islice(streams, start, start + size)))
+        return Inventory(tuple([(stream, tuple(edges)) for stream, edges in some.items()]))
 
 
 def _paint(edges: list[int], start: int, end: int, held: bool) -> None:

@@ -8,7 +8,7 @@ from firstfault.store.holdings import Inventory
 
 
 class Have(Struct, frozen=True, array_like=True, gc=False, tag="have"):
-    """All that the sender has synced in a lane."""
+    """What the sender has synced in a lane: all of it, or with very many streams, a part."""
 
     lane: Lane
     inventory: Inventory
@@ -20,7 +20,7 @@ class Fetch(Struct, frozen=True, array_like=True, gc=False, tag="fetch"):
     lane: Lane
     began_s: float  # names the pass over the pages, so that a late answer to another is known
     page: int | None  # None for the newest
-    wanted: Inventory
+    wanted: Inventory | None  # None for the whole page, when the list would be long
 
 
 class Fill(Struct, frozen=True, array_like=True, gc=False, tag="fill"):

@@ -19,10 +19,13 @@ from firstfault.store.core import Effect, EvidenceStore
 from firstfault.store.holdings import Inventory
 from firstfault.wire.lives import Lives, are_enough, excusal, show_one_moment
 
+Worth = tuple[int, bool, int, int]
+
 
 class Survey(Struct, frozen=True, array_like=True, gc=False, tag="survey"):
     life: int  # the asker's
     content: bool  # it needs no inventory
+    holds: Worth | None = None  # of the inventory that it already has from this peer
 
 
 class Stock(Struct, frozen=True, array_like=True, gc=False, tag="stock"):
@@ -34,7 +37,7 @@ class Stock(Struct, frozen=True, array_like=True, gc=False, tag="stock"):
     covers: int = 0
 
     @property
-    def worth(self) -> tuple[int, bool, int, int]:
+    def worth(self) -> Worth:
         return self.life, self.repaired, sum(self.knew.values()), self.covers
 
 
@@ -66,9 +69,10 @@ class Repair:
         if not self._life:
             return []
         self._judge()
-        survey = Survey(self._life, self._is_content())
-        asked = self.unrepaired() if survey.content else self._peers
-        return [Send(peer, survey) for peer in asked]
+        content = self._is_content()
+        holds = {peer: stock.worth for peer, stock in self._copying.items()}
+        asked = self.unrepaired() if content else self._peers
+        return [Send(peer, Survey(self._life, content, holds.get(peer))) for peer in asked]
 
     def on_message(self, peer: str, message: RepairMessage, now: Now) -> list[Effect]:
         if isinstance(message, Stock):
@@ -76,28 +80,32 @@ class Repair:
         lives = self._store.lives
         if lives.get(peer) != message.life:
             return []
-        inventory = None if message.content else self._store.inventory()
         repaired = self._is_repaired(self._name)
-        stock = Stock(message.life, lives[self._name], repaired, inventory, lives, self._covers)
+        stock = Stock(message.life, lives[self._name], repaired, None, lives, self._covers)
+        # The first inventory of each worth is kept, or a storm would move the goal for ever.
+        if not message.content and message.holds != stock.worth:
+            stock = replace(stock, inventory=self._store.inventory())
         return [Send(peer, stock)]
 
     def _on_stock(self, peer: str, stock: Stock, now: Now) -> list[Effect]:
         if stock.repaired:
             self._repaired[peer] = stock.life
-        if stock.inventory is None or self._is_content():
+        if self._is_content():
             return []
-        # The first inventory is kept, or a storm would move the goal for ever.
         first = self._copying.get(peer)
-        if first is None or first.worth != stock.worth:
+        if stock.inventory is not None and (first is None or first.worth != stock.worth):
             first = self._copying[peer] = stock
-        inventory = first.inventory or Inventory()
         # Judged only on an answer from the same life: a pass over a disk that was emptied
         # meanwhile ends just like one over a disk whose oldest batches have expired.
-        if self._store.covers(inventory):
-            self._copied[peer] = replace(first, inventory=None)
-            self._judge()
+        if first is None or first.worth != stock.worth or first.inventory is None:
             return []
-        return [] if self._store.gaps.busy else self._store.chase(peer, inventory, now)
+        if self._store.gaps.chasing:
+            return []
+        if not self._store.covers(first.inventory):
+            return self._store.chase(peer, first.inventory, now)
+        self._copied[peer] = self._copying[peer] = replace(first, inventory=None)
+        self._judge()
+        return []
 
     def _judge(self) -> None:
         majority, lives = (len(self._peers) + 1) // 2 + 1, self._store.lives

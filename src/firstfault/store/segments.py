@@ -66,7 +66,7 @@ class Segments:
     ) -> None:
         make_folder(folder)
         self.folder, self.limit_bytes = folder, limit_bytes
-        self._segment_bytes, self._keep_s, self._disk = segment_bytes, keep_s, disk
+        self._segment_bytes, self.keep_s, self._disk = segment_bytes, keep_s, disk
         self._segments: dict[int, _Segment] = {}  # oldest first
         for number in segment_numbers(folder):
             found = segment_path(folder, number).stat()
@@ -106,10 +106,10 @@ class Segments:
 
     def expire(self, now_s: float) -> Holdings | None:
         """Deletes the oldest segment if its time has come, and returns what it held."""
-        if self._file.size_bytes and now_s - self._opened_s > self._keep_s / SEGMENTS_PER_RETENTION:
+        if self._file.size_bytes and now_s - self._opened_s > self.keep_s / SEGMENTS_PER_RETENTION:
             self._open(self._number + 1)
         number, segment = next(iter(self._segments.items()))
-        if number == self._number or now_s - segment.written_s < self._keep_s:
+        if number == self._number or now_s - segment.written_s < self.keep_s:
             return None
         held = Holdings.of(read_segment(self.folder, number))
         segment_path(self.folder, number).unlink()
