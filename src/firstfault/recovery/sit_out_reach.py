@@ -41,6 +41,7 @@ class Reach:
         self._probes: dict[str, tuple[Probe, ...]] = {}  # by prober
         self._asked_at_s: dict[str, float] = {}  # by target
         self.cut_off: dict[str, str] = {}  # host -> why
+        self.away: list[str] = []  # those of them that are silent or unplugged, and no path's end
         self.reached: set[str] = set()  # hosts that respond to a probe
         self.in_doubt = False  # a host is being probed, and may turn out to be cut off
         self.is_outage = False  # several hosts have gone silent together
@@ -89,6 +90,7 @@ class Reach:
             self._probes.pop(host, None)
             self._unplugged.pop(host, None)
         if self.is_quiet:
+            self.reached = set()
             self.in_doubt = self.is_outage = False
             return []
         failed, reached = self._results()
@@ -107,7 +109,7 @@ class Reach:
                 elif len(probers) >= WITNESSES_NEEDED:
                     cut.setdefault(host, "no probe reaches it")
         paths = list(self._dead_paths(failed, reached, cut))
-        self.cut_off = cut | self._ends_of(paths)
+        self.away, self.cut_off = list(cut), cut | self._ends_of(paths)
         open_ends = [host for ends, _ in paths for host in ends]
         missing = set(unheard) - reached - served
         self.in_doubt, self.is_outage = bool(paths or missing), len(missing) >= OUTAGE_HOSTS

@@ -5,33 +5,13 @@ pauses. Each shard's twins are gathered once for a look, however many of them ar
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable
 from typing import NamedTuple
 
+from firstfault.recovery.sit_out_heard import Heard, Part
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import PAST_STEP, Duty, Late
 
 Spot = tuple[int, int]  # a step, and a point in it
-
-
-class Part(NamedTuple):
-    """A host's latest word on its part in one replica."""
-
-    host: str
-    duty: Duty
-    heard_at_s: float
-
-
-class Comparison(NamedTuple):
-    past: int  # twins that have got further
-    alike: int  # twins that stand at the same point
-    needed_s: float  # by its own history, or by theirs at this very point
-    unmatched_s: float  # the longest that one of them took at any point that may be this one
-
-    @property
-    def is_behind(self) -> bool:
-        """Whether at least as many replicas have passed this point as stand at it."""
-        return self.past > self.alike
 
 
 class _Shard(NamedTuple):
@@ -42,20 +22,49 @@ class _Shard(NamedTuple):
 
 
 class Twins:
-    def __init__(self, state: JobState, part_at: Callable[[int, int], Part | None]) -> None:
-        self._state, self._part_at = state, part_at
+    def __init__(self, state: JobState, heard: Heard) -> None:
+        self._state, self._heard = state, heard
         self._shards: dict[int, _Shard] = {}
 
-    def compare(self, part: Part, late: Late) -> Comparison:
-        duty, number = part.duty, self._state.topology.shard(late.rank)
-        if number not in self._shards:
-            self._shards[number] = self._gather(number)
-        shard, spot = self._shards[number], _spot(duty, late.rank)
+    def is_passed(self, part: Part, late: Late) -> bool:
+        spots = self._shard(late.rank).spots
+        return bool(spots) and spots[-1] > _spot(part.duty, late.rank)
+
+    def is_behind(self, part: Part, late: Late) -> bool:
+        """Whether at least as many replicas have passed its point as stand at it."""
+        shard, spot = self._shard(late.rank), _spot(part.duty, late.rank)
+        if not shard.spots or shard.spots[-1] <= spot:
+            return False
         end = bisect_right(shard.spots, spot)
-        alike = end - bisect_left(shard.spots, spot) - (duty.replica in shard.replicas)
+        standing = end - bisect_left(shard.spots, spot) + (part.duty.replica not in shard.replicas)
+        return len(shard.spots) - end >= standing
+
+    def needed_s(self, part: Part, late: Late) -> float:
+        """By its own history, or by theirs if it has none, or by what they took at this point."""
+        shard = self._shard(late.rank)
         own_s = shard.usual_s if late.needed_s is None else late.needed_s
-        needed_s = max(own_s, shard.lulls_s.get(spot, 0.0))
-        return Comparison(len(shard.spots) - end, alike, needed_s, _unmatched_s(shard, duty, spot))
+        return max(own_s, shard.lulls_s.get(_spot(part.duty, late.rank), 0.0))
+
+    def unmatched_s(self, part: Part, late: Late) -> float:
+        """The longest of their like lulls in this step, but for those that its host has had too.
+
+        Any may be this one, since replicas can count a few operations more or less.
+        """
+        step, point = _spot(part.duty, late.rank)
+        had = {lull.point for lull in part.duty.lulls if lull.step == step}
+        return max(
+            (
+                lasted_s
+                for (at_step, at_point), lasted_s in self._shard(late.rank).lulls_s.items()
+                if at_step == step and at_point % 2 == point % 2 and at_point not in had
+            ),
+            default=0.0,
+        )
+
+    def _shard(self, rank: int) -> _Shard:
+        if (number := self._state.topology.shard(rank)) not in self._shards:
+            self._shards[number] = self._gather(number)
+        return self._shards[number]
 
     def _gather(self, number: int) -> _Shard:
         state, topology = self._state, self._state.topology
@@ -63,7 +72,7 @@ class Twins:
         lulls_s: dict[Spot, float] = {}
         for replica in state.view.members(state.job):
             rank = topology.rank(replica, number)
-            part = self._part_at(replica, topology.place(rank))
+            part = self._heard.part_at(replica, topology.place(rank))
             if part is None or not _has_a_say(state, part.duty, rank):
                 continue
             spots.append(_spot(part.duty, rank))
@@ -86,20 +95,3 @@ def _spot(duty: Duty, rank: int) -> Spot:
     index = rank - duty.first_rank
     point = duty.points[index] if 0 <= index < len(duty.points) else 0
     return (duty.step + 1, 0) if point == PAST_STEP else (duty.step, point)
-
-
-def _unmatched_s(shard: _Shard, duty: Duty, spot: Spot) -> float:
-    """Replicas may count a few operations more or less, as when only one of them logs.
-
-    So any like lull of theirs in this step may be this one, unless this host has had it already.
-    """
-    step, point = spot
-    had = {lull.point for lull in duty.lulls if lull.step == step}
-    return max(
-        (
-            lasted_s
-            for (at_step, at_point), lasted_s in shard.lulls_s.items()
-            if at_step == step and at_point % 2 == point % 2 and at_point not in had
-        ),
-        default=0.0,
-    )

@@ -1,0 +1,194 @@
+"""The model of who sits out, fed with heartbeats alone. Each replica is two hosts of one rank."""
+
+import pytest
+from msgspec.structs import replace
+
+from firstfault.evidence.positions import Probe
+from firstfault.job.spec import CAUTIOUS_TIMING, Job
+from firstfault.recovery import records
+from firstfault.recovery.roster import Roster
+from firstfault.recovery.sit_out import SitOuts
+from firstfault.recovery.state import JobState
+from firstfault.wire.messages import Duty, Heartbeat, Late, Lull, Overheard
+
+HERE, FURTHER = 4, 9  # points in the step
+
+
+class Site:
+    def __init__(self, dp=4, **job):
+        hosts = tuple(f"h{rank}" for rank in range(2 * dp))
+        job = Job(pp=2, dp=dp, ranks_per_host=1, hosts=hosts, timing=CAUTIOUS_TIMING, **job)
+        self.state, self.roster, self.now_s = JobState(), Roster("c0", 1, 0.0), 0.0
+        self.roster.set_timing(job.timing)
+        self.model = SitOuts(self.state, self.roster)
+        self.record(records.Begin(job))
+        self.record(records.Healed(tuple(range(dp))))
+        self.beats = {}
+        for rank in range(2 * dp):
+            self.rank(rank, FURTHER)
+        self.after(10.0)
+
+    def record(self, record):
+        self.state.apply(records.Entry(record=record, by="c0", wall_ns=1))
+        self.model.on_record(self.now_s)
+
+    def rank(self, rank, point, doing=None, for_s=0.0, needed_s=0.5, **fields):
+        channel = f"pp@{rank ^ 1}>{rank}" if doing == "inside" else ""
+        late = (Late(rank, doing, for_s, needed_s, channel),) if doing else ()
+        duty = Duty(
+            rank // 2, 0, "training", self.state.view.number, 5, first_rank=rank, points=(point,),
+            late=late, waits_across=doing == "across",
+        )  # fmt: skip
+        self.beats[f"h{rank}"] = Heartbeat(1, 2, 1, 0, (replace(duty, **fields),), True)
+
+    def says(self, host, **fields):
+        self.beats[host] = replace(self.beats[host], **fields)
+
+    def probes(self, target, result, by=("h4", "h6")):
+        for host in by:
+            self.says(host, probes=(*self.beats[host].probes, Probe(target, result, 1.0)))
+
+    def after(self, seconds=0.5):
+        """Who should sit out, once these heartbeats have come for so long."""
+        for _ in range(round(seconds / 0.5)):
+            self.now_s += 0.5
+            for host, beat in self.beats.items():
+                self.roster.hear(host, beat, 0, self.now_s)
+                self.model.hear(host, beat, self.now_s)
+            self.asks = self.model.look(self.now_s)
+        record = self.model.next_record()
+        return record.replicas if record else ()
+
+
+def test_a_rank_that_is_late_stays_and_one_that_has_stopped_sits_out_before_anyone_waits():
+    site = Site()
+    site.rank(2, HERE, "idle", for_s=3.9, needed_s=1.0)
+    assert site.after() == ()
+    site.rank(2, HERE, "idle", for_s=4.0, needed_s=1.0)
+    assert site.after() == (1,)
+
+
+def test_a_pause_is_shared_until_most_twins_are_past_it_and_then_lasts_as_theirs_did():
+    site = Site()
+    for rank in (0, 2, 4):
+        site.rank(rank, HERE, "idle", for_s=100.0)
+    assert site.after() == ()
+    for rank in (0, 4):
+        site.rank(rank, FURTHER, lulls=(Lull(5, HERE, 30.0),))
+    assert site.after() == ()
+    site.rank(2, HERE, "idle", for_s=120.0)
+    assert site.after() == (1,)
+
+
+def test_a_pause_that_it_has_been_through_does_not_excuse_a_hang_later_in_the_step():
+    site = Site()
+    for rank in (0, 4, 6):
+        site.rank(rank, FURTHER, lulls=(Lull(5, 0, 30.0),))
+    site.rank(2, HERE, "idle", for_s=3.0)
+    assert site.after() == ()  # it may count its operations differently
+    site.rank(2, HERE, "idle", for_s=3.0, lulls=(Lull(5, 0, 28.0),))
+    assert site.after() == (1,)
+
+
+def test_a_new_process_goes_by_its_twins_history_and_may_warm_up():
+    site = Site()
+    site.rank(2, HERE, "idle", for_s=9.0, needed_s=None)
+    assert site.after() == ()
+    site.rank(0, FURTHER, usual_s=45.0)
+    site.rank(2, HERE, "idle", for_s=60.0, needed_s=None)
+    assert site.after() == ()
+    site.rank(0, FURTHER, usual_s=1.0)
+    assert site.after() == (1,)
+
+
+def test_a_wait_on_a_stage_that_moves_is_no_stop_however_long():
+    site = Site()
+    site.rank(3, HERE, "inside", for_s=500.0)
+    assert site.after() == ()
+    site.rank(2, HERE, "inside", for_s=3.0, needed_s=1.0)
+    assert site.after() == ()
+    site.rank(2, HERE, "inside", for_s=4.0, needed_s=1.0)
+    assert site.after() == (1,)
+
+
+@pytest.mark.parametrize(("min_replicas", "out"), [(2, (0, 1, 2, 3)), (3, ())])
+def test_any_number_of_dead_replicas_sit_out_while_enough_hold_the_state(min_replicas, out):
+    site = Site(dp=6, min_replicas=min_replicas)
+    site.record(records.Pause())
+    for rank in (0, 2, 4, 6):
+        site.rank(rank, HERE, phase="down")
+    assert site.after() == out
+
+
+@pytest.mark.parametrize(
+    ("result", "is_waited_on", "out"),
+    [("silent", True, (1,)), ("silent", False, ()), ("refused", True, ()), ("answered", True, ())],
+    ids=["a dead host", "a stalled agent", "a dead agent", "a management cut"],
+)
+def test_an_unheard_host_needs_silent_probes_and_a_rank_that_is_late_for_it(
+    result, is_waited_on, out
+):
+    site = Site()
+    del site.beats["h2"]
+    if is_waited_on:
+        site.rank(3, HERE, "inside", for_s=1.0)
+    assert site.after(1.0) == ()
+    assert [ask.message.probe for ask in site.asks] == [("h2",)] * 3
+    site.probes("h2", result)
+    assert site.after() == out
+
+
+def test_a_silent_host_that_the_job_has_stepped_with_has_only_a_stalled_agent():
+    site = Site()
+    del site.beats["h2"]
+    site.after(1.0)
+    for rank in (0, 1, 4, 5, 6, 7):
+        site.rank(rank, FURTHER, step=7)
+    site.rank(3, HERE, "inside", for_s=1.0, step=7)
+    site.probes("h2", "silent")
+    assert site.after() == ()
+
+
+def test_a_host_that_only_answers_probes_is_judged_on_what_it_tells_its_prober():
+    site = Site()
+    site.rank(2, HERE, "idle", for_s=3.0)
+    duties = site.beats.pop("h2").duties
+    assert site.after(1.0) == ()
+    site.probes("h2", "answered")
+    site.says("h4", overheard=(Overheard("h2", duties, 0.1),))
+    assert site.after() == (1,)
+
+
+def test_one_end_of_a_dead_path_sits_out_once_all_wait():
+    site = Site()
+    for rank in range(8):
+        site.rank(rank, FURTHER, "across", for_s=3.0)
+    site.probes("h0", "silent", by=["h2"])
+    assert site.after() == ()  # either end may be cut off from everyone
+    site.probes("h0", "answered")
+    site.probes("h2", "answered")
+    assert site.after() == (1,)
+
+
+def test_a_suspended_process_sits_out_whatever_its_step_takes_unless_the_whole_job_is():
+    site = Site()
+    for rank in range(8):
+        site.rank(rank, HERE, "suspended", for_s=30.0, needed_s=45.0)
+    assert site.after() == ()
+    for rank in range(1, 8):
+        site.rank(rank, HERE)
+    assert site.after() == ()  # the news that it has woken may be on its way
+    assert site.after() == (0,)
+
+
+def test_an_admitted_replica_is_not_late_until_the_others_need_it():
+    site = Site()
+    site.record(records.SitOut((1,), "a test"))
+    for rank in (0, 4, 6):
+        site.rank(rank, FURTHER)
+    site.record(records.Admit((1,)))
+    site.rank(2, 0, "idle", for_s=40.0, phase="ready")
+    assert site.after(40.0) == ()
+    site.rank(0, FURTHER)  # it has entered the view that admits the other
+    assert site.after(1.5) == ()
+    assert site.after(1.0) == (1,)
