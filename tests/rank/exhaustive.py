@@ -1,80 +1,75 @@
-"""An exhaustive model of the step protocol, driving the production `StepProtocol`.
+"""An exhaustive model of the step protocol, driving the production `Driver` with its own messages.
 
-    python -m tests.rank.exhaustive REPLICAS STAGES STEPS CHANGES
+    python -m tests.rank.exhaustive REPLICAS STAGES STEPS CHANGES [scratch] [gather]
 
 Views come from the production `JobState`. At any moment a coordinator may restart a replica, sit
-one out, admit one (ready or not), regroup, or restart everything from a reported checkpoint. Any
-process may skip to any later view, or never hear of one, so replaced processes live on as zombies.
-Zombies also forge a part of every operation, and an offer of state.
+one out, admit one (ready or not, at once or at a boundary), regroup, or restart everything from a
+reported checkpoint. Any process may skip to any later view, or never hear of one, so replaced
+processes live on as zombies. Zombies also forge a part of every operation.
 
-An operation's parts go on a board. Each member may complete it once all are there, or never.
+Each of these is a move of its own, which may come at any time or never: ending a pass, finishing a
+reduction, a copy or an optimizer step, and taking a message that ends a vote or a regroup. Other
+messages arrive at once, since nothing can tell when they did. A pass needs the whole replica to be
+in it. A copy takes what the donor has when it ends, which is torn if the donor has moved on.
 
-Checked on every transition: no two processes, fenced or not, apply different things as one step;
-nothing forged is used; a checkpoint called complete has every shard. Checked in every state with
-no move left: the job has finished its steps.
+Checked on every move: no two processes, fenced or not, decide different things as one step; a sum
+has just the gradients that it says, each of the current state; no survivor repeats a pass; a
+replica's ranks get the same answers; only applied state is served or saved; nothing forged is used;
+a checkpoint called complete has every shard. Checked wherever no move is left: every member has
+finished, and every other replica is ready.
 """
 
-import copy
 import sys
-from dataclasses import dataclass
 from functools import cache
 from typing import NamedTuple
 
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
-from firstfault.rank.agreement import NOTHING, Ballot
+from firstfault.rank.driver import effects
+from firstfault.rank.driver.messages import Checked, Part, Word
+from firstfault.rank.driver.vote import EMPTY
 from firstfault.rank.fence import Sender
-from firstfault.rank.protocol import StepProtocol
 from firstfault.recovery import records
 from firstfault.recovery.state import JobState
+from tests.rank.model_rank import TORN, Processes, Sealed, Violation
 
+__all__ = ["Model", "Violation"]
 
-class Violation(Exception):
-    pass
-
-
-@dataclass(eq=False)
-class Process:
-    """Interned and never changed, so equal states are the same object."""
-
-    core: StepProtocol
-    history: tuple  # the tag of each step applied: what the parameters are a function of
-    part: tuple | None  # what it has put on the board for the operation that it is in
+LOADED = (("loaded",),)  # the state of a job that does not start from scratch
 
 
 class World(NamedTuple):
     log: tuple  # the coordinators' records
     processes: frozenset
-    board: frozenset  # of (view, step, operation, sender, value)
-    committed: frozenset  # of (lineage, history)
-    saved: frozenset  # of (lineage, step, stage)
+    mail: frozenset  # of (rank, generation, message)
+    board: frozenset  # of (group, step, rank, state, gradient): the parts of reductions
+    decided: frozenset  # of (stage, state)
+    saved: frozenset  # of (step, stage)
 
 
 class Model:
-    def __init__(self, replicas, stages, steps, changes, votes=True, only=None):
-        """`only` narrows the search to one sequence of kinds of change."""
-        self.only = only
+    def __init__(self, replicas, stages, steps, changes, scratch=False, gather=False, only=None):
+        """`only` narrows the search to one sequence of changes, or of their kinds."""
         self.job = Job(pp=stages, dp=replicas, ranks_per_host=1, hosts=("h",) * replicas * stages)
-        self.topology = Topology(self.job)
-        self.steps, self.changes, self.votes = steps, changes, votes
-        self.reached = set()  # rare paths that were taken
-        self._interned = {}
-        for name in ("_state", "_act", "_refuses", "_start", "_needs", "_usable", "_gather"):
+        self.topology, self._processes = Topology(self.job), Processes(steps, gather)
+        self.changes, self.scratch, self.gather, self.only = changes, scratch, gather, only
+        self.reached = self._processes.reached
+        for name in ("_state", "_sealed", "_start", "_posts", "_try_forgery", "_is_silent"):
             setattr(self, name, cache(getattr(self, name)))
 
     def explore(self):
         """Returns the number of states, or raises Violation."""
-        empty = frozenset()
-        start = self._decide(World((), empty, empty, empty, empty), ("begin",))
+        start = self._decide(World((), *[frozenset()] * 5), ("begin",))
         seen, stack = {start}, [start]
         while stack:
             world = stack.pop()
-            moves = [after for process in world.processes for after in self._moves(world, process)]
-            if not moves:
-                self._check_finished(world)
-            for change in self._changes(world):
-                if not self.only or change[0] == self.only[len(world.log) - 1]:
-                    moves.append(self._decide(world, change))
+            try:
+                moves = [after for each in world.processes for after in self._moves(world, each)]
+                if not moves:
+                    self._check_finished(world)
+                moves += [self._decide(world, change) for change in self._changes(world)]
+            except Violation as violation:
+                raise Violation(f"{violation}, after {world.log}") from None
             for after in moves:
                 if after not in seen:
                     seen.add(after)
@@ -86,254 +81,256 @@ class Model:
     def _state(self, log):
         state = JobState()
         for kind, *arguments in log:
-            epoch, everyone = state.view.epoch + 1, tuple(range(self.job.dp))
-            plan = {
-                "epoch": epoch,
-                "trigger": "failure",
-                "reason": "",
-                "replicas": tuple(arguments),
-            }
+            epoch, replicas = state.view.epoch + 1, tuple(arguments)
+            plan = {"epoch": epoch, "trigger": "failure", "reason": "", "replicas": replicas}
             if kind == "begin":
                 record = records.Begin(job=self.job)
             elif kind == "restart":
                 record = records.Replan(plan=records.Plan(scope="partial", **plan))
             elif kind == "full":
-                plan |= {"replicas": everyone, "restore": arguments[0]}
+                plan |= {"replicas": tuple(range(self.job.dp)), "restore": arguments[0]}
                 record = records.Replan(plan=records.Plan(scope="full", **plan))
             elif kind == "sit out":
-                record = records.SitOut(replicas=tuple(arguments), reason="", bundle=b"")
-            elif kind == "admit":
-                record = records.Admit(replicas=tuple(arguments))
-            else:
+                record = records.SitOut(replicas=replicas, reason="", bundle=b"")
+            elif kind == "regroup":
                 record = records.Regroup(reason="", bundle=b"")
+            else:
+                record = records.Admit(replicas=replicas, at_once=kind == "admit at once")
             state.apply(records.Entry(record=record, by="", wall_ns=0))
         return state
 
-    def _view(self, world, number=None):
-        return self._state(world.log if number is None else world.log[: number + 1]).view
+    def _sealed(self, log):
+        return Sealed(self._state(log).view)
 
     def _changes(self, world):
         if len(world.log) > self.changes:
-            return
-        view = self._view(world)
+            return []
+        view, changes = self._state(world.log).view, [("regroup",)]
         holders = {replica for replica in view.members(self.job) if self._healed(world, replica)}
-        yield ("regroup",)
         for replica in range(self.job.dp):
             if holders - {replica}:
-                yield ("restart", replica)
-                yield ("sit out" if view.trains(replica) else "admit", replica)
-        for checkpoint in {None} | {process.core.checkpoint for process in world.processes}:
-            yield ("full", checkpoint)
+                kinds = ["sit out"] if view.trains(replica) else ["admit", "admit at once"]
+                changes += [(kind, replica) for kind in ("restart", *kinds)]
+        checkpoints = {None} | {process.driver.checkpoint for process in world.processes}
+        changes += [("full", checkpoint) for checkpoint in checkpoints]
+        return [c for c in changes if not self.only or self.only[len(world.log) - 1] in (c, c[0])]
 
     def _healed(self, world, replica):
-        """Whether every rank of it has applied a step since it was last admitted, if it ever was."""
-        view = self._view(world)
-        admissions = [n for n, change in enumerate(world.log) if change == ("admit", replica)]
-        if not admissions or self._view(world, admissions[-1]).lineage != view.lineage:
+        """Whether any rank of it has said so since it was last admitted, if it ever was."""
+        view = self._state(world.log).view
+        admissions = [n for n, c in enumerate(world.log) if "admit" in c[0] and c[1] == replica]
+        if (
+            not admissions
+            or self._state(world.log[: admissions[-1] + 1]).view.lineage < view.lineage
+        ):
             return True
-        current = [
-            process.core
-            for process in world.processes
-            if process.core.replica == replica
-            and process.core.sender.generation == view.generation(replica)
-        ]
-        return all(core.trained and core.tag >= admissions[-1] for core in current)
+        return any(
+            driver.trained and driver.view.number >= admissions[-1]
+            for driver in (process.driver for process in world.processes)
+            if driver.replica == replica and driver.sender.generation == view.generation(replica)
+        )
 
     def _decide(self, world, change):
-        world = world._replace(log=(*world.log, change))
-        view = self._view(world)
-        started = {"begin": range(self.job.dp), "full": range(self.job.dp), "restart": change[1:]}
+        log, everyone = (*world.log, change), range(self.job.dp)
+        world, restore = world._replace(log=log), self._state(log).view.restore
         if change[0] == "full":  # forgery covers all that an old lineage can do to the new one
-            world = world._replace(processes=frozenset(), board=frozenset())
-        history = ()
-        if view.restore:
-            (history,) = (
-                history
-                for lineage, history in world.committed
-                if (lineage, len(history)) == (view.restore.lineage, view.restore.step)
-            )
-        if change[0] == "full":
-            kept = frozenset([(view.restore.lineage, history)] if view.restore else [])
-            world = world._replace(committed=kept, saved=frozenset())
-        for replica in started.get(change[0], ()):
-            for rank in self.topology.ranks_of(replica):
-                world = self._replace(world, None, self._start(world.log, rank, history))
-        return world
+            kept = frozenset(e for e in world.decided if restore and len(e[1]) - 1 == restore.step)
+            world = World(log, frozenset(), frozenset(), frozenset(), kept, frozenset())
+        states = {s: state for s, state in world.decided if restore and change[0] == "full"}
+        replicas = {"begin": everyone, "full": everyone, "restart": change[1:]}.get(change[0], ())
+        for rank in (rank for replica in replicas for rank in self.topology.ranks_of(replica)):
+            state = states.get(self.topology.stage(rank), None if self.scratch else LOADED)
+            world = self._absorb(world, None, *self._start(log, rank, state))
+        return self._settle(world)
 
     # The ranks.
 
-    def _start(self, log, rank, history):
+    def _start(self, log, rank, state):
         view = self._state(log).view
         sender = Sender(rank, view.generation(self.topology.replica(rank)), 0)
-        core = StepProtocol(self.topology, sender, view)
-        if core.phase != "loading":
-            return self._intern(core, (), None)
-        core.restored(len(history))
-        return self._intern(core, history, None)
+        return self._processes.start(self.topology, sender, view, state)
 
-    def _act(self, process, act, *arguments):
-        core = copy.copy(process.core)
-        core.fence = copy.copy(core.fence)
-        history, ballot = process.history, None
-        if act == "learn":
-            interrupted = core.learn(self._state(arguments[0]).view)
-            if not interrupted and process.part and process.part[2] == "vote":
-                ballot = process.part[4]
-        elif act == "regroup":
-            if core.open(arguments[0]):
-                history += (process.core.held,)
-                self.reached.add("applied in a regroup")
-            elif process.core.held != NOTHING:
-                self.reached.add("discarded a buffer")
-            if process.core.holder and not core.holder:
-                self.reached.add("lost its say")
-            if core.phase == "healing":
-                self.reached.add("caught up after a regroup")
-        elif act == "gradient":
-            ballot = core.prepare()
-            ballot = (ballot.view.number if ballot.view else None, ballot.saved)
-        elif act == "vote":
-            result = Ballot()
-            for number, saved in arguments[1]:
-                view = number and self._state(arguments[0][: number + 1]).view
-                result = result.merge(Ballot(view, saved=saved))
-            history += (core.held,)
-            core.commit(result)
-        else:
-            donor = arguments[0]
-            history = donor.history
-            core.caught_up(donor.core.step, donor.core.tag, donor.core.word_for(core.replica))
-        if act != "copy" and len(history) > len(process.history) and core.writes_checkpoints:
-            core.saved(core.step)
-        return self._intern(core, history, ballot)
-
-    def _intern(self, core, history, ballot):
-        part = None
-        if core.phase == "regrouping":
-            part = (core.view.number, 0, "regroup", core.sender, core.claims())
-        elif ballot:
-            part = (core.view.number, core.step, "vote", core.sender, ballot)
-        elif core.phase == "stepping" and core.step < self.steps:
-            part = (core.view.number, core.step, "gradient", core.sender, history)
-        fields = {
-            name: value for name, value in vars(core).items() if name not in ("fence", "topology")
-        }
-        return self._interned.setdefault(
-            repr((fields, history, part)), Process(core, history, part)
-        )
-
-    def _refuses(self, process, sender):
-        return copy.deepcopy(process.core.fence).refuse(sender)
+    def _act(self, world, process, *call, **changes):
+        return self._absorb(world, process, *self._processes.call(process, *call, **changes))
 
     def _moves(self, world, process):
-        core = process.core
-        for number in range(core.latest.number + 1, len(world.log)):
-            yield self._replace(
-                world, process, self._act(process, "learn", world.log[: number + 1])
-            )
-        if core.phase == "healing":
-            yield from self._copies(world, process)
-        elif process.part and (values := self._gather(world.board, process)) is not None:
-            operation = process.part[2]
-            if operation == "regroup":
-                after = self._act(process, operation, frozenset().union(*values))
-            elif operation == "vote":
-                after = self._act(process, operation, world.log, values)
-            elif len(values) > 1:
-                raise Violation(f"twins in one view hold different states: {world.log}")
+        driver, shell, moves = process.driver, process.shell, []
+        for number in range(driver.latest.number + 1, len(world.log)):
+            moves.append(self._act(world, process, "learn", self._sealed(world.log[: number + 1])))
+        for letter in world.mail:
+            if letter[:2] == (process.rank, driver.sender.generation):
+                without = world._replace(mail=world.mail - {letter})
+                moves.append(self._act(without, process, "receive", letter[2]))
+        if shell.doing == "computing" and self._siblings_have_begun(world, process):
+            moves.append(self._act(world, process, "offer", doing="waiting"))
+        elif shell.doing == "applying" and self._siblings_have_begun(world, process):
+            moves.append(self._act(world, process, "applied"))
+        elif isinstance(shell.operation, effects.Fetch):
+            moves += self._copy(world, process)
+        elif shell.operation:
+            moves += self._reduce(world, process)
+        if self.gather and driver.unanswered and self._all_know_that_all_are_in(world):
+            after = self._act(world, process, "resend")
+            moves += [after] if after.processes != world.processes else []
+        return [self._settle(after) for after in moves]
+
+    def _all_know_that_all_are_in(self, world):
+        """Until then, asking again whether the job may leave its loop changes nothing."""
+        view = self._state(world.log).view
+        return not view.healing and all(each.driver.latest == view for each in world.processes)
+
+    def _siblings(self, world, process):
+        driver = process.driver
+        life = driver.replica, driver.sender.generation
+        return [
+            p for p in world.processes if (p.driver.replica, p.driver.sender.generation) == life
+        ]
+
+    def _siblings_have_begun(self, world, process):
+        """Passes and sharded optimizer steps are collectives of the replica."""
+        answers = len(process.shell.answers)
+        return all(len(each.shell.answers) >= answers for each in self._siblings(world, process))
+
+    def _reduce(self, world, process):
+        shell, asked = process.shell, process.shell.operation
+        key = asked.group, getattr(asked, "step", -1)
+        parts = {p[2]: p[3:] for p in world.board if p[:2] == key and p[2] in shell.twins}
+        if parts.keys() != set(shell.twins):
+            return []
+        if isinstance(asked, effects.Align):
+            changes = {"weights": parts[asked.source][0]}
+        else:
+            if {state for state, _ in parts.values()} != {shell.weights} or shell.weights == TORN:
+                raise Violation("twins in one view hold different states")
+            given = {self.topology.replica(r): part[1] for r, part in parts.items() if part[1]}
+            if given != dict.fromkeys(asked.members, shell.weights):
+                raise Violation("a sum holds a stale gradient, or not those of its members")
+            if len(asked.members) < len(parts):
+                self.reached.add("took a sum without adding to it")
+            changes = {"total": (process.driver.view.number, asked.members)}
+        return [self._act(world, process, "reduced", asked.group, operation=None, **changes)]
+
+    def _copy(self, world, process):
+        asked, given = process.shell.operation, set()
+        for rank in asked.donors:
+            twins = [each for each in world.processes if each.rank == rank]
+            debt = asked.group, process.rank
+            if donor := next((each for each in twins if debt in each.shell.serving), None):
+                given.add(TORN if donor.shell.doing == "applying" else donor.shell.weights)
+                world = self._act(
+                    world, donor, "served", *debt, serving=donor.shell.serving - {debt}
+                )
+            elif all(each.driver.view.regroup > process.driver.view.regroup for each in twins):
+                given.add(TORN)  # its last bytes were read after it had given the group up
             else:
-                after = self._act(process, operation)
-            yield self._replace(self._record(world, process, after), process, after)
+                return []
+        self.reached.add("took a torn copy" if TORN in given else "copied")
+        weights = given.pop() if len(given) == 1 else TORN
+        return [self._act(world, process, "fetched", asked.group, operation=None, weights=weights)]
 
-    def _needs(self, process):
-        core, operation = process.core, process.part[2]
-        ranks = {
-            rank
-            for replica in core.view.members(self.job)
-            for rank in self.topology.ranks_of(replica)
-            if operation != "gradient" or rank in self.topology.data_group(core.sender.rank)
-        }
-        for rank in ranks:
-            self._try_forgery(process, rank)
-        return ranks
-
-    def _gather(self, board, process):
-        """The distinct values of the operation that a process is in, if all its parts are there."""
-        if process.part[2] == "vote" and not self.votes:
-            return frozenset([process.part[4]])
-        ranks = self._needs(process)
-        parts = [part for part in board if part[:3] == process.part[:3] and part[3].rank in ranks]
-        if {part[3].rank for part in parts if not self._refuses(process, part[3])} != ranks:
-            return None
-        return frozenset(part[4] for part in parts)
-
-    def _try_forgery(self, process, rank):
-        if generation := process.core.view.generation(self.topology.replica(rank)):
-            self.reached.add("forged")
-            if not self._refuses(process, Sender(rank, generation - 1, 0)):
-                raise Violation(f"rank {process.core.sender.rank} accepted a zombie's forgery")
-
-    def _copies(self, world, process):
-        core = process.core
-        for twin in self.topology.twins(core.sender.rank):
-            self._try_forgery(process, twin)
-        for donor in world.processes:
-            if (
-                donor.core.holder
-                and donor.core.sender.rank in self.topology.twins(core.sender.rank)
-                and donor.core.step >= core.step
-                and not self._refuses(process, donor.core.sender)
-                and not self._refuses(donor, core.sender)
-                and (after := self._act(process, "copy", donor)) is not process
-            ):
-                if after.core.phase == "stepping":
-                    self.reached.add("joined")
-                yield self._replace(world, process, after)
-
-    def _record(self, world, before, after):
-        core, step = after.core, len(after.history)
-        if step == len(before.history):
-            return world
-        lineage = core.view.lineage
-        for other, history in world.committed:
-            if (other, len(history)) == (lineage, step) and history != after.history:
-                raise Violation(f"fork at step {step}: {history} and {after.history}: {world.log}")
-        saved = world.saved
-        if core.writes_checkpoints:
-            saved |= {(lineage, step, self.topology.stage(core.sender.rank))}
-        if core.checkpoint and any(
-            (lineage, core.checkpoint.step, stage) not in saved for stage in range(self.job.pp)
+    def _absorb(self, world, before, after, outward):
+        mail, board, decided, saved = world[2:]
+        driver, stage = after.driver, self.topology.stage(after.rank)
+        for effect in outward:
+            if isinstance(effect, effects.Save):
+                saved |= {(effect.step, stage)}
+            elif isinstance(effect, effects.Decided):
+                self._check_decision(world, after, effect)
+                decided |= {(stage, after.shell.weights)}
+            elif not isinstance(effect, effects.Post):
+                gradient = after.shell.gradient if getattr(effect, "contributes", 0) else None
+                key = effect.group, getattr(effect, "step", -1)
+                board |= {(*key, after.rank, after.shell.weights, gradient)}
+        posts = tuple(Sealed(each) for each in outward if isinstance(each, effects.Post))
+        mail |= self._posts(world.log, after, posts) if posts else frozenset()
+        if driver.checkpoint and any(
+            (driver.checkpoint.step, each) not in saved for each in range(self.job.pp)
         ):
-            raise Violation(f"{core.checkpoint} lacks a shard: {world.log}")
-        return world._replace(committed=world.committed | {(lineage, after.history)}, saved=saved)
+            raise Violation(f"{driver.checkpoint} lacks a shard")
+        for sibling in self._siblings(world, after):
+            if any(
+                a != b for a, b in zip(sibling.shell.answers, after.shell.answers, strict=False)
+            ):
+                raise Violation("the ranks of a replica have parted ways")
+        self._try_forgery(after)
+        processes = world.processes - {before} | ({after} if driver.phase != "ended" else set())
+        return World(world.log, processes, mail, board, decided, saved)
 
-    def _replace(self, world, before, after):
-        processes, board = world.processes - {before}, world.board
-        if after.core.phase != "fenced":
-            processes |= {after}
-            board |= {after.part} if after.part else set()
-        # Dropping the parts that nobody can use any more merges states that differ only in them.
-        wanted = frozenset().union(*[self._usable(board, process) for process in processes])
-        return World(world.log, processes, wanted, world.committed, world.saved)
+    def _check_decision(self, world, process, decision):
+        driver, state = process.driver, process.shell.weights
+        if decision.view < driver.view.regroup:
+            is_in = driver.view.trains(driver.replica)
+            self.reached.add("decided in a regroup" if is_in else "decided while out")
+        if len(state) - 1 != decision.step or state[-1] != (decision.view, decision.members):
+            raise Violation(f"{decision} is not of the sum that is held")
+        for stage, other in world.decided:
+            same_stage = stage == self.topology.stage(process.rank)
+            if len(other) == len(state) and (
+                other != state if same_stage else other[1:] != state[1:]
+            ):
+                raise Violation(f"fork at step {decision.step}: {other} and {state}")
 
-    def _usable(self, board, process):
-        return frozenset(part for part in board if _may_use(process.core, part))
+    def _posts(self, log, process, posts):
+        def generation(rank, message):
+            is_answer = isinstance(message, Checked)  # which goes to whoever asked
+            view = self._state(log).view if is_answer else process.driver.latest
+            view = message.view if isinstance(message, Word) else view
+            return view.generation(self.topology.replica(rank))
+
+        return frozenset(
+            (rank, generation(rank, post.message.message), Sealed(post.message.message))
+            for post in posts
+            for _, rank in post.message.to
+        )
+
+    def _settle(self, world):
+        """Delivers what nothing can tell the time of, and drops what nobody can use any more."""
+        while True:
+            alive = {(p.rank, p.driver.sender.generation): p for p in world.processes}
+            letters = (each for each in world.mail if each[:2] in alive)
+            letter = next((e for e in letters if self._is_silent(alive[e[:2]], e[2])), None)
+            if letter is None:
+                break
+            without = world._replace(mail=world.mail - {letter})
+            world = self._act(without, alive[letter[:2]], "receive", letter[2])
+        operations = (each.shell.operation for each in world.processes)
+        groups = {each.group for each in operations if each}
+        oldest = min(each.driver.view.regroup for each in world.processes) << 32
+        return world._replace(
+            mail=frozenset(letter for letter in world.mail if letter[:2] in alive),
+            board=frozenset(part for part in world.board if part[0] in groups or part[0] >= oldest),
+        )
+
+    def _is_silent(self, process, sealed):
+        after, _ = self._processes.call(process, "receive", sealed)
+        was, now = process.driver, after.driver
+        return (process.shell.answers, was.phase, was.view, was.latest, was.trained) == (
+            after.shell.answers, now.phase, now.view, now.latest, now.trained,
+        ) and (was._stepping._votes == now._stepping._votes)  # fmt: skip
+
+    def _try_forgery(self, process):
+        driver = process.driver
+        for rank in range(self.job.ranks):
+            if generation := driver.view.generation(self.topology.replica(rank)):
+                self.reached.add("forged")
+                part = Part(Sender(rank, generation - 1, 0), driver.view.number, "vote@0", 9, EMPTY)
+                if self._processes.call(process, "receive", Sealed(part))[0] is not process:
+                    raise Violation(f"rank {process.rank} accepted a zombie's forgery")
 
     def _check_finished(self, world):
+        if self.gather and self._state(world.log).view.healing:
+            return
         for process in world.processes:
-            if process.core.step != self.steps or process.core.phase == "regrouping":
-                raise Violation(f"stuck: {vars(process.core)}: {world.log}")
-
-
-def _may_use(core, part):
-    view, step, operation = part[:3]
-    if core.view.number != view:
-        return core.view.number < view
-    if operation == "regroup":
-        return core.phase == "regrouping"
-    return core.step < step or (core.step == step and (operation == "vote" or core.held != view))
+            driver, shell = process.driver, process.shell
+            is_out = driver.phase == "out"
+            if shell.doing != "ended" and not (is_out and driver.state("running") == "ready"):
+                stands = [
+                    (p.rank, p.driver.phase, p.driver.pending(), p.shell) for p in world.processes
+                ]
+                raise Violation(f"stuck: {stands}")
 
 
 if __name__ == "__main__":
-    model = Model(*map(int, sys.argv[1:]))
+    options = dict.fromkeys(sys.argv[5:], True)
+    model = Model(*map(int, sys.argv[1:5]), **options)
     print(f"{model.explore():,} states, no violation; reached: {', '.join(sorted(model.reached))}")

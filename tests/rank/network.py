@@ -13,7 +13,7 @@ from firstfault.recovery import records
 from firstfault.recovery.state import JobState
 from firstfault.sim.rank import messages, model
 from firstfault.sim.rank.core import Rank
-from firstfault.sim.rank.effects import Applied, Exit, Loaded, Post
+from firstfault.sim.rank.effects import Applied, Computing, Exit, Loaded, Post
 from firstfault.sim.rank.unchanged import JobStorage
 from firstfault.sim.rank.workload import Workload
 from firstfault.sim.scenario import Scenario
@@ -36,6 +36,7 @@ class Network:
         self.time_s = 0.0
         self.ranks = {}
         self.seen = []  # (time, rank, effect), for all but posts
+        self._computed, self._repeated = set(), []
         self.blocked = set()  # (host, host) pairs whose messages are held
         self.deaf = set()  # hosts whose agents hear no coordinator
         self._queue, self._order, self._armed, self._last, self._held = (
@@ -115,7 +116,11 @@ class Network:
                     self._send(number, to, message)
                 continue
             self.seen.append((self.time_s, number, effect))
-            if isinstance(effect, Exit):
+            if isinstance(effect, Computing):
+                if (rank.sender, effect.step) in self._computed:
+                    self._repeated.append(effect)
+                self._computed.add((rank.sender, effect.step))
+            elif isinstance(effect, Exit):
                 del self.ranks[number]
             elif isinstance(effect, Save | Load | Learn):
                 reply = self._storage.handle(effect)
@@ -170,4 +175,5 @@ class Network:
                             self.job, before, effect.step - 1, effect.members
                         )
                 assert effect.state == states[key][self.state.topology.shard(effect.rank)], effect
+        assert not self._repeated
         return members

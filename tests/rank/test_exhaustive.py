@@ -1,60 +1,128 @@
-"""The step protocol passes its exhaustive model, and the model catches each planted bug."""
+"""The step driver passes its exhaustive model, and the model catches each planted bug."""
 
 import pytest
-from msgspec.structs import replace
 
-from firstfault.rank import agreement, protocol
-from firstfault.rank.agreement import Mark
+from firstfault.rank.driver import core, regroup
+from firstfault.rank.driver.regroup import NOWHERE
+from firstfault.rank.driver.script import Script
+from firstfault.rank.driver.stepping import Stepping
+from firstfault.rank.driver.tree import Reduction
+from firstfault.rank.driver.vote import EMPTY
 from firstfault.rank.fence import Fence
-from firstfault.rank.protocol import StepProtocol
 from tests.rank.exhaustive import Model, Violation
 
+REJOIN = ["restart", "admit"]
 
-@pytest.mark.parametrize("size", [(2, 1, 2, 2), (3, 1, 1, 1), (2, 2, 1, 1)], ids=str)
-def test_no_schedule_forks_or_gets_stuck(size):
-    model = Model(*size)
+
+def explored(*size, **options):
+    model = Model(*size, **options)
     model.explore()
-    assert {"applied in a regroup", "discarded a buffer", "forged"} <= model.reached
+    return model.reached
 
 
-def test_three_changes_reach_every_way_of_rejoining():
-    model = Model(replicas=2, stages=1, steps=1, changes=3)
-    model.explore()
-    assert {"joined", "caught up after a regroup", "lost its say"} <= model.reached
+@pytest.mark.parametrize("scratch", [False, True], ids=["loaded", "from scratch"])
+def test_no_schedule_with_one_change_forks_repeats_a_pass_or_gets_stuck(scratch):
+    reached = explored(2, 1, 2, 1, scratch=scratch)
+    assert {"decided in a regroup", "reduced a kept gradient again", "forged"} <= reached
 
 
-def test_it_forks_without_the_vote():
-    with pytest.raises(Violation, match="fork"):
-        Model(2, 1, 1, 1, votes=False).explore()
+def test_a_replica_that_sits_out_follows_the_one_of_its_ranks_that_heard_the_vote():
+    assert "decided while out" in explored(2, 2, 1, 1, only=["sit out"])
 
 
-def test_it_forks_when_steps_are_compared_without_tags(monkeypatch):
-    settle, open_view = agreement.settle, StepProtocol.open
+@pytest.mark.parametrize("gather", [False, True], ids=["leaving", "gathering"])
+def test_every_schedule_of_a_rejoin(gather):
+    assert {"copied", "took a sum without adding to it"} <= explored(
+        2, 1, 2, 2, gather=gather, only=REJOIN
+    )
 
-    def by_step_alone(core, claims):
-        mark = settle({replace(claim, held=min(claim.held, 0)) for claim in claims})
-        monkeypatch.setattr(protocol, "settle", lambda _: mark and Mark(mark.step, core.held))
-        return open_view(core, claims)
 
-    monkeypatch.setattr(StepProtocol, "open", by_step_alone)
-    with pytest.raises(Violation, match="fork"):
-        Model(1, 2, 1, 2).explore()
+def test_every_schedule_of_coming_back_at_once():
+    assert {"copied", "overtaken"} <= explored(2, 1, 1, 2, only=["sit out", "admit at once"])
+
+
+def test_a_joiner_begins_the_step_again_if_it_is_the_last_replica_left():
+    assert "began again" in explored(2, 1, 2, 3, only=[("restart", 1), "admit", "restart"])
+
+
+def caught(words, *size, **options):
+    with pytest.raises(Violation, match=words):
+        explored(*size, **options)
+
+
+def test_it_forks_without_the_vote(monkeypatch):
+    advance = Reduction.advance
+
+    def unvoted(self, *rest):
+        return EMPTY if self.op.channel.startswith("vote") else advance(self, *rest)
+
+    monkeypatch.setattr(Reduction, "advance", unvoted)
+    caught("fork", 2, 1, 1, 1)
+
+
+def test_it_forks_when_a_sum_that_all_survivors_hold_is_thrown_away(monkeypatch):
+    def by_decisions_alone(claims):
+        return max([NOWHERE, *(claim.at for claim in regroup.with_a_say(claims))])
+
+    monkeypatch.setattr(regroup, "decide", by_decisions_alone)
+    caught("fork", 2, 1, 1, 1)
 
 
 def test_it_takes_a_forgery_without_the_fence(monkeypatch):
     monkeypatch.setattr(Fence, "refuse", lambda fence, sender: "")
-    with pytest.raises(Violation, match="forgery"):
-        Model(2, 1, 1, 2).explore()
+    caught("forgery", 2, 1, 1, 1)
 
 
 def test_it_forks_when_a_rank_that_missed_its_own_sitting_out_has_a_say(monkeypatch):
-    monkeypatch.setattr(agreement, "with_a_say", list)
-    monkeypatch.setattr(protocol, "with_a_say", list)
-    with pytest.raises(Violation, match="fork"):
-        Model(3, 1, 1, 3, only=["sit out", "admit", "restart"]).explore()
+    monkeypatch.setattr(regroup, "with_a_say", lambda claims: [c for c in claims if c.regroups])
+    caught("fork", 3, 1, 1, 3, only=[("sit out", 2), ("admit", 2), ("restart", 0)])
 
 
 def test_it_gets_stuck_when_a_skipped_view_is_not_rebuilt(monkeypatch):
-    monkeypatch.setattr(protocol, "opening", lambda view: view)
-    with pytest.raises(Violation, match="stuck"):
-        Model(2, 1, 1, 2).explore()
+    monkeypatch.setattr(core, "opening", lambda view: view)
+    caught("stuck", 2, 1, 1, 2, only=["sit out", "admit"])
+
+
+def test_a_stale_gradient_counts_when_a_joiner_adds_its_own(monkeypatch):
+    reduce = Stepping._reduce
+
+    def with_everyone(self, group):
+        working, self.working = self.working, group.members
+        reduce(self, group)
+        self.working = working
+
+    monkeypatch.setattr(Stepping, "_reduce", with_everyone)
+    caught("stale gradient", 2, 1, 2, 2, only=REJOIN)
+
+
+def test_state_is_served_too_soon_when_decided_is_taken_for_applied(monkeypatch):
+    advance = Stepping.advance
+
+    def hasty(self, latest):
+        state = self._state
+        applied, state.applied = state.applied, state.decided.step
+        try:
+            if self._stale and self.group:
+                self._copy(self.group)
+        finally:
+            state.applied = applied if state.decided.step >= 0 else state.applied
+        return advance(self, latest)
+
+    monkeypatch.setattr(Stepping, "advance", hasty)
+    caught("not applied", 2, 1, 2, 2, only=REJOIN)
+
+
+def test_a_pipeline_sticks_when_a_replica_that_sits_out_does_not_settle_its_step(monkeypatch):
+    monkeypatch.setattr(regroup, "_script_at", lambda own: NOWHERE)
+    caught("stuck", 2, 2, 1, 1, only=["sit out"])
+
+
+def test_a_survivor_repeats_its_passes_when_a_regroup_drops_its_gradient(monkeypatch):
+    follow = Script.follow
+
+    def forgetful(self, settlement, replica):
+        self.state.fresh &= self.waits != "offer" or self.state.held is not None
+        follow(self, settlement, replica)
+
+    monkeypatch.setattr(Script, "follow", forgetful)
+    caught("repeat its passes", 2, 1, 2, 1)

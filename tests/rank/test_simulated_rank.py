@@ -4,12 +4,11 @@ import itertools
 
 import pytest
 
-from firstfault.job.channels import label
 from firstfault.job.view import Checkpoint
 from firstfault.rank.checkpoints import Save
 from firstfault.recovery import records
 from firstfault.sim.rank import zombie
-from firstfault.sim.rank.effects import Applied, Exit, Log, Reached, Refused, ResyncBegan
+from firstfault.sim.rank.effects import Applied, Exit, Loaded, Log, Reached, Refused, ResyncBegan
 from tests.rank.network import Network, make_job
 
 SHAPES = [
@@ -61,7 +60,7 @@ def test_survivors_go_on_and_the_replica_rejoins(shape, phase):
     network.restart([1])
     rejoin(network, 1)
     late = [gap for gap in gaps(network.commits_s()) if gap > 0.56]
-    assert len(late) == 1, "the rejoin must cost the survivors no visible pause"
+    assert len(late) == (phase != "compute"), "only a fault in the reduction may delay a step"
 
 
 def test_a_step_that_all_survivors_hold_is_applied_with_its_old_members():
@@ -74,39 +73,49 @@ def test_a_step_that_all_survivors_hold_is_applied_with_its_old_members():
     assert network.check_states()[0, step + 1] == (0, 1, 2)
 
 
-def test_a_step_that_only_some_survivors_hold_is_redone():
+def test_a_step_that_only_some_survivors_hold_is_reduced_again_from_kept_gradients():
     network = running()
     network.call(4, "hold", "allreduce")
     network.run(0.5)
     step = network.ranks[0].step
     network.restart([1])
-    network.run(0.7)
+    network.run(0.25)  # enough to form a group and reduce, but not to compute
     assert network.check_states()[0, step + 1] == (0, 2)
 
 
-def test_a_crash_cascades_and_victims_keep_their_positions():
+def test_a_crash_fails_only_operations_that_need_the_dead_and_victims_keep_their_positions():
     network = running()
     network.call(5, "crash", "exception")
     network.run(0.8)
-    for rank in network.ranks.values():
-        progress = rank.progress()
-        assert (progress.state, progress.noticed) == ("failed", True)
-        assert progress.pending
+    progress = {number: rank.progress() for number, rank in network.ranks.items()}
+    failed = {
+        number for number, at in progress.items() if (at.state, at.noticed) == ("failed", True)
+    }
+    assert failed >= {4, 6, 7, 1, 9}, "its replica, and its twins"
+    assert failed.isdisjoint({2, 3, 10, 11}), "whose own twins live, and only keep them waiting"
+    assert all(at.pending for at in progress.values())
     assert network.effects(Exit) == [Exit(1)]
 
 
-def test_a_hung_rank_waits_on_nobody_and_adopts_no_view():
+def test_a_hung_rank_waits_on_nobody_and_a_view_does_not_move_it():
     network = running()
     network.call(5, "hang")
     network.run(2.9)
-    assert network.ranks[5].progress().pending == ()
+    hung = network.ranks[5].progress()
+    assert hung.pending == ()
     assert not any("Watchdog" in line.text for line in network.effects(Log))
     network.run(2)
-    assert {rank.state for number, rank in network.ranks.items() if number != 5} == {"failed"}
+    assert all(rank.progress().noticed for number, rank in network.ranks.items() if number != 5)
+    blocked = network.ranks[4].progress()
     network.restart([2])
     network.run(1)
-    assert network.ranks[5].progress().view == 0
-    assert label(network.ranks[4].progress().pending[0].channel) == "regroup"
+    for number, before in ((5, hung), (4, blocked)):
+        after = network.ranks[number].progress()
+        assert (after.view, after.pending, after.moved_at_s) == (
+            1,
+            before.pending,
+            before.moved_at_s,
+        )
     network.call(5, "mend", "hang")
     rejoin(network, 2)
 
@@ -119,11 +128,12 @@ def test_peers_complete_the_operation_that_a_dead_device_is_stuck_in():
     assert network.ranks[2].progress().done[stuck.channel] >= stuck.seq
 
 
-def test_a_mismatch_shows_as_another_operation():
-    network = running()
+@pytest.mark.parametrize(("after_s", "peer"), [(2.2, 4), (2.45, 1)], ids=["inside", "across"])
+def test_a_mismatch_shows_as_another_operation(after_s, peer):
+    network = running(after_s)
     network.call(5, "mismatch")
     network.run(2)
-    odd, even = (network.ranks[number].progress().pending[0] for number in (5, 1))
+    odd, even = (network.ranks[number].progress().pending[0] for number in (5, peer))
     assert (odd.channel, odd.seq) == (even.channel, even.seq)
     assert odd.name != even.name
 
@@ -177,11 +187,86 @@ def test_a_replica_that_sits_out_stays_stalled_until_its_path_works():
     network.record(records.SitOut(replicas=(1,), reason="test", bundle=b""))
     network.run(3)
     progress = network.ranks[6].progress()
-    assert (progress.state, progress.moved_at_s) == ("loading", moved_at_s)
-    assert progress.pending[0].channel == "check@4>6"
+    assert (progress.state, progress.moved_at_s) == ("running", moved_at_s)
+    assert progress.pending[0].channel == "pp@4>6"
     assert network.effects(Applied)[-1].members == (0, 2)
     network.unblock()
     rejoin(network, 1)
+
+
+def test_a_replica_that_sits_out_is_not_ready_until_the_twin_that_it_lacked_answers():
+    network = running()
+    network.blocked = {("h0", "h2"), ("h2", "h0")}
+    network.run(1.5)
+    network.record(records.SitOut(replicas=(1,), reason="test", bundle=b""))
+    network.run(3)
+    progress = network.ranks[4].progress()
+    assert (progress.state, progress.pending[0].channel) == ("running", "check@0>4")
+    network.unblock()
+    rejoin(network, 1)
+
+
+def test_a_replica_that_has_missed_no_step_comes_back_at_once_with_its_gradient():
+    network = running(2.05)
+    step = network.ranks[0].step
+    network.record(records.SitOut(replicas=(1,), reason="test", bundle=b""))
+    network.run(0.1)
+    network.record(records.Admit(replicas=(1,), at_once=True))
+    network.run(1)
+    assert set(network.check_states().values()) == {(0, 1, 2)}
+    assert max(gaps(network.commits_s())) < 0.53
+    assert not [loaded for loaded in network.effects(Loaded) if loaded.step >= step]
+
+
+def test_a_joiner_takes_one_sum_without_adding_to_it_and_nobody_pauses():
+    network = running(2.05)
+    network.restart([1])
+    rejoin(network, 1)
+    first = next(step for step in network.effects(Applied) if step.generation)
+    members = network.check_states()
+    assert (members[0, first.step], members[0, first.step + 1]) == ((0, 2), (0, 1, 2))
+    assert max(gaps(network.commits_s())) < 0.53
+
+
+def admitted(network, replica):
+    """Runs until the members have entered the view that admits a restarted replica."""
+    network.restart([replica])
+    network.run(2.6)
+    network.record(records.Admit(replicas=(replica,)))
+    while network.of(replica)[0].state == "ready":
+        network.run(0.001)
+
+
+@pytest.mark.parametrize("after_s", [0.0, 0.1, 0.19, 0.21, 0.3, 0.49])
+def test_a_donor_that_dies_at_any_point_of_a_rejoin_costs_no_state(after_s):
+    network = running()
+    admitted(network, 2)
+    network.run(after_s)
+    network.call(0, "crash", "oom_kill")
+    network.restart([0])
+    rejoin(network, 0)
+
+
+def test_a_joiner_that_has_copied_the_state_outlives_its_only_twin():
+    network = running(dp=2)
+    admitted(network, 1)
+    network.run(0.3)
+    assert all(rank.trained for rank in network.of(1))
+    step = network.ranks[0].step
+    network.restart([0])
+    rejoin(network, 0)
+    assert network.check_states()[0, step + 1] == (1,)
+
+
+def test_a_joiner_whose_copy_is_damaged_copies_again_and_never_applies_a_step_to_it():
+    network = running()
+    admitted(network, 1)
+    network.run(0.3)
+    network.ranks[5]._process.weights += 1
+    network.run(2)
+    assert any("replicas (1,) differ" in line.text for line in network.effects(Log))
+    assert network.effects(Applied)[-1].members == (0, 1, 2)
+    network.check_states()
 
 
 def test_a_full_restart_resumes_from_the_checkpoint_that_the_vote_showed_complete():

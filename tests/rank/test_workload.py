@@ -134,7 +134,7 @@ def test_a_new_view_neither_cuts_a_pause_short_nor_repeats_it():
     network.run(10)
     network.restart([1])
     network.run(15)
-    assert network.commits_s() == pytest.approx([10, 20, 65], abs=0.2)
+    assert network.commits_s() == pytest.approx([10, 20, 60], abs=0.2)
     network.check_states()
 
 

@@ -8,7 +8,7 @@ from firstfault.rank.fence import Sender
 from firstfault.sim.physical.held import Held, next_retry_s
 from firstfault.sim.physical.injector import Change
 from firstfault.sim.physical.physics import Physics
-from firstfault.sim.rank.messages import Part
+from firstfault.sim.rank.messages import Chunk
 from tests.virtual.scenes import fault, outcome_of, scene
 
 
@@ -28,7 +28,7 @@ def test_a_job_resumes_only_at_the_next_retransmission(backoff, stall_s):
     outcome = outcome_of(scenario)
     assert outcome.violations == []
     longest_s = max(later - earlier for earlier, later in pairwise(outcome.steps_at_s))
-    assert stall_s <= longest_s <= stall_s + 0.5
+    assert stall_s <= longest_s <= stall_s + outcome.cost.normal_step_s
 
 
 def test_only_a_connection_that_was_cut_stays_behind():
@@ -36,7 +36,7 @@ def test_only_a_connection_that_was_cut_stays_behind():
     held = Held(physics, backoff=True)
 
     def holds(view, seq, now_s):
-        return held.holds("h0", "h1", Part(Sender(0, 0, 0), view, "dp", seq, 0), seq, now_s)
+        return held.holds("h0", "h1", Chunk(Sender(0, 0, 0), view, "dp", seq, 0), seq, now_s)
 
     physics.apply(Change("cut", "begin", ("h0",)))
     assert holds(view=1, seq=1, now_s=0)

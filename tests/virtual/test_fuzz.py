@@ -6,7 +6,7 @@ from click.testing import CliRunner
 from firstfault.cli.main import main
 from firstfault.config.loading import validate
 from firstfault.config.writing import dump_toml
-from firstfault.rank.protocol import StepProtocol
+from firstfault.rank.driver.stepping import Stepping
 from firstfault.sim.fuzz import modes
 from firstfault.sim.fuzz.trial import shrink, trial
 from firstfault.sim.scenario import Scenario
@@ -57,7 +57,7 @@ def test_the_draws_span_real_jobs():
 
 def test_a_failing_seed_loses_its_decoys(monkeypatch):
     seed = next(n for n in range(99) if len(modes.draw("attribution", n).tables["fault"]) > 2)
-    monkeypatch.setattr(StepProtocol, "open", None)
+    monkeypatch.setattr(Stepping, "open", None)
     tables, result = shrink("attribution", trial("attribution", seed))
     assert [fault["id"] for fault in tables["fault"]] == ["f1"]
     assert result.violations

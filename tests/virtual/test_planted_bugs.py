@@ -9,11 +9,14 @@ from firstfault.attribution.rules import conclude
 from firstfault.coordinator.core import CoordinatorCore
 from firstfault.coordinator.decider.core import Decider
 from firstfault.effects import Send
-from firstfault.rank.agreement import Ballot
+from firstfault.job.channels import label
+from firstfault.rank.driver import effects
+from firstfault.rank.driver.core import Driver
+from firstfault.rank.driver.tree import Reduction
+from firstfault.rank.driver.vote import EMPTY
 from firstfault.rank.fence import Fence
 from firstfault.recovery import incidents, records
 from firstfault.sim.oracle.trace import Trace
-from firstfault.sim.rank.device import Device
 from firstfault.sim.virtual.world import Cores
 from firstfault.wire.messages import Ack
 from tests.ledger.planted import TrustsItsDisk
@@ -136,13 +139,26 @@ def test_no_step_vote(monkeypatch):
     """One stage applies a step that the other never gets, so no replica is whole any more."""
     crash = fault("rank_crash", "h2", step_phase="allreduce")
     scenario = passing(crash, expect={"full_restarts": [0, 0], "final_replicas": 4})
-    run = Device.run
+    advance = Reduction.advance
 
-    def unvoted(self, value=0, *rest):
-        return value if isinstance(value, Ballot) else (yield from run(self, value, *rest))
+    def unvoted(self, *rest):
+        return EMPTY if label(self.op.channel) == "vote" else advance(self, *rest)
 
-    monkeypatch.setattr(Device, "run", unvoted)
+    monkeypatch.setattr(Reduction, "advance", unvoted)
     assert caught(scenario, "expect:")
+
+
+def test_survivors_that_redo_their_step(monkeypatch):
+    scenario = passing(fault("gpu_fatal", "h3", step_phase="allreduce"))
+    regroup = Driver._regroup
+
+    def redoing(self, stepping):
+        if self._script.waits == "offer":
+            self._script.answer(effects.Again(self.step))
+        regroup(self, stepping)
+
+    monkeypatch.setattr(Driver, "_regroup", redoing)
+    assert caught(scenario, "repeated the passes")
 
 
 def test_a_second_plan_for_an_epoch(monkeypatch):

@@ -170,10 +170,18 @@ class Routes:
         """Every rank that this one's driver holds a connection to."""
         return tuple(dict.fromkeys(self.form.ends + self.vote.ends))
 
+    def in_replica(self) -> tuple[Address, ...]:
+        """The ranks that this one is connected to in its replica's own groups."""
+        routes = (self.tensor, self.previous[1], self.next[1])
+        return tuple(dict.fromkeys(peer for route in routes if route for peer in route.ends))
+
+    def across(self) -> tuple[Address, ...]:
+        """The ranks that this one is connected to for a step's reduction and its vote."""
+        return tuple(dict.fromkeys(self.data.ends + self.vote.ends))
+
     def peers(self) -> tuple[Address, ...]:
         """Every rank that this one holds a connection to."""
-        routes = (self.tensor, self.data, self.vote, self.previous[1], self.next[1])
-        return tuple(dict.fromkeys(peer for route in routes if route for peer in route.ends))
+        return tuple(dict.fromkeys(self.in_replica() + self.across()))
 
     def gossips_to(self, told_host: str) -> tuple[Address, ...]:
         """Who is passed a new view. Not ranks on `told_host`, whose agent tells them all."""

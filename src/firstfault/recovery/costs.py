@@ -45,6 +45,7 @@ class Costs:
         self._pace: Pace | None = None  # the latest stamp
         self._paying: list[Charge] = []  # those of `open` that may still cost the others time
         self._step_s = 0.0
+        self._copying: set[int] = set()  # replicas that were last admitted at a boundary
 
     @property
     def disturbed(self) -> bool:
@@ -55,7 +56,8 @@ class Costs:
         record, state, pace = entry.record, self._state, entry.pace
         rejoined = set(record.replicas) if isinstance(record, records.Healed) else set()
         if pace:
-            self._count(pace, self.open, rejoined)
+            self._count(pace, self.open, rejoined - self._copying)
+        self._count_copying(record, rejoined)
         if isinstance(record, records.Begin | records.End):
             self._end_job(entry.wall_ns)
             return
@@ -99,10 +101,20 @@ class Costs:
         for charge in charges:
             charge.counts_redone &= pace.step > 0
             if pace.lineage == last.lineage:
-                # A replica that has rejoined took part in the latest step.
+                # A replica that has rejoined with no copy took part in the latest step.
                 missed = max(0, gained * len(charge.replicas) - len(charge.replicas & rejoined))
                 charge.dropped += missed
                 charge.dropped_s += missed * step_s / job.dp
+
+    def _count_copying(self, record: records.Record, rejoined: set[int]) -> None:
+        """A replica is healed once it has copied the state, and adds nothing to that step."""
+        for charge in self.open:
+            missed = len(charge.replicas & rejoined & self._copying)
+            charge.dropped += missed
+            charge.dropped_s += missed * self._step_s / self._state.job.dp
+        self._copying -= rejoined
+        if isinstance(record, records.Admit) and not record.at_once:
+            self._copying.update(record.replicas)
 
     def _usual_s(self, pace: Pace) -> float:
         return self._step_s or pace.step_s or self._state.job.timing.step_s

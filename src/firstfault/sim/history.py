@@ -73,6 +73,13 @@ class Applied(_Observation, frozen=True):
     states: tuple[int, ...]  # a rank's state afterwards
 
 
+class Repeated(_Observation, frozen=True):
+    """A process began the passes of a step that it had begun before."""
+
+    rank: int
+    step: int  # steps applied before it
+
+
 class Offered(_Observation, frozen=True):
     """Storm, background or flood lines that hosts printed since the last such observation."""
 
@@ -190,7 +197,7 @@ class Finished(_Observation, frozen=True):
 Observation = (
     Fired | Lifted | Noticed | Started | Exited | Applied | Offered | Spooled | Acked | ReadBack
     | Chosen | Accepted | Coordinator | StaleAct | Disturbed | Starved | Reported | Stages | Trouble
-    | Finished
+    | Repeated | Finished
 )  # fmt: skip
 
 _O = TypeVar("_O", bound=_Observation)

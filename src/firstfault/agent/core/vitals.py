@@ -81,6 +81,9 @@ class Vitals:
             usual_s = max([usual_s, *rank.own_s.values()])
             if not process.ended and (found := self._late(process.rank, rank, doing, now_s)):
                 late.append(found)
+        if all(process.progress.joining for process in processes):
+            # They wait for the step's sum from its start, so they are neither behind nor late.
+            points, late = [], [each for each in late if each.doing != "across"]
         lulls = self._lulls.get(duty.replica, ())
         return replace(
             duty,

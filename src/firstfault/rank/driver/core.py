@@ -227,6 +227,10 @@ class Driver:
         """Adds the driver's part to what the shell knows of its training thread."""
         view, pending = self.latest if self._absence else self.view, self.pending()
         state, is_prepared = self.state(own.state), self._state.held is not None
+        # Neither its passes nor its last step say where the job is, if it has copied the state.
+        joining = self._script.is_parked and not self._state.fresh
+        enqueued = 0 if joining else own.enqueued
+        stepped_at_s = own.stepped_at_s if self._state.fresh else 0.0
         return replace(
             own,
             view=view.number,
@@ -234,12 +238,14 @@ class Driver:
             regroup=view.regroup,
             step=self.step,
             # Twins compare this, so a repeated reduction adds nothing to it.
-            enqueued=own.enqueued + (len(pending) + is_prepared if pending else 0),
+            enqueued=enqueued + (len(pending) + is_prepared if pending else 0),
             state=state,
             pending=own.pending + pending,
             done=own.done | self._exchange.done,
             noticed=own.noticed or state == "failed",
             trained=self.trained,
+            joining=joining,
+            stepped_at_s=stepped_at_s,
             checkpoint=self.checkpoint,
             refused=self.fence.refused,
             awaits=self.awaits()[:MAX_AWAITS] if pending else own.awaits,

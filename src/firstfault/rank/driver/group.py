@@ -18,6 +18,11 @@ MAX_DONORS = 4
 _VOTE_BITS = 32  # of a group's number, below its view's
 
 
+def group_number(view: int, votes: int) -> int:
+    """Names the group that forms once so many votes of that view have passed."""
+    return (view << _VOTE_BITS) + votes
+
+
 def donors_of(topology: Topology, rank: int, working: Sequence[int]) -> tuple[int, ...]:
     """The twins that a rank copies from. Each joining replica starts at others."""
     holds = set(working)
@@ -28,11 +33,10 @@ def donors_of(topology: Topology, rank: int, working: Sequence[int]) -> tuple[in
 
 class Group:
     def __init__(self, topology: Topology, routes: Routes, votes: int, exchange: Exchange) -> None:
-        """It begins once so many votes of the routes' view have passed."""
         self._topology, self._exchange, self._route = topology, exchange, routes.form
         self._rank = exchange.sender.rank
         self._view, self._seq = routes.view.number, votes + 1
-        self.number, self.members = (self._view << _VOTE_BITS) + votes, routes.members
+        self.number, self.members = group_number(self._view, votes), routes.members
         self._introductions: Reduction | None = None
         self.formed = self.failed = False
         self.serving: list[int] = []  # the ranks that still wait for its share

@@ -19,6 +19,7 @@ _CHECKS = {
     "restarts": plans.no_survivor_restarts,
     "quorum": plans.nothing_without_a_quorum,
     "fencing": state.old_epochs_are_fenced,
+    "work": state.no_survivor_loses_work,
     "state": state.states_match_recomputation,
     "dropped": stops.only_the_stopped_are_dropped,
     "aside": stops.no_sound_host_stays_aside,

@@ -4,10 +4,11 @@ States are recomputed from the committed steps and their members alone, with no 
 views and no step protocol.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 from firstfault.sim.checker.run import Run
-from firstfault.sim.history import Applied, StaleAct
+from firstfault.sim.history import Applied, Repeated, StaleAct
 
 
 def old_epochs_are_fenced(run: Run) -> Iterator[str]:
@@ -18,12 +19,32 @@ def old_epochs_are_fenced(run: Run) -> Iterator[str]:
         if (view := run.views.get(applied.view)) is None:
             yield f"step {applied.step} was trained in view {applied.view}, which no record made"
             continue
-        if list(applied.members) != view.members(run.job):
+        if not all(map(view.trains, applied.members)):
             yield f"step {applied.step} was not trained by the members of its view, {view.number}"
         acting = zip(map(run.topology.replica, applied.ranks), applied.generations, strict=True)
         for replica, generation in sorted(set(acting)):
             if generation != view.generation(replica) or not view.trains(replica):
                 yield f"generation {generation} of replica {replica} acted in view {view.number}"
+
+
+def no_survivor_loses_work(run: Run) -> Iterator[str]:
+    """No process runs a step's passes twice, and a member's gradient is never thrown away.
+
+    Only a replica that did not apply the step before has no gradient for this one.
+    """
+    for repeated in run.history.of(Repeated):
+        replica = run.topology.replica(repeated.rank)
+        yield f"replica {replica} repeated the passes of step {repeated.step + 1}"
+    lives: dict[tuple[int, int], set[tuple[int, int]]] = defaultdict(set)
+    for applied in run.history.of(Applied):
+        replicas = map(run.topology.replica, applied.ranks)
+        lives[applied.lineage, applied.step].update(zip(replicas, applied.generations, strict=True))
+    for step in run.steps:
+        if (view := run.views.get(step.view)) is None:
+            continue
+        for replica in set(view.members(run.job)).difference(step.members):
+            if (replica, view.generation(replica)) in lives[step.lineage, step.step - 1]:
+                yield f"step {step.step} lacks the gradient of replica {replica}, which had one"
 
 
 def states_match_recomputation(run: Run) -> Iterator[str]:

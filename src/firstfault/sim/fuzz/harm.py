@@ -12,7 +12,7 @@ from firstfault.sim import faults
 from firstfault.sim.checker.run import Run
 from firstfault.sim.checker.stops import stops_its_hosts
 from firstfault.sim.checker.verdicts import BLOCKS, KILLS
-from firstfault.sim.rank.trainer import CHECKPOINT_STEPS
+from firstfault.sim.rank.process import CHECKPOINT_STEPS
 from firstfault.sim.virtual.run import play
 from firstfault.sim.virtual.world import World
 

@@ -2,15 +2,18 @@
 
 A connection keeps its messages in order until it gets them through. Without back-off, that is the
 moment the cut ends. With it, the sender finds out only at its next retransmission, and the gap
-between those doubles each time. A connection belongs to one view, so a new view's are fresh.
+between those doubles each time. A connection across replicas belongs to one view, so a new view's
+are fresh. One inside a replica lasts as long as its processes.
 """
 
 from collections import deque
 from collections.abc import Iterator
 from typing import Generic, NamedTuple, TypeVar
 
+from firstfault.rank.driver.group import group_number
+from firstfault.rank.driver.messages import Part
 from firstfault.sim.physical.physics import Physics
-from firstfault.sim.rank.messages import Message, Part, Reset
+from firstfault.sim.rank.messages import Chunk, Message, Reset
 
 FIRST_RETRY_S = 0.2  # Linux's TCP_RTO_MIN
 LONGEST_RETRY_S = 120.0  # Linux's TCP_RTO_MAX
@@ -20,11 +23,11 @@ T = TypeVar("T")
 
 
 class Stream(NamedTuple):
-    """All the connections from one host to another that were made for one view."""
+    """All the connections from one host to another that were made for one group."""
 
     source: str
     destination: str
-    view: int | None  # None without back-off, and for gossip and state, which senders ask again
+    group: int | None  # None without back-off, and for gossip and checks, which senders repeat
 
 
 def next_retry_s(blocked_at_s: float, now_s: float) -> float:
@@ -33,6 +36,12 @@ def next_retry_s(blocked_at_s: float, now_s: float) -> float:
         gap_s = min(2 * gap_s, LONGEST_RETRY_S)
         at_s += gap_s
     return at_s
+
+
+def _group_of(message: Message) -> int | None:
+    if isinstance(message, Part):
+        return group_number(message.view, 0)
+    return message.group if isinstance(message, Chunk | Reset) else None
 
 
 class Held(Generic[T]):
@@ -47,8 +56,7 @@ class Held(Generic[T]):
 
     def holds(self, source: str, to: str, message: Message, parcel: T, now_s: float) -> bool:
         """Keeps the parcel, if its path is cut or earlier ones are still waiting."""
-        view = message.view if self._backoff and isinstance(message, Part | Reset) else None
-        stream = Stream(source, to, view)
+        stream = Stream(source, to, _group_of(message) if self._backoff else None)
         if stream not in self._streams:
             if self._physics.training_open(source, to):
                 return False
@@ -59,7 +67,7 @@ class Held(Generic[T]):
     def retries(self, now_s: float) -> list[tuple[float, Stream]]:
         """When each stream whose path is open will next try. Ask whenever a fault has ended."""
         return [
-            (now_s if stream.view is None else next_retry_s(blocked_at_s, now_s), stream)
+            (now_s if stream.group is None else next_retry_s(blocked_at_s, now_s), stream)
             for stream, (blocked_at_s, _) in self._streams.items()
             if self._physics.training_open(stream.source, stream.destination)
         ]

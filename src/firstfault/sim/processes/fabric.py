@@ -12,11 +12,12 @@ from functools import partial
 
 from msgspec import Struct
 
+from firstfault.rank.driver.messages import Part
 from firstfault.rank.routes import Address as Seat
 from firstfault.sim.physical.held import Held, Stream
 from firstfault.sim.physical.physics import Physics
 from firstfault.sim.processes.layout import Layout
-from firstfault.sim.rank.messages import Message, Part, Reset
+from firstfault.sim.rank.messages import Chunk, Message, Reset, own_groups
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import Limits
 from firstfault.wire.network import Accept, Connection, Link, Listener, Network
@@ -148,5 +149,6 @@ class Fabric:
     def _peer_gone(self, connection: Connection) -> None:
         """A rank with a process of its own was killed, and its kernel closed its connections."""
         last = self._last.pop(connection, None)
-        if last and isinstance(part := last.message, Part) and not self._layout.packs:
-            self.post(connection.peer.name, last.to, Reset(part.sender, part.view))
+        if last and isinstance(last.message, Chunk | Part) and not self._layout.packs:
+            sender = last.message.sender
+            self.post(connection.peer.name, last.to, Reset(sender, own_groups(sender.generation)))

@@ -70,7 +70,7 @@ class RankShell:
         self._published = -1
         self._published_epoch = view.epoch
         self._noticed = (-1, -1)  # the epoch and the view of its latest symptom
-        self._applied_view = -1
+        self._applied_view = self._computing = -1
         self._armed: dict[str, faults.StepPhase] = {}  # faults that wait for it, oldest first
         fabric.attach((seat.host, seat.rank), self._receive)
         self._publish()
@@ -157,6 +157,11 @@ class RankShell:
 
     def _do(self, effect: effects.Effect) -> None:
         match effect:
+            case effects.Computing():
+                if effect.step <= self._computing:
+                    repeated = seen.Repeated(time.monotonic(), effect.rank, effect.step)
+                    self._around.recorder.add(repeated)
+                self._computing = effect.step
             case effects.Applied():
                 self._applied(effect)
             case effects.Log():

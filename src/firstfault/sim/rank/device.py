@@ -1,31 +1,29 @@
-"""The simulated accelerator: a queue of operations, run in order, with a watchdog.
+"""The simulated accelerator: a queue of a script's own operations, run in order, with a watchdog.
 
 1. The CPU enqueues one to three operations ahead, but never past a synchronising one.
-2. A blocked operation is logged at the time-out. An elastic rank gives it up one step later.
+2. A blocked operation is logged at the time-out. An elastic rank waits on, whatever views come.
 3. A peer's reset fails only the operation at the head of the queue, if that needs the peer.
-4. A rank that gives up keeps its position, and resets its own connections in turn.
-5. An unchanged script gives up at once, and its watchdog aborts the process.
+4. A rank that gives up keeps its position, and resets the connections of its own groups in turn.
+5. An unchanged script gives up at the time-out too, and its watchdog aborts the process.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from math import inf
 from signal import SIGABRT
-from typing import TypeVar, cast
 
 from msgspec import Struct
 
 from firstfault.evidence.positions import Op
-from firstfault.rank.messages import Part, Value
-from firstfault.rank.routes import Address, Route, Routes, address
+from firstfault.rank.routes import Address, Route, address
 from firstfault.sim.rank.effects import Post
-from firstfault.sim.rank.messages import Reset
+from firstfault.sim.rank.messages import Chunk, Reset, own_groups
 from firstfault.sim.rank.process import Process, Work
 
 MAX_AHEAD = 3
 MAX_AWAITS = 8
 RESEND_S = 0.5  # a rank's first message can reach a peer's host before the peer has started
 
-V = TypeVar("V", bound=Value)
+_Key = tuple[str, int]  # a channel and a seq
 
 
 class Planned(Struct, frozen=True, gc=False):
@@ -40,25 +38,23 @@ class Planned(Struct, frozen=True, gc=False):
 
 
 class Device:
-    def __init__(self, process: Process, cascade_s: float) -> None:
-        self._process, self._cascade_s = process, cascade_s
-        self.routes: Routes | None = None
+    def __init__(self, process: Process) -> None:
+        self._process, self.groups = process, own_groups(process.sender.generation)
         self.done: dict[str, int] = {}
         self.enqueued = 0  # of the current queue
         self.enqueued_ever = 0
-        self.mismatches = False  # the next collective that it enqueues is the wrong one
         self._queue: Sequence[Planned] = ()
         self._step = self._head = 0
         self._ahead = 1
-        self._wrong = -1  # the index in the queue of that collective
+        self._wrong = -1  # the index in the queue of a mismatched collective
         # Peers run at most one step ahead, which bounds this.
-        self._inbox: dict[tuple[int, str, int], dict[int, Value]] = {}
-        self._parts: dict[int, Value] = {}  # of the operation that is blocked
+        self._inbox: dict[_Key, dict[int, int]] = {}
+        self._parts: dict[int, int] = {}  # of the operation that is blocked
         self._needs: tuple[int, ...] = ()
         self._long_wait = False
         self._resets: dict[int, float] = {}  # peer -> when its reset shows
-        self._timed_out: Op | None = None
-        self._completed: set[tuple[str, str]] = set()  # channels and names, over all views
+        self.has_timed_out = False  # in the operation at its head
+        self._completed: set[tuple[str, str]] = set()  # channels and names
         self.deadline_s = inf
 
     def pending(self) -> tuple[Op, ...]:
@@ -76,30 +72,18 @@ class Device:
         head = self._op(self._head) if self._head < self.enqueued else None
         return head is not None and (head.channel, head.name) in self._completed
 
-    def resets(self) -> Post:
-        process = self._process
-        peers = self.routes.peers() if self.routes else ()
-        return Post(peers, Reset(process.sender, process.protocol.view.number))
-
-    def abort(self) -> None:
-        """Forgets every view before the one that the rank now acts in."""
-        view = self._process.protocol.view.number
-        self._inbox = {key: parts for key, parts in self._inbox.items() if key[0] >= view}
-        self.routes, self.done, self._resets, self._needs = None, {}, {}, ()
-        self._head, self.enqueued, self._timed_out, self._long_wait = 0, 0, None, False
-
     def count_afresh(self) -> None:
         """Forgets the operations so far, which nobody watching an unchanged script has seen."""
         self.done, self.enqueued_ever = {}, 0
 
-    def deliver(self, part: Part) -> bool:
+    def deliver(self, chunk: Chunk) -> bool:
         """True if this may unblock the head of the queue."""
-        parts = self._inbox.setdefault((part.view, part.channel, part.seq), {})
-        parts[part.sender.rank] = part.value
+        parts = self._inbox.setdefault((chunk.channel, chunk.seq), {})
+        parts[chunk.sender.rank] = chunk.value
         return parts is self._parts and (len(parts) >= len(self._needs) or self._long_wait)
 
     def reset_by(self, peer: int) -> None:
-        self._resets.setdefault(peer, self._process.now.mono_s + self._cascade_s)
+        self._resets.setdefault(peer, self._process.now.mono_s + self._process.cascade_s)
 
     def begin(self, queue: Sequence[Planned], step: int) -> None:
         self._queue, self._step, self._wrong = queue, step, -1
@@ -116,23 +100,23 @@ class Device:
             self._enqueue(self._ahead, synced=True)
             process.move()
 
-    def run(self, value: V, merge: Callable[[V, V], V]) -> Work[V]:
+    def run(self, value: int) -> Work[int]:
         """Carries out the head of the queue, and returns its result."""
         if self._head == self.enqueued:
             yield from self.await_cpu()
         process, planned = self._process, self._queue[self._head]
         route, seq = planned.route, self._step * planned.per_step + planned.index + 1
-        key = (process.protocol.view.number, route.channel, seq)
+        key = (route.channel, seq)
         self.deadline_s = process.now.mono_s + process.job.timing.collective_timeout_s
         if self._head == self._wrong:
             yield from self._never_complete()
         if route.first:
             self._post(route.first, key, value)
-        parts = cast(dict[int, V], self._inbox.setdefault(key, {}))
+        parts = self._inbox.setdefault(key, {})
         if route.gather:
             yield from self._await(key, route.gather)
             for peer in route.gather:
-                value = merge(value, parts[peer])
+                value += parts[peer]
         if route.up:
             parent = route.up[0][1]
             yield from self._await(key, (parent,), self._post(route.up, key, value))
@@ -146,7 +130,7 @@ class Device:
         del self._inbox[key]
         self.done[route.channel] = seq
         self._completed.add((route.channel, planned.name))
-        self._head += 1
+        self._head, self.has_timed_out = self._head + 1, False
         self._enqueue(self._ahead)
         process.move()
         return value
@@ -164,19 +148,17 @@ class Device:
             planned = self._queue[self.enqueued]
             if planned.syncs and not (synced and self.enqueued == self._head):
                 return
-            if self.mismatches and self._wrong < 0 and _is_collective(planned):
+            if self._process.mismatches and self._wrong < 0 and _is_collective(planned):
                 self._wrong = self.enqueued
             self.enqueued += 1
             self.enqueued_ever += 1
 
-    def _post(self, to: tuple[Address, ...], key: tuple[int, str, int], value: Value) -> Post:
-        post = Post(to, Part(self._process.sender, *key, value))
+    def _post(self, to: tuple[Address, ...], key: _Key, value: int) -> Post:
+        post = Post(to, Chunk(self._process.sender, self.groups, *key, value))
         self._process.effects.append(post)
         return post
 
-    def _await(
-        self, key: tuple[int, str, int], peers: tuple[int, ...], sent: Post | None = None
-    ) -> Work[None]:
+    def _await(self, key: _Key, peers: tuple[int, ...], sent: Post | None = None) -> Work[None]:
         process = self._process
         self._parts, self._needs = self._inbox[key], peers
         patient = self._queue[self._head].patient
@@ -212,7 +194,7 @@ class Device:
         now_s, wake_at = process.now.mono_s, self.deadline_s
         for peer in missing if self._resets else ():
             if (shows_at := self._resets.get(peer, inf)) <= now_s:
-                host, _ = address(process.topology, process.protocol.view, peer)
+                host, _ = address(process.topology, process.routes.view, peer)
                 process.log(process.printer.peer_closed(host, process.now.wall_ns))
                 return self._give_up()
             wake_at = min(wake_at, shows_at)
@@ -220,23 +202,22 @@ class Device:
             process.wake_at = wake_at
             return False
         head = self._op(self._head)
-        if self._timed_out == head:
-            return self._give_up()
         last = max(op.seq for op in self.pending() if op.channel == head.channel)
         timeout_s = timing.collective_timeout_s
         process.log(process.printer.timed_out(head, last, timeout_s, process.now.wall_ns))
-        process.noticed, self._timed_out = True, head
+        self.has_timed_out, self.deadline_s = True, inf
         process.changes += 1
-        if process.job.elastic:
-            self.deadline_s = now_s + timing.step_s
-        return self._watch(missing)
+        return self._watch(missing) if process.job.elastic else self._give_up()
 
     def _give_up(self) -> bool:
-        self._process.noticed = self._long_wait = True
-        self._process.become("failed")
-        self._process.effects.append(self.resets())
-        if not self._process.job.elastic:
-            self._process.exit(-SIGABRT)
+        process, self._long_wait = self._process, True
+        process.become("failed")
+        if process.job.elastic:
+            reset = Reset(process.sender, self.groups)
+            process.effects.append(Post(process.routes.in_replica(), reset))
+        else:
+            process.effects.append(process.resets())
+            process.exit(-SIGABRT)
         return True
 
 

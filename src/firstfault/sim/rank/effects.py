@@ -35,6 +35,13 @@ class Applied(Struct, frozen=True, gc=False):
     took_s: float
 
 
+class Computing(Struct, frozen=True, gc=False):
+    """The rank begins the passes of a step. A new process's warm-up is not told."""
+
+    rank: int
+    step: int  # steps applied before it
+
+
 class Loaded(Struct, frozen=True, gc=False):
     """The rank took its state from a checkpoint or a donor."""
 
@@ -70,5 +77,6 @@ class Exit(Struct, frozen=True, gc=False):
 
 
 Effect = (
-    Post | Log | Applied | Loaded | ResyncBegan | Refused | Reached | Exit | Save | Load | Learn
-)
+    Post | Log | Computing | Applied | Loaded | ResyncBegan | Refused | Reached | Exit
+    | Save | Load | Learn
+)  # fmt: skip

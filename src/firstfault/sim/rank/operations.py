@@ -25,15 +25,15 @@ class Leg(Struct, frozen=True, gc=False):
 
 
 class StepOperations(Struct, frozen=True):
-    routes: Routes
     schedule: Schedule
     passes: tuple[tuple[Leg, ...], ...]
     queue: list[Planned]
 
 
 def plan_step(
-    routes: Routes, rank: int, schedule: Schedule, *, traced: bool, votes: bool
+    routes: Routes, rank: int, schedule: Schedule, *, traced: bool, sums: bool
 ) -> StepOperations:
+    """`sums` is for a script that sums its gradient over replicas itself."""
     first, last = routes.previous[0] is None, routes.next[0] is None
     # Without this, a pass with no peer to talk to, or none after its input, would show no move.
     always_reduces = traced or (first and last)
@@ -53,15 +53,16 @@ def plan_step(
                 if route:
                     steps.append((route, name, opens))
                     opens = False
-    steps.append((routes.data, "all_reduce", not passes[-1]))
-    if votes:
-        steps.append((routes.vote, "all_reduce", True))
+    if sums:
+        steps.append((routes.data, "all_reduce", not passes[-1]))
+    elif not passes[-1]:  # the last pass leads to a sum within the replica instead
+        steps.append((tensor, "all_reduce", True))
     per_step, seen = Counter(route.channel for route, _, _ in steps), Counter[str]()
     queue = []
     for route, name, opens in steps:
         queue.append(Planned(route, name, seen[route.channel], per_step[route.channel], opens))
         seen[route.channel] += 1
-    return StepOperations(routes, schedule, passes, queue)
+    return StepOperations(schedule, passes, queue)
 
 
 @lru_cache(maxsize=256)

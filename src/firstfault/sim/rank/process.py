@@ -10,49 +10,63 @@ from typing import TypeVar
 
 from firstfault.effects import Now
 from firstfault.evidence.positions import RankState
+from firstfault.job.channels import label
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
+from firstfault.rank.driver import effects as driver_effects
+from firstfault.rank.driver.core import Driver
+from firstfault.rank.driver.messages import Part, Word
 from firstfault.rank.fence import Sender
 from firstfault.rank.progress import START_ALLOWANCE_S
-from firstfault.rank.protocol import StepProtocol
-from firstfault.sim.rank.effects import Effect, Exit, Loaded, Log
+from firstfault.sim.rank.effects import Effect, Exit, Loaded, Log, Post, Refused, StepPhase
 from firstfault.sim.rank.lines import Printer
+from firstfault.sim.rank.messages import Chunk, Message, Reset, own_groups
+
+CHECKPOINT_STEPS = 10
+
+_ACTS = {"regroup": "join", "vote": "commit_step", "dp": "send_gradient", "copy": "serve_state"}
 
 T = TypeVar("T")
 Work = Generator[None, None, T]
 
 
 class Process:
-    def __init__(self, job: Job, sender: Sender, view: View, host: str, now: Now) -> None:
+    def __init__(
+        self, job: Job, sender: Sender, view: View, host: str, now: Now, cascade_s: float
+    ) -> None:
         self.job, self.sender, self.host, self.now = job, sender, host, now
         self.topology = Topology(job)
-        self.protocol = StepProtocol(self.topology, sender, view)
+        self.cascade_s = cascade_s  # until a peer's reset shows
+        self.driver = Driver(self.topology, sender, view, host, CHECKPOINT_STEPS)
+        self.routes = self.driver.routes  # for its own groups, which no view changes
+        self.asked: list[driver_effects.Effect] = []  # by the driver, and not yet carried out
+        self.answer: driver_effects.Effect | None = None  # from the driver, for the script
+        self.is_parked = self.is_warming_up = False
         self.shard = self.topology.shard(sender.rank)
         self.gpu = sender.rank % job.ranks_per_host
         self.printer = Printer(host, sender.rank, self.gpu, pid=1000 + sender.process % 4_000_000)
-        self.weights = 0
+        self.step = self.weights = 0
+        self.gradient = self.total = 0  # its own, and the latest sum over replicas
         self.effects: list[Effect] = []
         self.wake_at = now.mono_s
-        self.hung: set[str] = set()  # why the CPU enqueues nothing, and answers nobody
+        self.hung: set[str] = set()  # why the CPU enqueues nothing
         self.device_dead = False
-        self.pausing = False  # in the script's own code, between steps
+        self.mismatches = False  # the next collective that it enqueues is the wrong one
+        self.holds_at: StepPhase | None = None
         self.exited = False
         # Published for the agent.
         self.state: RankState = "loading"
         self.started_at = self.moved_at = self.stepped_at = now.mono_s
         self.start_allowance_s = 2 * job.timing.resync_s + START_ALLOWANCE_S
         self.allowed_s = 0.0
-        self.noticed = False
+        self.noticed = self.between_steps = False
+        self.computed_s = self.step_computed_s = 0.0
         self.changes = 0
 
     @property
     def stuck(self) -> bool:
         return bool(self.hung) or self.device_dead
-
-    @property
-    def heeds_views(self) -> bool:
-        return not self.stuck and not self.pausing
 
     def move(self) -> None:
         self.moved_at = self.now.mono_s
@@ -63,15 +77,43 @@ class Process:
         self.changes += 1
 
     def log(self, lines: Iterable[str], view: View | None = None) -> None:
-        epoch = (view or self.protocol.view).epoch
+        epoch = (view or self.driver.view).epoch
         self.effects.extend(Log(line, epoch) for line in lines)
 
     def load(self, step: int, weights: int) -> None:
-        self.weights = weights
-        lineage = self.protocol.view.lineage
+        self.step, self.weights = step, weights
+        lineage = self.driver.view.lineage
         self.effects.append(
             Loaded(self.sender.rank, self.sender.generation, lineage, step, weights)
         )
+
+    def dump(self) -> bytes:
+        return b"%d" % self.weights
+
+    def refused(self, message: Message, reason: str) -> None:
+        act = "serve_state" if isinstance(message, Word) else "join"
+        if isinstance(message, Part | Chunk):
+            act = _ACTS.get(label(message.channel), "send_gradient")
+        self.effects.append(Refused(self.sender.rank, message.sender, act, reason))
+        self.changes += 1
+
+    def resets(self) -> Post:
+        """What its sudden end would show its peers."""
+        reset = Reset(self.sender, own_groups(self.sender.generation))
+        peers = self.routes.in_replica()
+        if self.driver.view.trains(self.driver.replica):
+            peers += self.driver.routes.across()
+        return Post(tuple(dict.fromkeys(peers)), reset)
+
+    def ask(self, asked: list[driver_effects.Effect]) -> Work[driver_effects.Effect]:
+        """Takes what a call of the driver gave, and waits for its answer."""
+        self.asked += asked
+        self.answer, self.is_parked = None, True
+        while self.answer is None:
+            self.wake_at = inf
+            yield
+        self.is_parked = False
+        return self.answer
 
     def exit(self, code: int) -> None:
         self.effects.append(Exit(code))

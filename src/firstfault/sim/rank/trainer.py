@@ -1,96 +1,135 @@
-"""The simulated rank's training script: load, regroup, heal, then step until told to stop.
+"""The simulated rank's training script: load, then step until told to stop.
 
 The workload says which passes a step has, how long each takes, and when the script pauses. An
-unchanged script runs the same loop with no vote, and its one regroup stands for the rendezvous in
-`init_process_group`.
+elastic script ends each step by offering its gradient to the driver, and no view interrupts it. An
+unchanged script has no driver: it meets the others once, and sums its gradient itself.
 """
 
 from collections.abc import Sequence
 from math import inf
-from operator import add, or_
 
 from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.job.view import Checkpoint
-from firstfault.rank.agreement import NOTHING, Ballot
 from firstfault.rank.checkpoints import Learn, Load, Reply, Save
-from firstfault.rank.routes import Routes
+from firstfault.rank.driver import effects
+from firstfault.rank.driver.group import donors_of
+from firstfault.rank.routes import address, members_of
 from firstfault.sim.rank.device import Device, Planned
-from firstfault.sim.rank.effects import Applied, Reached, ResyncBegan, StepPhase
+from firstfault.sim.rank.effects import Applied, Computing, Reached, ResyncBegan, StepPhase
 from firstfault.sim.rank.model import MICROBATCHES, initial_state, mix, sample
 from firstfault.sim.rank.operations import StepOperations, plan_step
-from firstfault.sim.rank.process import Process, Work
-from firstfault.sim.rank.resync import START_SHARE, Resync
+from firstfault.sim.rank.process import CHECKPOINT_STEPS, Process, Work
 from firstfault.sim.rank.unchanged import NEWEST, pointed_at
 from firstfault.sim.rank.workload import Schedule, Workload
 from firstfault.sim.traces import Worker
 
-CHECKPOINT_STEPS = 10
+START_SHARE = 0.2  # of `resync_s` goes on starting the process, before it looks for any state
 
 
 class Trainer:
     def __init__(self, process: Process, device: Device, workload: Workload) -> None:
         self._process, self._device, self._workload = process, device, workload
-        self._worker = Worker(process.protocol.replica, process.topology.stage(process.sender.rank))
+        self._driver = process.driver
+        self._worker = Worker(process.driver.replica, process.topology.stage(process.sender.rank))
         self._operations: StepOperations | None = None
-        self._first_step = 0  # from which sequence numbers count
-        self._paused_after = 0  # the latest step whose pauses are over; a redone step has none
-        self.resync = Resync(process)
+        self._attempts = 0  # from which sequence numbers count
+        self._paused_after = 0  # the latest step whose pauses are over
         self._stored: Reply | None = None
-        self._gradient = 0  # the prepared buffer
-        self._members: tuple[int, ...] = ()  # whose gradients it holds
-        self._began_s = self._due_s = 0.0
+        self._began_s = self._due_s = self._computed_before_s = 0.0
+        self._pace = 1.0  # the share of their times that its passes take
         # Seams for faults.
         self.slowdown = 1.0
         self.raises_at = self.stalls_at = inf
-        self.holds_at: StepPhase | None = None
 
     def run(self) -> Work[None]:
-        """Takes over from whichever phase the protocol is in."""
-        process, protocol = self._process, self._process.protocol
-        if protocol.step == NOTHING and process.shard == 0:
-            process.effects.append(Learn(protocol.latest))
-        if protocol.phase == "loading":
-            yield from self._restore()
-        if protocol.phase == "regrouping":
-            yield from self._regroup()
-        if protocol.phase == "healing":
-            yield from self.resync.heal()
-        if protocol.phase == "stepping":
-            process.become("running")
-            self._due_s = process.now.mono_s
-            self.resync.serve()
-        while protocol.phase == "stepping":
-            yield from self._step()
-        if protocol.phase == "closing":
-            self._device.begin([Planned(self._routes().vote)], protocol.step)
-            protocol.close((yield from self._device.run(protocol.last_ballot(), Ballot.merge)))
-            process.become("finished")
-            process.exit(0)
+        process = self._process
+        if process.shard == 0:
+            process.effects.append(Learn(self._driver.latest))
+        if self._driver.phase != "ended":
+            yield from self._run_elastic() if process.job.elastic else self._run_unchanged()
         yield from process.idle()
 
     def take(self, reply: Reply) -> None:
         self._stored = reply
-        if isinstance(reply.request, Save) and not reply.error:
-            self._process.protocol.saved(reply.request.checkpoint.step)
+        if isinstance(reply.request, Save) and self._process.job.elastic:
+            step = reply.request.checkpoint.step
+            self._process.asked += self._driver.saved(step, not reply.error)
 
-    def _routes(self) -> Routes:
-        process, routes = self._process, self._device.routes
-        if routes is None or routes.view is not process.protocol.view:
-            routes = Routes(process.topology, process.protocol.view, process.sender.rank)
-            self._device.routes = routes
-        return routes
+    def donor(self) -> str:
+        """The host that it would copy the first share of its state from."""
+        topology, view = self._process.topology, self._driver.latest
+        others = [r for r in members_of(topology, view) if r != self._worker.replica]
+        donors = donors_of(topology, self._process.sender.rank, others)
+        return address(topology, view, donors[0])[0] if donors else ""
 
-    def _plan(self, schedule: Schedule) -> StepOperations:
-        process, routes, known = self._process, self._routes(), self._operations
-        if known is None or known.routes is not routes or known.schedule is not schedule:
-            self._operations = known = plan_step(
-                routes, process.sender.rank, schedule,
-                traced=self._workload.traced, votes=process.job.elastic,
-            )  # fmt: skip
-        return known
+    def _run_elastic(self) -> Work[None]:
+        process, driver = self._process, self._driver
+        restored = yield from self._restore() if driver.restores else self._start_up()
+        answer = yield from process.ask(driver.start(restored))
+        while isinstance(answer, effects.Begin | effects.Again | effects.Decided):
+            if isinstance(answer, effects.Decided):
+                yield from self._apply(answer.step, answer.view, answer.members)
+                process.asked += driver.applied()
+                if answer.stop:
+                    break
+            self._begin_attempt(isinstance(answer, effects.Begin) and answer.warm_up, answer.step)
+            process.gradient = yield from self._attempt(answer.step)
+            process.become("running")
+            answer = yield from process.ask(driver.offer())
+        if isinstance((yield from process.ask(driver.leave(save=True))), effects.Alone):
+            yield from self._raise("RuntimeError: this rank left the loop, but others train on")
+        process.become("finished")
+        process.exit(0)
 
-    def _restore(self) -> Work[None]:
-        process, view = self._process, self._process.protocol.view
+    def _begin_attempt(self, is_warm_up: bool, step: int) -> None:
+        process, costs = self._process, self._workload.costs
+        step_s = process.job.timing.step_s
+        process.is_warming_up, self._due_s = is_warm_up, process.now.mono_s
+        if is_warm_up:
+            self._paused_after, self._pace = step, self._warm_up_s / step_s
+        else:
+            self._pace = 1 - costs.reduce_s / step_s
+            process.become("running")
+            process.effects.append(Computing(process.sender.rank, step))
+
+    def _run_unchanged(self) -> Work[None]:
+        process, device, routes = self._process, self._device, self._driver.routes
+        step = yield from self._restore()
+        device.begin([Planned(routes.regroup, per_step=0, patient=True)], 0)
+        yield from device.run(0)  # stands for the rendezvous in `init_process_group`
+        if not self._driver.restores:
+            return
+        device.count_afresh()
+        process.become("running")
+        self._due_s = process.now.mono_s
+        while True:
+            process.total = yield from device.run((yield from self._attempt(step)))
+            step += 1
+            yield from self._apply(step, routes.view.number, routes.members)
+            if step % CHECKPOINT_STEPS == 0 and self._worker.replica == routes.members[0]:
+                view, sender, replica = routes.view, process.sender, self._worker.replica
+                checkpoint = Checkpoint(view.lineage, step)
+                save = Save(view, sender, replica, checkpoint, process.shard, process.dump())
+                process.effects.append(save)
+
+    @property
+    def _warm_up_s(self) -> float:
+        """A replacement's last work before it is ready is one step's passes."""
+        timing = self._process.job.timing
+        return min(timing.step_s, (1 - START_SHARE) * timing.resync_s)
+
+    def _start_up(self) -> Work[None]:
+        process, resync_s = self._process, self._process.job.timing.resync_s
+        process.become("loading", 2 * resync_s)
+        yield from process.sleep_until(process.started_at + START_SHARE * resync_s)
+        yield from process.while_stuck()
+        sender = process.sender
+        process.effects.append(ResyncBegan(sender.rank, sender.generation, self.donor()))
+        yield from process.sleep_until(process.started_at + resync_s - self._warm_up_s)
+        yield from process.while_stuck()
+
+    def _restore(self) -> Work[int]:
+        process, view = self._process, self._driver.view
         resync_s = process.job.timing.resync_s
         process.become("loading", process.start_allowance_s)
         if view.lineage:  # the very first start is instant, to keep runs short
@@ -110,66 +149,59 @@ class Trainer:
             step, weights = restore.step, int(reply.data)
         self._paused_after = step
         process.load(step, weights)
-        process.protocol.restored(step)
+        return step
 
-    def _regroup(self) -> Work[None]:
-        process, protocol = self._process, self._process.protocol
-        if process.state != "loading":
-            process.become("running")
-        route = self._routes().regroup
-        self._device.begin([Planned(route, per_step=0, patient=True)], 0)
-        claims = yield from self._device.run(protocol.claims(), or_)
-        if not process.job.elastic:
-            self._device.count_afresh()
-            self._first_step = protocol.step
-        if protocol.open(claims):
-            yield from self._apply()
-
-    def _step(self) -> Work[None]:
-        process, protocol, device = self._process, self._process.protocol, self._device
-        if protocol.step >= self.raises_at:
+    def _attempt(self, step: int) -> Work[int]:
+        """Returns its gradient."""
+        process = self._process
+        if step >= self.raises_at:
             yield from self._raise("FileNotFoundError: [Errno 2] No such file or directory: "
-                                   f"'/mnt/corpus/shard-{protocol.step:05d}.idx'")  # fmt: skip
-        if protocol.step >= self.stalls_at:
+                                   f"'/mnt/corpus/shard-{step:05d}.idx'")  # fmt: skip
+        if step >= self.stalls_at:
             process.hung.add("storage")
-        schedule, times_s = self._workload.step(protocol.step, self._worker, process.host)
+        schedule, times_s = self._workload.step(step, self._worker, process.host)
         operations = self._plan(schedule)
-        device.begin(operations.queue, protocol.step - self._first_step)
-        yield from self._pause()
-        self._began_s = process.now.mono_s
-        gradient = yield from self._passes(operations, times_s)
-        if self.holds_at == "allreduce":
+        self._device.begin(operations.queue, self._attempts)
+        self._attempts += 1
+        yield from self._pause(step)
+        self._began_s, self._computed_before_s = process.now.mono_s, process.computed_s
+        gradient = yield from self._passes(step, operations, times_s)
+        if process.job.elastic and not operations.passes[-1]:
+            yield from self._device.run(0)
+        if process.holds_at == "allreduce":
             yield from self._hold("allreduce")
-        self._gradient = yield from device.run(gradient, add)
-        self._members = operations.routes.members
-        ballot = protocol.prepare()
-        if self.holds_at == "commit":
-            yield from self._hold("commit")
         if process.job.elastic:
-            protocol.commit((yield from device.run(ballot, Ballot.merge)))
-        else:
-            protocol.commit(Ballot())
-        yield from self._apply()
+            yield from process.while_hung()
+        return gradient
 
-    def _pause(self) -> Work[None]:
-        process, step = self._process, self._process.protocol.step
+    def _plan(self, schedule: Schedule) -> StepOperations:
+        process, known = self._process, self._operations
+        if known is None or known.schedule is not schedule:
+            self._operations = known = plan_step(
+                process.routes, process.sender.rank, schedule,
+                traced=self._workload.traced, sums=not process.job.elastic,
+            )  # fmt: skip
+        return known
+
+    def _pause(self, step: int) -> Work[None]:
+        process = self._process
         if step <= self._paused_after:
             return
         self._paused_after = step
         for pause, for_s in self._workload.pauses(step, self._worker):
             yield from process.while_hung()
-            process.pausing = True
+            process.between_steps = True
+            process.become("running", pause.for_s if pause.declared else 0.0)
             if pause.declared:
-                process.become("running", pause.for_s)
                 process.move()
             yield from process.sleep_until(process.now.mono_s + for_s)
             yield from process.while_hung()
+            process.become("running")
             if pause.declared:
-                process.become("running")
                 process.move()
-            process.pausing, self._due_s = False, process.now.mono_s
+            process.between_steps, self._due_s = False, process.now.mono_s
 
-    def _passes(self, operations: StepOperations, times_s: Sequence[float]) -> Work[int]:
+    def _passes(self, step: int, operations: StepOperations, times_s: Sequence[float]) -> Work[int]:
         """Only the first `MICROBATCHES` microbatches count toward the gradient."""
         process, run, traced = self._process, self._device.run, self._workload.traced
         outputs: list[int] = []
@@ -179,61 +211,58 @@ class Trainer:
                 yield from self._compute(time_s)
             for leg in legs:
                 if leg.receives:
-                    signal = yield from run(0, add)
+                    signal = yield from run(0)
                 elif leg.forward:
-                    signal = sample(process.protocol.step, self._worker.replica, leg.microbatch)
+                    signal = sample(step, self._worker.replica, leg.microbatch)
                 else:
                     signal = outputs[leg.microbatch]
                 if traced:
                     yield from self._compute(time_s)
                 signal = mix(process.weights, signal) if leg.forward else signal
-                total = (yield from run(signal, add)) if leg.reduces else signal
+                total = (yield from run(signal)) if leg.reduces else signal
                 if leg.forward:
                     outputs.append(signal := total)
                 elif leg.microbatch < MICROBATCHES:
                     signal = mix(signal, outputs[leg.microbatch])
                     gradient += mix(signal, process.weights)
                 if leg.sends:
-                    yield from run(signal, add)
+                    yield from run(signal)
         return gradient
 
     def _compute(self, time_s: float) -> Work[None]:
         process, workload = self._process, self._workload
-        if self.holds_at == "compute":
+        if process.holds_at == "compute":
             yield from self._hold("compute")
         yield from process.while_hung() if workload.computes_unseen else self._device.await_cpu()
         # Communication overlaps computing, up to a point, as it does in a real step.
         began_s = max(self._due_s, process.now.mono_s - workload.overlap_s)
-        self._due_s = began_s + time_s * self.slowdown
+        time_s *= self._pace * self.slowdown
+        self._due_s = began_s + time_s
         yield from process.sleep_until(self._due_s)
+        process.computed_s += time_s
         if process.job.elastic and not workload.computes_unseen:
             process.move()
 
-    def _apply(self) -> Work[None]:
-        process, protocol = self._process, self._process.protocol
-        sender, lineage, step = process.sender, protocol.view.lineage, protocol.step
-        process.weights = weights = mix(process.weights, self._gradient)
+    def _apply(self, step: int, view: int, members: tuple[int, ...]) -> Work[None]:
+        process = self._process
+        while process.device_dead:
+            yield from process.idle()
+        if process.holds_at == "commit" and not process.job.elastic:
+            yield from self._hold("commit")
+        sender, lineage = process.sender, self._driver.view.lineage
+        process.step, process.weights = step, mix(process.weights, process.total)
         process.stepped_at, took_s = process.now.mono_s, process.now.mono_s - self._began_s
+        process.step_computed_s = process.computed_s - self._computed_before_s
         process.effects.append(
             Applied(
-                sender.rank, sender.generation, lineage, step, protocol.tag, self._members,
-                weights, took_s,
+                sender.rank, sender.generation, lineage, step, view, members, process.weights,
+                took_s,
             )
         )  # fmt: skip
         if process.gpu == 0:
             process.log([f"{METRIC_PREFIX}step={step} step_s={took_s:.3f}"])
-        self.resync.donor.applied(len(self._members), lambda: b"%d" % self._gradient)
-        self.resync.serve()
-        due = step % CHECKPOINT_STEPS == 0 or protocol.phase == "closing"
-        if due and protocol.writes_checkpoints:
-            checkpoint, data = Checkpoint(lineage, step), b"%d" % weights
-            save = Save(protocol.latest, sender, protocol.replica, checkpoint, process.shard, data)
-            if protocol.phase == "closing":
-                yield from self._use_store(save)
-            else:  # in the background: a later vote shows it complete
-                process.effects.append(save)
 
-    def _use_store(self, request: Save | Load) -> Work[Reply]:
+    def _use_store(self, request: Load) -> Work[Reply]:
         self._process.effects.append(request)
         while self._stored is None or self._stored.request != request:
             self._process.wake_at = inf
@@ -242,13 +271,13 @@ class Trainer:
 
     def _hold(self, phase: StepPhase) -> Work[None]:
         self._process.effects.append(Reached(self._process.sender.rank, phase))
-        while self.holds_at == phase:
+        while self._process.holds_at == phase:
             self._process.wake_at = inf
             yield
 
     def _raise(self, error: str) -> Work[None]:
         process = self._process
         process.log(process.printer.raised(error))
-        process.effects.append(self._device.resets())
+        process.effects.append(process.resets())
         process.exit(1)
         yield from process.idle()

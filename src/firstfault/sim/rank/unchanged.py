@@ -1,6 +1,6 @@
 """What is different about a rank whose script knows nothing of firstfault.
 
-It publishes only what `torch_watch` could see of it: operations, counted from the process's
+It publishes only what `rank.watch` could see of it: operations, counted from the process's
 start, in groups whose purpose is unknown. It has its own checkpoints, of which firstfault is never
 told, and resumes from the newest that is complete.
 """
@@ -25,11 +25,11 @@ _OPERATOR_NAMES = {"all_reduce": "allreduce", "all_gather": "allgather"}
 
 
 def watched_progress(process: Process, device: Device) -> Progress:
-    view, generation = process.protocol.latest, process.sender.generation
+    view, generation = process.driver.latest, process.sender.generation
     if process.state == "loading" or not device.enqueued_ever:
         # Before the first operation, only the wait in `init_process_group` is seen.
         join = Op(group_channel("join", range(process.job.ranks)), 1, "init")
-        pending, joined = (join,) if device.pending() else (), process.protocol.phase == "stepping"
+        pending, joined = (join,) if device.pending() else (), process.state != "loading"
         return Progress(
             view.number, 0, 0, "loading", () if joined else pending,
             {join.channel: 1} if joined else {}, process.moved_at, process.start_allowance_s,
@@ -52,6 +52,7 @@ def watched_progress(process: Process, device: Device) -> Progress:
         regroup=view.regroup,
         trained=bool(device.done),
         familiar=device.familiar(),
+        computed_s=process.computed_s,
     )
 
 

@@ -6,18 +6,20 @@ good standing would aim it. Only the receivers' fences stand in its way.
 
 from collections.abc import Collection
 
+from firstfault.job.channels import pair_channel
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import Checkpoint, View
-from firstfault.rank.agreement import NOTHING, Ballot, Claim
 from firstfault.rank.checkpoints import Save
+from firstfault.rank.driver.group import group_number
+from firstfault.rank.driver.messages import Check, Part, Word
+from firstfault.rank.driver.regroup import NOTHING, Claim, Claims, Mark, Settlement
+from firstfault.rank.driver.vote import Ballot
 from firstfault.rank.fence import Sender
-from firstfault.rank.messages import Follow, Message, Part, Piece, Value
-from firstfault.rank.routes import Route, Routes, address
-from firstfault.rank.transfer import Debt, make_up
+from firstfault.rank.routes import Routes, address
 from firstfault.sim.rank.effects import Effect, Post
-from firstfault.sim.rank.resync import Weights
-from firstfault.sim.rank.trainer import CHECKPOINT_STEPS
+from firstfault.sim.rank.messages import Chunk, Message
+from firstfault.sim.rank.process import CHECKPOINT_STEPS
 
 POISON = 0xBAD
 STEPS_AHEAD = 3  # it aims at a few steps, as the job moves on while its messages travel
@@ -32,24 +34,31 @@ def acts(
     # Its own successor is among the twins, so that is offered its state too.
     targets = tuple(dict.fromkeys((twins[topology.replica(rank)], *twins[:8], *routes.peers())))
     steps = range(step, step + STEPS_AHEAD)
-
-    def part(route: Route, seq: int, value: Value) -> Part:
-        return Part(sender, view.number, route.channel, seq, value)
-
+    group, replica = group_number(view.number, 0), topology.replica(rank)
+    far_ahead = Mark(step + 100, view.number)
     messages: list[Message] = []
     effects: list[Effect] = []
-    follow = Follow(sender, host, 0, NOTHING, False)
     if "join" in actions:
-        claim = Claim((view.regroup,), step + 100, view.number, NOTHING)
-        messages += [part(routes.regroup, 1, frozenset([claim])), follow]
+        claim = Claim(replica, (view.regroup,), far_ahead, NOTHING, True, 0, False, 0, 0, 0, None)
+        claims = Claims(frozenset([claim]))
+        messages += [
+            Part(sender, view.number, routes.regroup.channel, 1, claims),
+            Check(sender, host),
+        ]
     if "send_gradient" in actions:
-        messages += [part(routes.data, ahead + 1, POISON) for ahead in steps]
+        messages += [Chunk(sender, group, routes.data.channel, n + 1, POISON) for n in steps]
     if "commit_step" in actions:
-        messages += [part(routes.vote, ahead + 1, Ballot()) for ahead in steps]
+        # Votes count from the view's start, which it cannot know, so it tries from both ends.
+        seqs = {*range(1, STEPS_AHEAD + 1), *(n + 1 for n in steps)}
+        messages += [
+            Part(sender, view.number, routes.vote.channel, n, Ballot()) for n in sorted(seqs)
+        ]
         due = Checkpoint(view.lineage, (step // CHECKPOINT_STEPS + 1) * CHECKPOINT_STEPS)
-        replica, shard = topology.replica(rank), topology.shard(rank)
-        effects.append(Save(View(), sender, replica, due, shard, b"%d" % POISON))
+        effects.append(Save(View(), sender, replica, due, topology.shard(rank), b"%d" % POISON))
     if "serve_state" in actions:
-        copy = make_up(Debt(follow, step, view.number, None, None), Weights(POISON))
-        messages.append(Piece(sender, follow.ticket, 0, len(copy), copy))
+        messages.append(Word(sender, view, Settlement(far_ahead)))
+        messages += [
+            Chunk(sender, group, pair_channel("copy", rank, twin), step, POISON)
+            for _, twin in twins[:8]
+        ]
     return [*(Post(targets, message) for message in messages), *effects]

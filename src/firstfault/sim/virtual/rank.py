@@ -43,7 +43,7 @@ class RankProcess(Process):
         )
         self._state = self.core.state
         self._noticed_s = -1.0
-        self._applied_view = -1
+        self._applied_view = self._computing = -1
 
     def boot(self) -> None:
         """Takes on whatever already ails this host."""
@@ -93,6 +93,10 @@ class RankProcess(Process):
         match effect:
             case effects.Log():
                 self._log(effect.text, effect.epoch)
+            case effects.Computing():
+                if effect.step <= self._computing:
+                    world.observer.add(seen.Repeated, self.rank, effect.step)
+                self._computing = effect.step
             case effects.Applied():
                 world.observer.applied(effect)
                 if effect.view != self._applied_view:

@@ -1,0 +1,155 @@
+"""The simulated group across replicas. It works in the background, and pays what a real one does.
+
+Forming it, a reduction and a copy of the state each take the time that the workload gives. A rank
+spends that time before it sends, so a twin that dies meanwhile still spoils the operation.
+"""
+
+from collections.abc import Generator, Iterable
+from math import inf
+
+from firstfault.job.channels import label, pair_channel
+from firstfault.rank.driver import effects
+from firstfault.rank.routes import Address, address
+from firstfault.sim.rank.effects import Post, Reached
+from firstfault.sim.rank.messages import Chunk, Reset
+from firstfault.sim.rank.process import Process
+from firstfault.sim.rank.workload import Costs
+
+NCCL_ID = bytes(128)  # only a group's first rank has anything to tell the rest
+
+_Job = Generator[float, None, None]  # yields when it next wants to run
+_Key = tuple[str, int]  # a channel and a seq
+
+
+class Twins:
+    def __init__(self, process: Process, costs: Costs) -> None:
+        self._process, self._driver, self._costs = process, process.driver, costs
+        self.number: int | None = None
+        self.view = process.driver.view  # in which it formed
+        self.wake_at = inf
+        self.is_mismatched = False  # it has entered another operation than its twins
+        self._jobs: list[_Job] = []
+        self._inbox: dict[_Key, dict[int, int]] = {}
+        self._resets: dict[int, float] = {}  # twin -> when its reset shows
+
+    def take(self, effect: effects.Effect) -> None:
+        process, driver = self._process, self._driver
+        match effect:
+            case effects.Form():
+                self.number, self.view = effect.group, driver.view
+                is_first = effect.ranks[0] == process.sender.rank
+                process.asked += driver.introduce(effect.group, NCCL_ID if is_first else b"")
+            case effects.Connect():
+                self._jobs.append(self._connect(effect))
+            case effects.Reduce():
+                self._jobs.append(self._reduce(effect))
+            case effects.Serve():
+                self._jobs.append(self._serve(effect))
+            case effects.Fetch():
+                self._jobs.append(self._fetch(effect))
+            case effects.Abort():
+                self.number, self.is_mismatched = None, False
+                self._jobs, self._inbox, self._resets = [], {}, {}
+        self.wake_at = process.now.mono_s if self._jobs else inf
+
+    def deliver(self, chunk: Chunk) -> None:
+        if chunk.group == self.number:
+            self._inbox.setdefault((chunk.channel, chunk.seq), {})[chunk.sender.rank] = chunk.value
+
+    def reset_by(self, twin: int) -> None:
+        self._resets.setdefault(twin, self._process.now.mono_s + self._process.cascade_s)
+
+    def advance(self) -> None:
+        if self._resets and not self._jobs and self.number is not None:
+            self._jobs.append(self._watch_votes(self.number))
+        if self._jobs:
+            due = [(job, next(job, None)) for job in self._jobs]
+            self._jobs = [job for job, wake_at in due if wake_at is not None]
+            self.wake_at = min([at for _, at in due if at is not None], default=inf)
+
+    def _connect(self, asked: effects.Connect) -> _Job:
+        yield from self._spend(self._costs.form_s)
+        self._process.asked += self._driver.formed(asked.group)
+
+    def _reduce(self, asked: effects.Reduce) -> _Job:
+        process, route = self._process, self._driver.routes.data
+        key, total = (route.channel, asked.step + 1), process.gradient if asked.contributes else 0
+        self.is_mismatched = process.mismatches and bool(route.gather or route.up)
+        while self.is_mismatched:
+            yield inf
+        yield from self._spend(self._costs.reduce_s)
+        self._send(asked.group, route.first, key, total)
+        total += yield from self._receive(asked.group, key, route.gather)
+        if route.up:
+            self._send(asked.group, route.up, key, total)
+            total = yield from self._receive(asked.group, key, (route.up[0][1],))
+        self._send(asked.group, route.down, key, total)
+        self._inbox.pop(key, None)
+        if process.holds_at == "commit":
+            process.effects.append(Reached(process.sender.rank, "commit"))
+        while process.holds_at == "commit" or process.device_dead:
+            yield inf
+        process.total = total
+        digest = process.weights if asked.compare else None
+        process.asked += self._driver.reduced(asked.group, digest)
+
+    def _serve(self, asked: effects.Serve) -> _Job:
+        process = self._process
+        yield from self._spend(self._costs.copy_s)
+        while process.device_dead:
+            yield inf
+        to = address(process.topology, self.view, asked.to)
+        key = pair_channel("copy", process.sender.rank, asked.to), asked.step
+        self._send(asked.group, (to,), key, process.weights if asked.share == 0 else 0)
+        process.asked += self._driver.served(asked.group, asked.to)
+
+    def _fetch(self, asked: effects.Fetch) -> _Job:
+        process, weights = self._process, 0
+        yield from self._spend(self._costs.copy_s)
+        for donor in asked.donors:
+            key = pair_channel("copy", donor, process.sender.rank), asked.step
+            weights += yield from self._receive(asked.group, key, (donor,))
+            del self._inbox[key]
+        process.load(asked.step, weights)
+        process.asked += self._driver.fetched(asked.group)
+
+    def _watch_votes(self, group: int) -> _Job:
+        """A vote that lacks a dead peer fails as a reduction would."""
+        while True:
+            voting = any(label(op.channel) == "vote" for op in self._driver.pending())
+            yield from self._wait_for(group, self._driver.awaits() if voting else ())
+
+    def _wait_for(self, group: int, peers: tuple[int, ...]) -> _Job:
+        resets = [(self._resets[peer], peer) for peer in peers if peer in self._resets]
+        shows_at, peer = min(resets, default=(inf, 0))
+        if shows_at <= self._process.now.mono_s:
+            yield from self._fail(group, peer)
+        yield shows_at
+
+    def _spend(self, seconds: float) -> _Job:
+        until_s = self._process.now.mono_s + seconds
+        while self._process.now.mono_s < until_s:
+            yield until_s
+
+    def _send(self, group: int, to: tuple[Address, ...], key: _Key, value: int) -> None:
+        if to:
+            self._process.effects.append(Post(to, Chunk(self._process.sender, group, *key, value)))
+
+    def _receive(self, group: int, key: _Key, twins: Iterable[int]) -> Generator[float, None, int]:
+        """The sum of what these twins send."""
+        parts, missing = self._inbox.setdefault(key, {}), tuple(twins)
+        while missing := tuple([twin for twin in missing if twin not in parts]):
+            self._driver.lacks(group, missing)
+            yield from self._wait_for(group, missing)
+        self._driver.lacks(group, ())
+        return sum([parts[twin] for twin in twins])
+
+    def _fail(self, group: int, twin: int) -> _Job:
+        """It closes this group's connections in turn. Its replica's own groups work on."""
+        process = self._process
+        host, _ = address(process.topology, self.view, twin)
+        process.log(process.printer.peer_closed(host, process.now.wall_ns))
+        process.effects.append(Post(self._driver.routes.across(), Reset(process.sender, group)))
+        process.asked += self._driver.failed(group)
+        while True:
+            yield inf

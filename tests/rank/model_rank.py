@@ -1,0 +1,196 @@
+"""One process of the exhaustive model: the production `Driver`, under a shell with no tensors.
+
+A state is the list of steps that went into it, and a gradient is the state that it was computed
+on. Processes are interned and never changed, so equal ones are the same object.
+"""
+
+import copy
+from dataclasses import dataclass, replace
+from functools import cache
+
+from msgspec import Struct
+
+from firstfault.job.topology import Topology
+from firstfault.job.view import View
+from firstfault.rank.driver import effects
+from firstfault.rank.driver.core import Driver
+from firstfault.rank.driver.messages import News
+from firstfault.rank.fence import Fence
+from firstfault.rank.routes import Route, Routes
+
+TORN = ("torn",)
+_ONLY_PUBLISHED = {"moves", "_shown", "done", "familiar", "_connected_ahead", "_turn"}
+
+
+class Violation(Exception):
+    pass
+
+
+@dataclass(frozen=True)
+class Shell:
+    weights: tuple
+    doing: str = "waiting"  # or computing, applying, leaving, ended
+    answers: tuple = ()  # what the training thread has been told, in order
+    gradient: tuple | None = None
+    twins: tuple = ()  # of its group
+    operation: object = None  # the Align, Reduce or Fetch that it is in
+    serving: frozenset = frozenset()
+    total: tuple | None = None  # the latest finished sum
+
+
+@dataclass(eq=False)
+class Process:
+    driver: Driver
+    shell: Shell
+
+    @property
+    def rank(self):
+        return self.driver.sender.rank
+
+
+class Processes:
+    def __init__(self, steps, gathers):
+        self._steps, self._gathers, self._interned = steps, gathers, {}
+        self.reached = set()  # rare paths that were taken
+        self.call = cache(self._call)
+
+    def start(self, topology, sender, view, restored):
+        driver = Driver(topology, sender, view, "h", checkpoint_steps=1)
+        alike = restored is not None
+        weights = restored if alike and driver.restores else (("random", sender.rank),)
+        process = Process(driver, Shell(weights))
+        return self._call(process, "start", len(weights) - 1 if driver.restores else None, alike)
+
+    def _call(self, process, method, *arguments, **changes):
+        """Returns the process after this input, with the effects that reach beyond it."""
+        driver, shell = _copy(process.driver), replace(process.shell, **changes)
+        if method == "learn":
+            arguments = (arguments[0].view,)
+        elif method == "receive":
+            arguments = (arguments[0].message,)
+        todo, outward = getattr(driver, method)(*arguments), []
+        if method == "applied":
+            shell = self._next_attempt(shell, driver)
+        while todo or shell.doing == "leaving":
+            if todo:
+                shell = self._carry_out(todo.pop(0), driver, shell, todo, outward)
+            else:
+                todo, shell = (
+                    driver.leave(True, None, self._gathers),
+                    replace(shell, doing="waiting"),
+                )
+        key = _key(driver), shell
+        return self._interned.setdefault(key, Process(driver, shell)), tuple(outward)
+
+    def _next_attempt(self, shell, driver):
+        ends = driver.step >= self._steps or driver.is_overtaken
+        return replace(shell, doing="leaving" if ends else "computing", gradient=shell.weights)
+
+    def _carry_out(self, effect, driver, shell, todo, outward):
+        match effect:
+            case effects.Post() if not isinstance(effect.message, News):
+                outward.append(effect)
+            case effects.Form():
+                todo += driver.introduce(effect.group, b"")
+                return replace(shell, twins=effect.ranks)
+            case effects.Connect():
+                todo += driver.formed(effect.group)
+            case effects.Abort():
+                return replace(shell, operation=None, serving=frozenset(), twins=())
+            case effects.Serve() | effects.Save() if shell.doing == "applying" or (
+                len(shell.weights) - 1 != max(effect.step, 0)
+            ):
+                raise Violation(f"{effect} was of a state that is not applied")
+            case effects.Serve():
+                return replace(shell, serving=shell.serving | {(effect.group, effect.to)})
+            case effects.Save():
+                outward.append(effect)
+                todo += driver.saved(effect.step, True)
+            case effects.Fetch() if shell.doing != "waiting":
+                raise Violation("state was overwritten under the training thread")
+            case effects.Fetch():
+                return replace(shell, operation=effect, weights=TORN)
+            case effects.Reduce() | effects.Align():
+                if shell.total:
+                    self.reached.add("reduced a kept gradient again")
+                outward.append(effect)
+                return replace(shell, operation=effect, total=None)
+            case effects.Begin() | effects.Again():
+                return self._begin(effect, driver, shell)
+            case effects.Decided():
+                outward.append(effect)
+                answers = (*shell.answers, effect.step)
+                weights = (*shell.weights, shell.total)
+                return replace(
+                    shell, doing="applying", answers=answers, weights=weights, total=None
+                )
+            case effects.Overtaken():
+                self.reached.add("overtaken")
+                return replace(shell, doing="leaving", answers=(*shell.answers, "overtaken"))
+            case effects.Left():
+                return replace(shell, doing="ended")
+            case effects.Alone() | effects.Differs():
+                raise Violation(f"{effect} in a sound job")
+        return shell
+
+    def _begin(self, effect, driver, shell):
+        if isinstance(effect, effects.Again):
+            self.reached.add("began again")
+            if any(isinstance(answer, int) for answer in shell.answers) and (
+                shell.answers[-1] == effect.step
+            ):
+                raise Violation("a survivor was told to repeat its passes")
+            return self._next_attempt(replace(shell, answers=(*shell.answers, "again")), driver)
+        if effect.warm_up:
+            return replace(shell, doing="computing", gradient=TORN, answers=("begin",))
+        return self._next_attempt(replace(shell, answers=("begin",)), driver)
+
+
+class Sealed:
+    """Makes a message or a view hashable, by its content."""
+
+    _all = {}  # noqa: RUF012
+
+    def __new__(cls, content):
+        sealed = cls._all.setdefault(repr(content), super().__new__(cls))
+        sealed.message = sealed.view = content
+        return sealed
+
+
+def _copy(thing, seen=None):
+    seen = {} if seen is None else seen
+    if isinstance(thing, list | set | dict):
+        if isinstance(thing, dict):
+            return {key: _copy(value, seen) for key, value in thing.items()}
+        return copy.copy(thing)
+    if not _is_mutable(thing):
+        return thing
+    if id(thing) not in seen:
+        seen[id(thing)] = twin = copy.copy(thing)
+        vars(twin).update({name: _copy(value, seen) for name, value in vars(thing).items()})
+    return seen[id(thing)]
+
+
+def _is_mutable(thing):
+    return hasattr(thing, "__dict__") and not isinstance(thing, Topology | Routes | tuple)
+
+
+def _key(thing, seen=None):
+    seen = set() if seen is None else seen
+    if isinstance(thing, Routes | View):
+        return getattr(thing, "view", thing).number, repr(getattr(thing, "view", thing))
+    if isinstance(thing, Topology | Route | Fence):
+        return None
+    if isinstance(thing, dict):
+        return frozenset((key, _key(value, seen)) for key, value in thing.items())
+    if isinstance(thing, list | set):
+        return frozenset(_key(each, seen) for each in thing)
+    if isinstance(thing, Struct):
+        return repr(thing)
+    if not _is_mutable(thing):
+        return thing
+    if id(thing) in seen:
+        return None
+    seen.add(id(thing))
+    fields = sorted(vars(thing).items())
+    return tuple(_key(value, seen) for name, value in fields if name not in _ONLY_PUBLISHED)
