@@ -92,7 +92,7 @@ class Loop:
         is_calm = self.is_whole and not (self.folder / "stopping").exists()
         time.sleep(STEP_S if is_calm else SLOW_STEP_S)
         parts.begin_step()
-        rows = [int(row) for row in self.sampler[step.batch]] if self.sampler else None
+        rows = [int(row) for row in self.sampler[step.batch]] if self.sampler is not None else None
         seed = hash(tuple(rows)) % 10**6 if rows else step.batch
         seed = seed if self.source is None else draw_from(self.source)
         self.journal.note("forward", number=step.number, batch=step.batch, seed=seed, rows=rows)

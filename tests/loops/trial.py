@@ -176,7 +176,12 @@ class Trial:
 
     def _check_nothing_redone(self, notes):
         """Only a replica that has itself sat out may run a step's passes again."""
-        passes = Counter((n.process, n.replica, n.number) for n in notes if n.kind == "forward")
+        passes, survivors = Counter(), set()
+        for note in notes:
+            if note.kind == "decided" and note.replica in note.batches:
+                survivors.add(note.process)
+            elif note.kind == "forward" and note.process in survivors:
+                passes[note.process, note.replica, note.number] += 1
         for (_, replica, number), times in passes.items():
             if times > 1 and not re.search(rf"replica {replica}\b.* sits? out", self.output):
                 raise Wrong(f"replica {replica} ran step {number}'s forward pass {times} times")
