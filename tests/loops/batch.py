@@ -1,6 +1,6 @@
 """Tries many generated loops: `python -m tests.loops.batch --seeds 1000:1300 --out FOLDER`.
 
-Each prints a line of JSON. The folder of one that fails is kept, with its recipe; `--recipe` runs
+Each prints a line of JSON. The folder of one that fails or is slow is kept, with its recipe; `--recipe` runs
 such a file again, which can be cut down by hand, since every field has a default.
 """
 
@@ -23,6 +23,8 @@ from tests.loops.recipe import Recipe, draw
 from tests.loops.replay import Wrong
 from tests.loops.trial import Trial
 
+SLOW_S = 75
+
 
 def attempt(out, ddp, recipe):
     warnings.simplefilter("ignore")
@@ -32,14 +34,15 @@ def attempt(out, ddp, recipe):
     trial = Trial(recipe, folder)
     try:
         result = {"happened": trial.under_ddp() if ddp else trial.under_firstfault()}
-        shutil.rmtree(folder, ignore_errors=True)
     except Wrong as wrong:
         result = {"wrong": str(wrong)}
     except Exception:  # the replay's own, which must not end the batch or pass for agreement
         result = {"wrong": traceback.format_exc(limit=-3)}
-    if "wrong" in result:
-        (folder / "output").write_text(trial.output)
-    return {"seed": recipe.seed, "took_s": round(time.monotonic() - began_s), **result}
+    took_s = round(time.monotonic() - began_s)
+    (folder / "output").write_text(trial.output)
+    if "wrong" not in result and took_s < SLOW_S:
+        shutil.rmtree(folder, ignore_errors=True)
+    return {"seed": recipe.seed, "took_s": took_s, **result}
 
 
 def main():

@@ -16,7 +16,12 @@ OPTIMIZERS = (
 )  # fmt: skip
 SCHEDULES = ("", "step", "cosine", "one cycle", "lambda", "warm-up", "restarts")
 MANUAL_SCHEDULES = ("plateau", "by hand", "own class", "by epoch")
-PLACES = ("before forward", "before reduce", "after reduce", "after block")
+PLACES = (
+    "before forward", "before reduce", "after reduce", "after block", "between epochs",
+    "in a copy",  # as firstfault takes the state: to save it, compare it, or send it to a joiner
+    "in a load",  # of a checkpoint, or a twin's state
+    "at a rejoin",  # in the first step after one
+)  # fmt: skip
 
 
 class Fault(NamedTuple):
@@ -161,11 +166,17 @@ def _draw_faults(rng, steps, epochs, replicas, shards):
         return min(steps - 1, near_an_end) if rng.random() < 0.25 else rng.randrange(steps * 2 // 3)
 
     faults = []
-    for step in sorted(when() for _ in range(rng.choice((0, 1, 1, 2, 2, 3, 3)))):
-        kind, place = rng.choice(kinds), rng.choice(PLACES)
+    for step in sorted(when() for _ in range(rng.choice((0, 1, 2, 2, 3, 3, 4)))):
+        kind, place = rng.choice(kinds), rng.choice(PLACES[: None if faults else -2])
+        if kind == "raise" and place == "in a load":  # that says that the state does not fit
+            kind = "kill"
         fault = Fault(kind, step, place, rng.randrange(replicas), rng.randrange(shards))
+        if faults and (place in PLACES[-2:] or rng.random() < 0.3):  # in the last one's recovery
+            fault = fault._replace(step=min(faults[-1].step + rng.randrange(3), steps - 1))
+            if place == "in a load":
+                fault = fault._replace(step=0, replica=faults[-1].replica)
         if kind == "freeze":
-            fault = fault._replace(for_s=rng.choice((0.5, 2.0, 5.0)))
+            fault = fault._replace(for_s=rng.choice((0.5, 2.0, 5.0, 8.0)))
         if kind in ("stop", "power loss"):
             replicas = rng.choice((replicas, replicas, rng.randint(1, 3)))
             fault = fault._replace(replicas_after=replicas)

@@ -40,8 +40,11 @@ class Loop:
         self.source = own_source(recipe, job.replica)
         self.sampler = job.sampler(DATASET_ROWS, ROWS) if recipe.data == "sampler" else None
         self.journal = Journal(folder, job.replica, self.shard)
-        self.is_whole = True
+        self.members, self.number, self.is_looking = range(self.replicas), -1, False
+        self.has_left = False
         job.track(*self.parts.tracked(), own=[self.source] if self.source is not None else [])
+        self.parts.model.register_state_dict_pre_hook(lambda *_: self.suffer("in a copy"))
+        self.parts.model.register_load_state_dict_post_hook(lambda *_: self.suffer("in a load"))
         if not recipe.reduces_by_hand:
             self.parts.optimizers[0].register_step_pre_hook(lambda *_: self.decided())
 
@@ -59,6 +62,7 @@ class Loop:
                 return
             if parts.is_done(job.step):
                 return
+            self.suffer("between epochs")
             parts.end_epoch()
             if recipe.exports and recipe.skips_by == "phases":
                 self.export(f"epoch-{epoch}")
@@ -69,12 +73,14 @@ class Loop:
             if parts.is_done(step.number):  # as after a rerun
                 break
             with step:
-                self.step, self.before = step, parts.fingerprint()
+                self.step, self.number, self.before = step, step.number, self.fingerprint()
                 self.block(step)
                 if recipe.leaves_by == "break in block" and step.number + 1 == recipe.leaves_at:
                     break
             if step.committed:
-                self.is_whole = len(step.batches) == self.replicas
+                if set(step.batches) - set(self.members):
+                    self.suffer("at a rejoin")
+                self.members = list(step.batches)
                 self.suffer("after block")
                 self.communicate(parts.after_block(step.number, self.shared_loss))
                 if parts.is_done(step.number + 1):
@@ -89,7 +95,7 @@ class Loop:
     def block(self, step):
         recipe, parts = self.recipe, self.parts
         self.suffer("before forward")
-        is_calm = self.is_whole and not (self.folder / "stopping").exists()
+        is_calm = len(self.members) == self.replicas and not (self.folder / "stopping").exists()
         time.sleep(STEP_S if is_calm else SLOW_STEP_S)
         parts.begin_step()
         rows = [int(row) for row in self.sampler[step.batch]] if self.sampler is not None else None
@@ -131,17 +137,29 @@ class Loop:
             return stop.value
 
     def export(self, name):
-        data = json.dumps(self.parts.fingerprint()).encode()
+        data = json.dumps(self.fingerprint()).encode()
         self.job.write(self.folder / f"export-{name}-{self.shard}", lambda file: file.write(data))
 
     def end(self):
-        self.journal.note("end", number=self.job.step, state=self.parts.fingerprint())
+        self.has_left = True
+        self.journal.note("end", number=self.job.step, state=self.fingerprint())
         if self.recipe.exports:
             self.export("last")
 
+    def fingerprint(self):
+        self.is_looking = True
+        found, self.is_looking = self.parts.fingerprint(), False
+        return found
+
     def suffer(self, place):
+        # A failure after the last loop is the script's own, and rightly fails the job.
+        is_over = self.has_left or (
+            place == "between epochs" and self.job.step >= self.recipe.steps
+        )
+        if self.is_looking or is_over:
+            return
         for index, fault in enumerate(self.recipe.faults):
-            if fault.place == place and self.step.number >= fault.step:
+            if fault.place == place and (self.number >= fault.step or place == "in a load"):
                 is_for_all = fault.kind in ("kill all", "stop", "power loss")
                 if is_for_all or (fault.replica, fault.shard) == (self.job.replica, self.shard):
                     self.act_out(index, fault.kind)
@@ -151,7 +169,7 @@ class Loop:
             (self.folder / f"due-{index}").rename(self.folder / f"done-{index}")
         except FileNotFoundError:
             return
-        self.journal.note("fault", fault=kind, number=self.step.number)
+        self.journal.note("fault", fault=kind, number=self.number)
         if kind == "raise":
             raise RuntimeError(f"fault {index}")
         if kind == "stop":

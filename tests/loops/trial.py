@@ -58,6 +58,7 @@ class Trial:
         self._check_data(notes, last)
         self._check_exports(last, notes)
         self._check_nothing_redone(notes)
+        self._check_no_innocent_restarted(notes)
         return _what_happened(notes, last)
 
     # Running
@@ -183,8 +184,17 @@ class Trial:
             elif note.kind == "forward" and note.process in survivors:
                 passes[note.process, note.replica, note.number] += 1
         for (_, replica, number), times in passes.items():
-            if times > 1 and not re.search(rf"replica {replica}\b.* sits? out", self.output):
+            if times > 1 and not re.search(rf"replica {replica} sits out", self.output):
                 raise Wrong(f"replica {replica} ran step {number}'s forward pass {times} times")
+
+    def _check_no_innocent_restarted(self, notes):
+        faults = [note for note in notes if note.kind == "fault" and note.fault != "stop"]
+        struck = {str(note.replica) for note in faults}
+        for plan in re.findall(r"^\[firstfault\] Plan: (.*)", self.output, re.MULTILINE):
+            alone = re.search(r"restart replica (\d+)", plan)
+            is_sound = alone and alone[1] not in struck
+            if not faults or (is_sound and "kill all" not in {note.fault for note in faults}):
+                raise Wrong(f"no fault explains the plan for {plan}")
 
 
 def _leads_to(node, last):

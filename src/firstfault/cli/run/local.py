@@ -27,7 +27,8 @@ from firstfault.wire.credentials import write_credentials
 COORDINATOR = "coordinator"
 LOOPBACK = "127.0.0.1"
 COORDINATOR_PORTS = 4
-FREE_BLOCKS = range(20_000, 29_000, 16)  # of ports, below those that the kernel hands out
+FREE_BLOCKS = range(10_000, 29_000, 16)  # of ports
+EPHEMERAL_PORTS = Path("/proc/sys/net/ipv4/ip_local_port_range")  # which the kernel hands out
 MAX_PORT_DRAWS = 100
 EXIT_WAIT_S = 5.0
 _PR_SET_PDEATHSIG = 1
@@ -133,10 +134,13 @@ def free_ports(count: int) -> int:
     """The first of a row that is free now, and that no other run takes while this process lives.
 
     Most of the row is bound only later, some of it not until a restart. So each block of it is
-    claimed by a socket in the abstract namespace, which like a port ends with its process.
+    claimed by a socket in the abstract namespace, which like a port ends with its process. And it
+    lies outside the ports that any connection may be given, if the machine leaves any.
     """
+    first, last = map(int, EPHEMERAL_PORTS.read_text().split())
+    safe = [base for base in FREE_BLOCKS if base + count <= first or base > last]
     for _ in range(MAX_PORT_DRAWS):
-        base = random.choice(FREE_BLOCKS)
+        base = random.choice(safe or FREE_BLOCKS)
         with ExitStack() as claims, ExitStack() as probes:
             try:
                 for block in range(base, base + count, FREE_BLOCKS.step):
