@@ -231,27 +231,27 @@ def test_a_wait_that_ends_with_no_move_is_not_held_against_the_rank():
     assert stillness(driver) == [1.0, 50.0]
 
 
-def test_a_last_ping_just_before_the_limit_finds_that_an_outage_has_ended():
+def test_a_host_with_no_agent_does_not_flap_though_it_refuses_only_once_a_second():
+    driver = Driver.training()
+    for _ in range(8):
+        driver.do("on_message", "c0", Ask(probe=("h1",)))
+        driver.do("on_refused", "h1")
+        driver.wait(1.2)
+    probed = [probe for shot in driver.snapshots() for probe in shot.probes]
+    assert {(probe.result, probe.recovering) for probe in probed} == {("refused", False)}
+
+
+def test_a_first_refusal_that_was_held_back_is_no_healed_path():
     driver = Driver.training()
     driver.do("on_message", "c0", Ask(probe=("h1",)))
-    driver.wait(49.85)  # pings go every 0.25 s, and the next of those would be too late
-    driver.effects.clear()
+    driver.wait(0.9)
+    driver.do("on_refused", "h1")
     driver.wait(0.1)
-    assert driver.of(Datagram) == [Datagram("h1", Ping(relay=False))]
-    driver.do("on_datagram", "h1", Pong(0))
-    driver.wait(1)
-    assert probes(driver)[0] == [("h1", "answered", 0.0)]
-
-
-def test_a_last_ping_also_goes_just_before_a_wait_reaches_the_limit():
-    driver = Driver.training()
-    driver.block(0)
-    driver.wait(1.1)
-    driver.do("on_message", "c0", Ask(probe=("h1",)))
-    driver.wait(48.8)  # the next regular ping would come 0.1 s after the rank is overdue
-    driver.effects.clear()
-    driver.wait(0.05)
-    assert driver.of(Datagram) == [Datagram("h1", Ping(relay=False))]
+    probed = [probe for shot in driver.snapshots() for probe in shot.probes]
+    assert [(probe.result, probe.recovering) for probe in probed] == [
+        ("silent", False),
+        ("refused", False),
+    ]
 
 
 def test_a_successor_does_not_renew_the_allowance_of_a_rank_that_has_published_nothing():

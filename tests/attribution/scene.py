@@ -10,7 +10,7 @@ from firstfault.job.spec import Job, Timing
 from firstfault.job.view import View
 
 LONG, SHORT = 6.1, 5.4  # just past the 6 s time-out, and 90% of it
-BEAT = 0.42  # a heartbeat period
+BEAT, PING = 0.42, 0.32  # the periods of heartbeats and of probes
 
 
 def dp(stage, name="all_reduce"):
@@ -31,12 +31,12 @@ class Scene:
         self._seq = count(1)
 
     def report(self, rank, op=None, *, still_s=LONG, enqueued=5, state="running", done=(), view=0, generation=0, step=8,
-               noticed=False, probes=None, role="report", kind="stall", fault=None, wall_ns=0, view_age_s=100.0, familiar=False, **snapshot):  # fmt: skip
+               noticed=False, probes=None, role="report", kind="stall", fault=None, wall_ns=0, view_age_s=100.0, familiar=False, pauses=(), printed=True, **snapshot):  # fmt: skip
         finished = {each.channel: each.seq for each in done}
         pending = (op,) if op else ()
         position = Position(
             rank, generation, view, step, enqueued, state, pending, finished, still_s, 0, noticed,
-            familiar=familiar,
+            familiar=familiar, pauses=pauses,
         )  # fmt: skip
         results = tuple(Probe(host, *result) for host, result in (probes or {}).items())
         shot = Snapshot(self.view.number, view_age_s, (position,), probes=results, **snapshot)
@@ -54,14 +54,14 @@ class Scene:
             role,
             kind,
             kind,
-            rank,
+            rank if printed else -1,
             fault,
             shot,
         )
         self.events.append(event)
         return event
 
-    def fault(self, rank, cause, op=None, signature="", **position):
+    def fault(self, rank, cause, op=None, signature="", own_words=False, **position):
         position = {"state": "crashed", "still_s": 0.0, "enqueued": 2} | position
         return self.report(
             rank,
@@ -69,6 +69,7 @@ class Scene:
             role="hardware",
             kind=cause,
             fault=Fault(cause, (rank,), signature),
+            printed=own_words or cause != "device",
             **position,
         )
 

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from firstfault.attribution import bundle as bundles
 from firstfault.attribution.rules import attribute, examine
 from firstfault.attribution.verdict import to_json
-from firstfault.evidence.positions import Op, Outage
+from firstfault.evidence.positions import Op, Outage, Pause
 from firstfault.job.view import View
-from tests.attribution.scene import BEAT, LONG, SHORT, Scene, dp, recv
+from tests.attribution.scene import BEAT, LONG, PING, SHORT, Scene, dp, recv
 
 SILENT, ANSWERED, REFUSED = ("silent", 5.0), ("answered", 5.0), ("refused", 5.0)
 
@@ -28,7 +28,9 @@ def test_a_fatal_record_convicts_at_once(scene, cause):
 
 
 def test_the_earliest_timestamp_is_cleared(scene):
-    symptom = scene.report(3, recv(2, 3), state="failed", noticed=True, role="symptom", wall_ns=1)
+    symptom = scene.report(
+        3, recv(2, 3), still_s=0.01, state="failed", noticed=True, role="symptom", wall_ns=1
+    )
     scene.fault(2, "device", wall_ns=40_000_000)
     verdict = scene.verdict()
     assert verdict.hosts == ("h2",)
@@ -88,7 +90,7 @@ def test_an_exception_blames_nobody_if_other_trouble_stopped_its_twins_sooner(sc
     scene.fault(2, "exception", signature="KeyError", enqueued=6, done=[dp(0)])
     for rank in (0, 4):
         scene.report(rank, dp(0))
-    assert scene.answer() is None  # they may yet get there
+    assert scene.verdict(ended_s={"h2": SHORT}) is None  # they may yet get there
     scene.report(2, state="crashed", enqueued=6, done=[dp(0)])
     (finding,) = scene.verdict().findings
     assert (finding.rule, finding.hosts, finding.ranks) == ("untried_exception", (), ())
@@ -155,14 +157,14 @@ def test_silence_convicts_only_with_failed_probes(scene, probe, silent_s, answer
     assert scene.answer() == answer
 
 
-@pytest.mark.parametrize(
-    ("state", "answer"), [("loading", ("attributed", "h2")), ("running", None)]
-)
-def test_a_job_that_is_starting_needs_a_silent_host_though_nobody_waits_yet(scene, state, answer):
+@pytest.mark.parametrize(("state", "hosts"), [("loading", ("h2",)), ("running", None)])
+def test_a_job_that_is_starting_needs_a_silent_host_though_nobody_waits_yet(scene, state, hosts):
+    scene.view = View(under_way=state == "running")
     scene.silence(2)
     for rank in (0, 4):
         scene.report(rank, state=state, still_s=0.0, probes={"h2": ("silent", LONG)})
-    assert scene.answer() == answer
+    verdict = scene.verdict(moving=True)
+    assert (verdict and verdict.hosts) == hosts
 
 
 @pytest.mark.parametrize(("waited_s", "answer"), [(LONG, ("attributed", "h2")), (2.0, None)])
@@ -193,34 +195,43 @@ def test_a_silent_host_explains_no_time_out_that_may_be_older(scene, later, expl
     assert scene.verdict().findings[0].explains == ((symptom.id,) if explained else ())
 
 
-@pytest.mark.parametrize(("silent_s", "waiting"), [(102.0, 5), (99.0, 0)])
-def test_waits_from_before_a_sit_out_are_cited_only_if_the_host_never_came_back(silent_s, waiting):
-    before, after = Scene(), Scene()
-    before.silence(2, 2.0)
-    before.others_wait_on_rank_2(2.0)
-    after.view = View(number=1, regroup=1, healing=(1,))  # 100 s old
-    after.silence(2, silent_s)
+def test_the_survivors_count_as_waiting_on_a_replica_that_sits_out(scene):
+    scene.view = View(number=1, regroup=1, healing=(1,), under_way=True)
+    scene.silence(2)
     for rank in (0, 4):
-        after.report(rank, view=1, still_s=0.0, probes={"h2": ("silent", LONG)})
-    (finding,) = after.verdict(pinned=(bundles.encode(before.bundle()),)).findings
-    assert (finding.hosts, finding.waiting_ranks) == (("h2",), waiting)
+        scene.report(rank, view=1, still_s=0.0, probes={"h2": ("silent", LONG)})
+    (finding,) = scene.verdict(moving=True).findings
+    assert (finding.hosts, finding.waiting_ranks) == (("h2",), 4)
 
 
 @pytest.mark.parametrize(
-    ("probe", "twin_step", "answer"),
+    ("probe", "waited_s", "answer"),
     [
-        (("refused", LONG), 10, ("attributed", "h2")),
-        (("refused", SHORT), 10, None),
-        (("refused", LONG), 9, None),  # the whole job may have stopped where rank 2 did
-        (("answered", LONG), 10, None),  # its agent will speak for it
+        (REFUSED, LONG, ("attributed", "h2")),
+        (REFUSED, SHORT, None),
+        (ANSWERED, LONG, None),  # its agent will speak for it
     ],
 )
-def test_a_rank_with_no_agent_is_hung_if_it_ignores_a_check(scene, probe, twin_step, answer):
-    scene.view = View(number=1, regroup=1, healing=(1,))
-    scene.silence(2, 60.0)
-    scene.report(3, Op("check@2>3", 1, "recv"), view=1, state="loading", probes={"h2": probe})
-    scene.report(0, view=1, step=twin_step, still_s=0.0)
+def test_a_rank_with_no_agent_is_named_if_all_waiting_ends_there(scene, probe, waited_s, answer):
+    scene.silence(2, 0.0)
+    scene.report(3, recv(2, 3), still_s=waited_s, familiar=True, probes={"h2": probe})
+    for rank in (0, 4, 1, 5):
+        scene.report(rank, dp(rank % 2), still_s=waited_s, probes={"h2": probe})
     assert scene.answer() == answer
+
+
+@pytest.mark.parametrize(("idle_s", "answer"), [(LONG, ("attributed", "h2")), (SHORT, None)])
+def test_a_stall_stays_open_when_its_hosts_agent_dies(scene, idle_s, answer):
+    scene.view = View(number=1, regroup=1, healing=(1,), under_way=True)
+    scene.silence(2, 0.0, idle_ranks=(2,), idle_s=idle_s, dropped=True)
+    scene.report(0, view=1, still_s=0.0, probes={"h2": REFUSED})
+    assert scene.answer() == answer
+
+
+def test_a_port_that_went_down_is_still_timed_once_its_host_is_not_heard(scene):
+    scene.silence(2, 2.0, unplugged_s=LONG + BEAT)
+    scene.others_wait_on_rank_2(probes={"h2": ("silent", 1.0)})
+    assert scene.answer() == ("attributed", "h2")
 
 
 def test_a_hung_host_that_is_cut_off_is_named_although_it_missed_the_view(scene):
@@ -253,7 +264,7 @@ def test_a_rack_that_falls_silent_shares_one_verdict(scene):
 def stuck_receive(scene, probe, **more):
     """Rank 2 sent, and rank 3 never finished receiving."""
     third_party = {"h2": ANSWERED, "h3": ANSWERED}
-    scene.report(3, recv(2, 3), probes=probe and {"h2": probe}, **more)
+    scene.report(3, recv(2, 3), still_s=LONG + PING, probes=probe and {"h2": probe}, **more)
     scene.report(2, recv(3, 2), done=[recv(2, 3)])
     for rank in (0, 4, 1, 5):
         scene.report(rank, dp(rank % 2), probes=third_party)
@@ -271,9 +282,9 @@ def test_probes_tell_a_stuck_device_from_a_dead_path(scene, probe, answer):
 @pytest.mark.parametrize(
     ("waited_s", "failed_s", "answer"),
     [
-        (LONG, 4.0, ("ambiguous", "h2", "h3")),
-        (SHORT, 4.0, None),
-        (LONG, 3.0, None),  # the path failed only as it began to sit out
+        (LONG + PING, 4.0, ("ambiguous", "h2", "h3")),
+        (LONG, 4.0, None),  # it may have opened since the last ping
+        (LONG + PING, 2.0, None),  # the path failed long after the wait began
     ],
 )
 def test_a_dead_path_is_timed_from_the_wait_before_sitting_out(scene, waited_s, failed_s, answer):
@@ -287,8 +298,8 @@ def test_a_dead_path_is_timed_from_the_wait_before_sitting_out(scene, waited_s, 
 @pytest.mark.parametrize(
     ("waited_s", "witness", "answer"),
     [
-        (LONG, ANSWERED, ("ambiguous", "h2", "h3")),
-        (LONG, ("silent", 4.0), None),  # h2 may have just come back
+        (LONG + PING, ANSWERED, ("ambiguous", "h2", "h3")),
+        (LONG + PING, ("answered", 0.1, True), None),  # h2 has just come back
         (2 * LONG, ANSWERED, None),  # something else began the wait
     ],
 )
@@ -301,17 +312,32 @@ def test_a_wait_times_a_path_only_if_nothing_else_explains_it(scene, waited_s, w
     assert scene.answer() == answer
 
 
-@pytest.mark.parametrize(("view_age_s", "answer"), [(0.05, None), (1.0, ("attributed", "h2"))])
-def test_a_host_that_is_cut_off_gets_time_to_show_that_it_moved(scene, view_age_s, answer):
+@pytest.mark.parametrize(("paused_s", "answer"), [(LONG, None), (0.0, ("attributed", "h2"))])
+def test_a_pause_that_a_twin_shared_does_not_count(scene, paused_s, answer):
     scene.report(2, enqueued=0)
-    scene.silence(2)
-    scene.view = View(number=1, regroup=1, healing=(1,))
-    scene.report(0, view=1, still_s=0.0, probes={"h2": ANSWERED}, view_age_s=view_age_s)
+    scene.report(0, still_s=0.0, pauses=(Pause(8, 0, paused_s),))
     assert scene.answer() == answer
 
 
+@pytest.mark.parametrize("cause", ["killed", "device"])
+def test_processes_that_die_alike_on_many_hosts_name_nobody(scene, cause):
+    scene.fault(2, cause, signature="segfault", own_words=True)
+    assert scene.verdict(ended_s={"h2": 0.1}) is None  # it gets a moment to show it was alone
+    assert scene.answer() == ("attributed", "h2")
+    for rank in (0, 1, 3, 4, 5):
+        scene.fault(rank, cause, signature="segfault", own_words=True)
+    assert scene.answer() == ("unattributed",)
+
+
+def test_of_hosts_whose_ranks_die_of_one_dead_device_only_its_host_is_named(scene):
+    for rank in (0, 1, 3):
+        scene.fault(rank, "device", signature="nvlink", own_words=True)
+    scene.fault(2, "device")
+    assert scene.answer() == ("attributed", "h2")
+
+
 def test_hosts_that_nobody_reaches_are_no_witnesses_against_another(scene):
-    failing = ("silent", LONG)
+    failing = ("silent", LONG + PING)
     for rank in (2, 4):
         scene.report(rank, dp(0), probes={"h0": failing})
     scene.report(0, dp(0), probes={"h2": failing, "h4": failing})

@@ -92,7 +92,8 @@ def test_each_verdict_is_explained_and_replays_to_the_same_answer(kept):
 
 
 def answer(verdict):
-    findings = [(each["rule"], each["trouble"], each["chain"]) for each in verdict["findings"]]
+    """A chain's waits follow the rules that trace it. Its first link is the root's own evidence."""
+    findings = [(each["rule"], each["trouble"], each["chain"][0]) for each in verdict["findings"]]
     return verdict["outcome"], verdict["hosts"], verdict["ranks"], findings
 
 

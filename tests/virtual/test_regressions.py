@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from firstfault.attribution import records
+from firstfault.attribution import controls
 from firstfault.config.loading import read_toml
 from firstfault.sim.fuzz.trial import score
 from tests.virtual.scenes import fault, outcome_of, scene
@@ -84,5 +84,5 @@ def test_a_drawn_run_that_once_failed(path):
 
 
 def test_a_suspicion_that_comes_to_nothing_does_not_keep_a_replica_out_for_ever(monkeypatch):
-    monkeypatch.setattr(records, "trained_past", lambda *_: [])
+    monkeypatch.setattr(controls.Controls, "twin_ahead", lambda *_: None)
     assert violations_of(REGRESSIONS / "raise-beside-a-hung-rank-sitting-out.toml") == []

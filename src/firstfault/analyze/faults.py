@@ -17,7 +17,7 @@ from firstfault.analyze.records import Grade, Record
 from firstfault.analyze.roster import Line
 from firstfault.analyze.stories import TIMED_OUT, Stories, Story, bare
 from firstfault.analyze.who import Who
-from firstfault.attribution.network import WITNESSES_NEEDED
+from firstfault.attribution.reach import WITNESSES_NEEDED
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.classify import signature
 from firstfault.evidence.positions import Position

@@ -12,7 +12,7 @@ from firstfault.job.spec import MAX_RANKS, Job
 from firstfault.job.view import View
 
 FORMAT = 1
-RULES_VERSION = 2
+RULES_VERSION = 3
 MAX_BUNDLE_BYTES = 1 << 30
 FILE_NAME = "bundle.msgpack.zst"  # in an exported folder, beside verdict.json
 
@@ -25,6 +25,12 @@ class Silence(Struct, frozen=True, order=True, array_like=True):
     by: tuple[str, ...]
     # The job went on with this host's ranks after it fell silent. So it is only its agent that did.
     served: bool = False
+    # What its last report said holds until something shows otherwise. These run from that report.
+    unplugged_s: float = 0.0  # its training port was down, and it has answered nobody since
+    idle_ranks: tuple[int, ...] = ()  # they had stalled, and waited on nobody
+    idle_s: float = 0.0
+    unheard_s: float = 0.0  # since its last heartbeat, whatever probes have found
+    dropped: bool = False  # its replica sits out on its account
 
 
 class Precedent(Struct, frozen=True, array_like=True):
@@ -53,11 +59,13 @@ class Bundle(Struct, frozen=True, kw_only=True):
     events: tuple[Event, ...]  # in any order; repeats count once
     silences: tuple[Silence, ...] = ()
     stalled_s: float = 0.0  # how long the coordinator has seen no rank move, with all reports in
+    moving: bool = False  # a rank that trains is heard to move, or is within its usual stillness
     loudest: tuple[str, int] | None = None  # the host with the most error lines, and how many
     ruled: tuple[Ruled, ...] = ()
     precedents: tuple[Precedent, ...] = ()  # oldest first; only those that could recur in `events`
-    # Encoded bundles from when replicas began to sit out. Nobody waits on those any more, so
-    # this is what shows who did. It fills in a chain, or shows where a cut-off rank was stuck.
+    # For each host on which a process has ended: how long the coordinator has known that.
+    ended_s: dict[str, float] = {}
+    # Earlier bundles, encoded. Only rules before version 3 wrote these, and cited their events.
     pinned: tuple[bytes, ...] = ()
     # True for evidence collected after the job died. No more will come and no probe can be
     # sent, so every stall counts as past its limit.

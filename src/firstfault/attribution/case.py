@@ -1,32 +1,41 @@
-"""The working state of one run of the rules: what is claimed, suspected and still wanted."""
+"""The working state of one judgement: what is proved, what is suspected and what is wanted.
+
+Every place where waiting ends is a *lead* until it has a proof, and a *claim* from then on.
+Trouble holds up only those that wait with it: the replicas that train are one *circle*, and each
+replica that is out of the view is another.
+"""
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from math import inf
 
 from firstfault.attribution.bundle import Bundle
-from firstfault.attribution.facts import Facts
+from firstfault.attribution.controls import Controls
+from firstfault.attribution.facts import TRAINING, Facts
 from firstfault.attribution.graph import Node, WaitGraph
-from firstfault.attribution.verdict import Failure, Link, Outcome, Trouble
-from firstfault.evidence.positions import Op
+from firstfault.attribution.reach import Reach
+from firstfault.attribution.verdict import Failure, Link, Outcome, Proof, Trouble
+from firstfault.evidence.positions import Op, Position
 from firstfault.job import channels
+
+MAX_AMBIGUOUS_HOSTS = 16  # a longer list says nothing about any one of them
+NOBODY = Proof("nobody")
 
 
 @dataclass(frozen=True, kw_only=True)
 class Claim:
-    """A rule's conclusion, before the symptoms behind it are traced."""
+    """A conclusion with its proof, before the symptoms behind it are traced."""
 
-    rule: str
+    rule: str  # its name for people. Nothing is decided on it
     summary: str
     trouble: Trouble = "stuck"
     outcome: Outcome = "attributed"
     hosts: tuple[str, ...] = ()
     ranks: tuple[int, ...] = ()
+    proof: Proof | None = None
     links: Sequence[Link] = ()
     ends: Sequence[int] = ()  # it explains what waits on these ranks
     sinks: Sequence[Node] = ()  # and what waits in or behind these operations
-    lasted_s: float = inf  # of an outage or a hang, which cannot explain what came before it
     may_resume: bool = False
     check: str = ""
     failure: Failure | None = None
@@ -39,31 +48,40 @@ class Lead:
 
     hosts: tuple[str, ...]
     because: str
-    local: bool = False  # known to be these hosts' trouble alone, so others can train on
-    last_resort: Claim | None = None  # to conclude, if no other kind of lead is open
 
 
 class Case:
     def __init__(self, bundle: Bundle, settle_share: float = 1.0) -> None:
         self.facts = Facts(bundle, settle_share)
+        self.reach = Reach(self.facts)
         self.graph = WaitGraph(self.facts)
+        self.controls = Controls(self.facts, self.graph)
         self.open_faults = self.facts.faults  # less those that are known to be the job's own
         self.claims: list[Claim] = []
         self.leads: list[Lead] = []
         self.blamed: set[str] = set()
-        self.want_report: set[str] = set()  # hosts whose fresh positions would help
-        self.want_ages: set[str] = set()  # suspects whose limits their agents cannot know
+        self.troubled: set[int] = set()  # the circles that have a claim or a lead
+        self.want_report = self.controls.wanted  # hosts whose fresh positions would help
+        self.want_ages: set[str] = set()  # hosts whose windows are being timed
         self.want_probe: dict[str, set[str]] = {}  # prober -> targets
         self.want_witnesses: set[str] = set()  # hosts for third parties to probe
 
     def claim(self, claim: Claim) -> None:
         self.claims.append(claim)
+        self._note(claim.hosts or self.facts.hosts(claim.ranks))
         if claim.outcome == "attributed":
             self.blamed.update(claim.hosts)
 
+    def suspect(self, hosts: Sequence[str], because: str, among: Sequence[str] = ()) -> None:
+        """A lead with no hosts says where the trouble is by the hosts that it is `among`."""
+        self.leads.append(Lead(tuple(hosts), because))
+        self._note(hosts or among)
+
+    def _note(self, hosts: Sequence[str]) -> None:
+        self.troubled.update(self.facts.circles(hosts) if hosts else (TRAINING,))
+
     @property
     def unexplained(self) -> bool:
-        """Whether the rules of last resort apply: nothing else is, or may be, the cause."""
         return not self.claims and not self.leads
 
     @cached_property
@@ -77,25 +95,47 @@ class Case:
         claims = [(claim.hosts, claim.summary) for claim in self.claims]
         return claims + [(lead.hosts, lead.because) for lead in self.leads]
 
-    def sinks_with(self, hosts: Iterable[str]) -> list[Node]:
-        """The operations in which waiting may end, and that have a member on all these hosts."""
-        ends = [*self.graph.sinks, *self._out_of_sight]
-        return [node for node in ends if set(hosts) <= set(self.hosts_in(node))]
-
-    @cached_property
-    def _out_of_sight(self) -> list[Node]:
-        """Operations that all may have reached, as the rest are on a host whose agent is down."""
-        facts = self.facts
-        down = filter(facts.agent_is_down, facts.silences)
-        unseen = {rank for host in down for rank in facts.ranks_on(host)}
-        nodes = self.graph.nodes if unseen else []
-        return [n for n in nodes if n.in_view and n.blockers and unseen.issuperset(n.blockers)]
+    def probe(self, probers: Iterable[str], targets: Iterable[str]) -> None:
+        """A host that the coordinators do not hear cannot be asked, so it is probed instead."""
+        others = set(targets) - {""}
+        for prober in probers:
+            if prober not in self.facts.silences:
+                self.want_probe.setdefault(prober, set()).update(others - {prober})
+                continue
+            for target in others - {prober}:
+                self.want_probe.setdefault(target, set()).add(prober)
 
     def hosts_in(self, node: Node) -> tuple[str, ...]:
         return self.facts.hosts(node.members)
 
+    @cached_property
+    def open_ended_by_host(self) -> dict[str, list[Node]]:
+        """For each host, the operations that it is a member of and no rank is known to hold up."""
+        nodes: dict[str, list[Node]] = {}
+        for node in self.graph.open_ended:
+            for host in self.hosts_in(node):
+                nodes.setdefault(host, []).append(node)
+        return nodes
+
+    def got_past(self, control: Position) -> Link:
+        host = self.facts.host(control.rank)
+        text = f"rank {control.rank} on {host} got past the same point"
+        return Link("twin", host, text, self.facts.cite(host), rank=control.rank)
+
+    def entered(self, waiter: Position, verb: str) -> Link:
+        host, op = self.facts.host(waiter.rank), waiter.pending[0]
+        text = f"rank {waiter.rank} on {host} {verb} {name_op(op)}"
+        return Link("absence", host, text, self.facts.cite(host), waiter.rank, op)
+
 
 Rule = Callable[[Case], None]
+
+
+def outcome_for(hosts: Sequence[str]) -> Outcome:
+    """For hosts of which at least one is at fault."""
+    if len(hosts) > MAX_AMBIGUOUS_HOSTS:
+        return "unattributed"
+    return "attributed" if len(hosts) == 1 else "ambiguous"
 
 
 def name_op(op: Op) -> str:

@@ -1,14 +1,12 @@
 """Turns a claim into a finding with its evidence chain, and clears the obvious suspects."""
 
 from collections import Counter
-from dataclasses import replace
 from functools import cache
 from operator import attrgetter
 from typing import Literal
 
-from firstfault.attribution import bundle as bundles
 from firstfault.attribution.case import Case, Claim, name_op
-from firstfault.attribution.facts import Facts, position_in
+from firstfault.attribution.facts import TRAINING, Facts, position_in
 from firstfault.attribution.graph import Node, Wait
 from firstfault.attribution.verdict import Cleared, Finding, Link
 from firstfault.evidence.events import SYMPTOM_ROLES, Event
@@ -20,14 +18,11 @@ MAX_LINK_CHARS = 400
 
 
 def finding(case: Case, claim: Claim) -> Finding:
-    case, claim = _before_sitting_out(case, claim)
     behind = case.graph.behind(claim.ends, claim.sinks) if claim.ends or claim.sinks else []
-    if not behind and _has_own_record(case, claim):
+    if not behind and not case.facts.faulted.keys().isdisjoint(claim.hosts):
         case, behind = _behind_the_dead(case, claim)
     waits = {wait.node: wait for wait in behind}
-    stalled_s = max((node.longest_s for node in waits), default=0.0)
-    head_start_s = stalled_s - claim.lasted_s
-    symptoms = [e for e in case.facts.symptoms if _explains(case, claim, waits, e, head_start_s)]
+    symptoms = [event for event in case.facts.symptoms if _explains(case, claim, waits, event)]
     kinds = dict(sorted(Counter(event.kind for event in symptoms).items()))
     waiting = sum(len(node.unordered) for node in waits)
     chain = [*map(_clipped, claim.links), *_wait_links(case, claim, behind)]
@@ -35,6 +30,9 @@ def finding(case: Case, claim: Claim) -> Finding:
         text = f"{waiting:,} {'rank is' if waiting == 1 else 'ranks are'} known to wait on it"
         if kinds:
             text += "; hosts first logged " + ", ".join(f"{n:,} {k}" for k, n in kinds.items())
+        chain.append(Link("symptoms", claim.hosts[0], text))
+    if survivors := _survivors(case.facts, claim):
+        text = f"its replica is out of the view, and {survivors:,} ranks wait for its return"
         chain.append(Link("symptoms", claim.hosts[0], text))
     return Finding(
         rule=claim.rule,
@@ -45,41 +43,22 @@ def finding(case: Case, claim: Claim) -> Finding:
         chain=tuple(chain),
         sound_hardware=claim.trouble == "crashed",
         may_resume=claim.may_resume,
-        waiting_ranks=waiting,
+        waiting_ranks=waiting + survivors,
         symptoms=kinds,
         explains=tuple(event.id for event in symptoms),
         check=claim.check,
         trouble=claim.trouble,
         failure=claim.failure,
+        proof=claim.proof,
     )
 
 
-def _before_sitting_out(case: Case, claim: Claim) -> tuple[Case, Claim]:
-    """The evidence in which the job last waited on a root that now sits out, if it does."""
-    if any(map(case.facts.is_healing, claim.hosts)) and not _has_own_record(case, claim):
-        for pinned in case.facts.bundle.pinned:
-            # The root had only just settled then, so those behind it had been still for less.
-            earlier = Case(bundles.decode(pinned), settle_share=0.5)
-            if any(_came_back(case.facts, earlier.facts, host) for host in claim.hosts):
-                continue
-            ranks = [rank for host in claim.hosts for rank in earlier.facts.ranks_on(host)]
-            ends = [rank for rank in claim.ends or ranks if _was_an_end(earlier, claim, rank)]
-            sinks = earlier.sinks_with(claim.hosts) if not claim.ends else []
-            if sinks or not earlier.graph.blocking.isdisjoint(ends):
-                return earlier, replace(claim, ends=ends, sinks=sinks)
-    return case, claim
-
-
-def _came_back(now: Facts, then: Facts, host: str) -> bool:
-    """Whether the host's trouble of that time ended, so that what waited on it then went on."""
-    if snapshot := now.snapshots.get(host):
-        return snapshot.port_down_s is not None and snapshot.port_down_s < snapshot.view_age_s
-    if host in now.silences and host in then.silences:
-        # Sitting out is a regroup, so no view is older than the pinned evidence.
-        told = (each for each in now.snapshots.values() if each.view >= now.view.regroup)
-        since_s = max((each.view_age_s for each in told), default=0.0)
-        return now.silences[host].for_s < since_s + then.silences[host].for_s / 2
-    return False
+def _survivors(facts: Facts, claim: Claim) -> int:
+    """The ranks that train on without the root. They count as waiting on it."""
+    circles = facts.circles(claim.hosts)
+    if TRAINING in circles or not circles:
+        return 0
+    return len(facts.view.members(facts.job)) * facts.topology.shards
 
 
 def _behind_the_dead(case: Case, claim: Claim) -> tuple[Case, list[Wait]]:
@@ -96,68 +75,51 @@ def _behind_the_dead(case: Case, claim: Claim) -> tuple[Case, list[Wait]]:
     return eager, eager.graph.behind([position.rank for position in dead], [])
 
 
-def _was_an_end(earlier: Case, claim: Claim, rank: int) -> bool:
-    """Whether the rank had stopped by then, and not behind another that is known to have."""
-    facts, node = earlier.facts, earlier.graph.node_of[rank]
-    position = facts.positions[rank]
-    if position is None or not facts.held(position):
-        return facts.host(rank) in facts.silences
-    ahead = (facts.positions[blocker] for blocker in node.blockers) if node else ()
-    return not any(other and facts.held(other) for other in ahead) and not (node and claim.ends)
-
-
-def _has_own_record(case: Case, claim: Claim) -> bool:
-    """A fault that is recorded later may have come after those earlier symptoms."""
-    return not case.facts.faulted.keys().isdisjoint(claim.hosts)
-
-
 def _clipped(link: Link) -> Link:
     if len(link.text) <= MAX_LINK_CHARS:
         return link
     return Link(link.kind, link.host, link.text[:MAX_LINK_CHARS] + "...", link.events)
 
 
-def _explains(
-    case: Case, claim: Claim, waits: dict[Node, Wait], symptom: Event, head_start_s: float
-) -> bool:
+def _explains(case: Case, claim: Claim, waits: dict[Node, Wait], symptom: Event) -> bool:
     """Whether the rank that logged this was then held up by the claim's root, and by it alone.
 
     An operation that also waits on others may have been blocked before the root was, unless the
-    symptom itself is the loss of its connection to the root. `head_start_s` is how long the job
-    had been stuck before the root's trouble is known to have begun.
+    symptom itself is the loss of its connection to the root.
     """
+    facts = case.facts
     if symptom.kind == "abort" or symptom.host in claim.hosts:
         return False  # teardown, or the root's own
     then = position_in(symptom, symptom.rank)
-    if then is None or not (then.noticed or then.state == "failed" or case.facts.bundle.final):
+    if then is None or not (then.noticed or then.state == "failed" or facts.bundle.final):
         return False  # the line may be about something that the rank has since left behind
-    own = symptom.rank in case.facts.ranks_on(symptom.host)
-    node = case.graph.node_of[symptom.rank] if own else None
+    node = (
+        case.graph.node_of[symptom.rank] if symptom.rank in facts.ranks_on(symptom.host) else None
+    )
     if not then.pending or node is None or node not in waits:
         return False
-    if head_start_s > then.still_s / 2:
-        return False  # something else caused most of this wait
-    if claim.rule in ("silent_host", "unseen_root", "mismatch") and not case.facts.bundle.final:
-        # Either may have been waiting on something else first, and neither closes a connection.
-        # A rank that has given up reports no more, so its wait may be any age.
-        others = [each for each in case.open_ends() if each[0] != claim.hosts]
-        latest = case.facts.positions[symptom.rank]
-        if others or any(each and each.state == "failed" for each in (then, latest)):
-            return False
     op, wait = then.pending[0], waits[node]
-    if (then.view, op.channel, op.seq) != (node.view, node.op.channel, node.op.seq):
+    if (op.channel, op.seq) != (node.op.channel, node.op.seq):
         return False
-    if symptom.peer in claim.hosts and wait.on_rank in claim.ends:
-        return True
-    return wait.other_ends == 0 and not _ran_on(case.facts, claim, then)
+    if not (facts.bundle.final or _came_after(facts, claim, then)):
+        return False
+    return wait.other_ends == 0 or (symptom.peer in claim.hosts and wait.on_rank in claim.ends)
 
 
-def _ran_on(facts: Facts, claim: Claim, waiter: Position) -> bool:
-    """Whether the root's ranks were still moving for most of a wait that timed out."""
-    if facts.bundle.final or waiter.state == "failed" or not claim.ends:
+def _came_after(facts: Facts, claim: Claim, then: Position) -> bool:
+    """Whether the root's trouble began before this symptom, and takes up most of its wait."""
+    now, proof = facts.positions[then.rank], claim.proof
+    if not (now and proof) or claim.trouble == "lost":  # nothing says when that host went down
         return False
-    positions = (facts.positions[rank] for rank in claim.ends)
-    return all(position and position.still_s < waiter.still_s / 2 for position in positions)
+    window_s = proof.window_s
+    if proof.shape == "record":
+        if then.still_s < facts.timeout_s(then):
+            return True  # a lost connection, which only a death causes
+        dead = filter(None, map(facts.positions.__getitem__, claim.ends))
+        window_s = max((position.still_s for position in dead), default=0.0)
+    elif now.state == "failed":
+        return False  # it reports no more, so its wait may be any age
+    return window_s >= now.still_s - then.still_s / 2
 
 
 def _wait_links(case: Case, claim: Claim, behind: list[Wait]) -> list[Link]:
@@ -171,8 +133,7 @@ def _wait_links(case: Case, claim: Claim, behind: list[Wait]) -> list[Link]:
 
     for wait in behind:
         node, on_rank, kind = wait.node, wait.on_rank, channels.label(wait.node.op.channel)
-        # A check is no operation of the job's, and its rank may have entered it a moment ago.
-        if on_rank is None or kind in links or kind == "check" or not node.in_view:
+        if on_rank is None or kind in links:
             continue
         waiters = node.waiters
         if facts.positions[on_rank] is None:  # it may have done its part before it went silent

@@ -1,7 +1,9 @@
-"""A bundle's events, reduced to what counts now.
+"""A bundle's events, reduced to what holds now.
 
-Repeats count once, order does not matter, and only a host's latest snapshot is used. Anything
-from a fenced generation, or from before the last regroup, is left out.
+Every fact holds over an interval that one clock measured: a rank has been still for so long, a
+probe has failed for so long, a host has not been heard for so long. No two clocks are compared.
+Repeats count once, order does not matter, and only a host's latest report is used. Anything from a
+fenced generation is left out.
 """
 
 from collections.abc import Iterable
@@ -11,13 +13,16 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from firstfault.attribution.bundle import Bundle
+from firstfault.attribution.verdict import Witness
 from firstfault.evidence.events import SYMPTOM_ROLES, Event
-from firstfault.evidence.positions import Position, Probe
+from firstfault.evidence.positions import Position
+from firstfault.job import channels
 from firstfault.job.spec import SETTLED_FACTOR, Timing
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 
 STOPPED = frozenset(("failed", "crashed", "terminated", "finished"))
+TRAINING = -1  # the circle of the replicas that train; any other is one replica's number
 _HOST = attrgetter("host")
 
 
@@ -41,7 +46,7 @@ def is_held(position: Position, timing: Timing, share: float = 1.0) -> bool:
 
 def is_live_fault(event: Event, topology: Topology, view: View, place: int | None) -> bool:
     """Whether no plan has handled this fault. Broken hardware outlives any generation."""
-    if event.fault is None or event.fault.cause == "device":
+    if event.fault is None or event.is_fatal_record:
         return event.fault is not None
     if place is None:
         return False
@@ -79,8 +84,6 @@ class Facts:
         self.places = self.view.places(self.job)
         self.events = _distinct(bundle.events)
         self.silences = {silence.host: silence for silence in sorted(bundle.silences)}
-        # A tiny job has few probers.
-        self.heard = len(self.places) - sum(host in self.places for host in self.silences)
         self.faults = [
             event
             for event in self.events
@@ -93,18 +96,6 @@ class Facts:
         self.symptoms = [e for e in self.events if e.role in SYMPTOM_ROLES and not e.fault]
         self.reports = {event.host: event for event in self.events if event.snapshot}  # the latest
         self.snapshots = {host: e.snapshot for host, e in self.reports.items() if e.snapshot}
-        self.probes: dict[str, dict[str, Probe]] = {}  # target -> prober -> result
-        # Failed probes to or from a host that has only just come back may be out of date.
-        back = {host for host, snapshot in self.snapshots.items() if snapshot.port_just_back}
-        healed = [p for each in self.snapshots.values() for p in each.probes if p.recovering]
-        back.update(probe.host for probe in healed if probe.for_s < self.timing.settle_s)
-        for host, snapshot in self.snapshots.items():
-            if snapshot.probes and snapshot.port_down_s is None:  # a dead port reaches nobody
-                for probe in snapshot.probes:
-                    if probe.result != "silent" or back.isdisjoint((host, probe.host)):
-                        self.probes.setdefault(probe.host, {})[host] = probe
-        # Hosts whose training traffic may not have resumed yet.
-        self.recovering = sorted(back.union(probe.host for probe in healed))
         self._settle_share = settle_share
         self._settle_s = -1.0 if bundle.final else settle_share * self.timing.settle_s
         self.positions: list[Position | None] = [None] * self.job.ranks
@@ -123,9 +114,11 @@ class Facts:
             if snapshot is None or place is None:
                 continue
             reported: Iterable[Position] = snapshot.positions
-            if host in self.silences:
-                # Its ranks hear of a view only from their peers, so not if they were dropped.
-                reported = (p for p in reported if p.view >= regroup or self._is_idle(p))
+            if silence := self.silences.get(host):
+                # It may never hear of a new view, so a wait in an older one shows nothing, unless
+                # that wait is why it was dropped.
+                if not silence.dropped:
+                    reported = (p for p in reported if p.view >= regroup or self._is_idle(p))
             elif snapshot.view < regroup:
                 reported = ()
             # A rank gets a moment to follow a new view before it counts as left behind.
@@ -187,12 +180,19 @@ class Facts:
         place = self.places.get(host)
         return place is not None and not self.replicas_at(place).isdisjoint(self.view.healing)
 
-    def agent_is_down(self, host: str) -> bool:
-        """Whether it is dead or stalled, on a host that is up. A cut-off one still answers."""
-        results = {probe.result for probe in self.probes.get(host, {}).values()}
-        if host not in self.silences or "answered" in results:
-            return False
-        return "refused" in results or self.silences[host].served
+    def circle(self, rank: int) -> int:
+        replica = self.topology.replica(rank)
+        return TRAINING if self.view.trains(replica) else replica
+
+    def circles(self, hosts: Iterable[str]) -> set[int]:
+        places = (self.places[host] for host in hosts if host in self.places)
+        replicas = (replica for place in places for replica in self.replicas_at(place))
+        return {TRAINING if self.view.trains(replica) else replica for replica in replicas}
+
+    def spans_replicas(self, channel: str) -> bool:
+        """Whether its counts belong to one view. Inside a replica, they live through views."""
+        members, replica = channels.members(channel), self.topology.replica
+        return self.job.elastic and replica(members[0]) != replica(members[-1])
 
     def is_running(self, host: str) -> bool:
         place = self.places.get(host)
@@ -224,6 +224,9 @@ class Facts:
             and position.still_s - position.allowed_s < (position.timeout_s or timeout_s)
             for position in positions
         )
+
+    def witness(self, position: Position) -> Witness:
+        return Witness(position.rank, self.reports[self.host(position.rank)].id)
 
     def cite(self, *hosts: str) -> tuple[str, ...]:
         return tuple(self.reports[host].id for host in hosts if host in self.reports)

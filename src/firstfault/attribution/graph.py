@@ -1,14 +1,17 @@
-"""The wait-for graph: a rank waits on its oldest pending operation, which waits on members.
+"""Obligations: a rank waits in its oldest pending operation, which its other members owe it.
 
 A member has *reached* an operation only if that is its own oldest pending one, or done. Having
-enqueued it is not enough, because the CPU runs ahead of a device that may be dead.
+enqueued it is not enough, because the CPU runs ahead of a device that may be dead. An operation
+inside a replica is owed until it is met, whatever views come. One across replicas ends with its
+view, and a rank that was dropped from it goes on to *check* the peers that it lacked.
 
-Waiting ends at a rank that waits on nobody, at a rank that has not reported, or at a *sink*:
-an operation that every member has reached and some have not finished.
+Waiting ends at a rank that waits on nobody, at a rank that nobody reports, in a cycle, or at a
+*sink*: an operation that every member has reached and some have not finished.
 """
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from operator import attrgetter
 
 from firstfault.attribution.facts import Facts
@@ -39,6 +42,15 @@ class Node:
         return self._waiters
 
     @property
+    def is_check(self) -> bool:
+        """A live peer answers a check at once, whatever it waits on, if the path is open."""
+        return channels.label(self.op.channel) == "check"
+
+    @property
+    def is_collective(self) -> bool:
+        return ">" not in self.op.channel
+
+    @property
     def members(self) -> list[int]:
         return sorted([waiter.rank for waiter in self.unordered] + self.finished + self.blockers)
 
@@ -65,7 +77,6 @@ class WaitGraph:
             self._sort_members(node, out if node.in_view and not joining else set())
         self.sinks = [node for node in self.nodes if not node.blockers]
         self.blocking = {rank for node in self.nodes for rank in node.blockers}
-        self.blocking_view = {rank for n in self.nodes if n.in_view for rank in n.blockers}
 
     def _gather_waiters(self) -> list[Node]:
         """The one walk over every rank. Whatever else a rule needs of them all is noted here."""
@@ -84,11 +95,12 @@ class WaitGraph:
                 if node is None or node.view != position.view:
                     if not channels.is_within(op.channel, facts.job.ranks):
                         continue
+                    view = position.view if facts.spans_replicas(op.channel) else regroup
                     new = Node(position.view, op, True, rank)
-                    node = recent[op] = nodes.setdefault((position.view, op.channel, op.seq), new)
+                    node = recent[op] = nodes.setdefault((view, op.channel, op.seq), new)
                     node.mixed |= op != node.op
                 if rank < node.lowest:
-                    node.lowest, node.op = rank, op
+                    node.lowest, node.op, node.view = rank, op, position.view
                 if position.still_s > node.longest_s:
                     node.longest_s = position.still_s
                 node.unordered.append(position)
@@ -101,58 +113,58 @@ class WaitGraph:
         return sorted(nodes.values(), key=attrgetter("lowest"))
 
     def _sort_members(self, node: Node, replicas_out: set[int]) -> None:
-        positions, node_of = self._facts.positions, self.node_of
-        channel, seq, replica = node.op.channel, node.op.seq, self._facts.topology.replica
+        facts, node_of = self._facts, self.node_of
+        positions, replica = facts.positions, facts.topology.replica
+        channel, seq, is_check = node.op.channel, node.op.seq, node.is_check
+        of_one_view = facts.spans_replicas(channel)
         for rank in channels.members(channel):
             if node_of[rank] is node or (replicas_out and replica(rank) in replicas_out):
                 continue
-            position = positions[rank]
-            if position is not None and (
-                position.done.get(channel, 0) >= seq
-                if position.view == node.view
-                else position.view > node.view and position.state not in ("loading", "ready")
-            ):
-                node.finished.append(rank)
+            if (position := positions[rank]) is None:
+                finished = False
+            elif is_check:
+                finished = node_of[rank] is not None or not facts.held(position)
+            elif of_one_view and position.view != node.view:
+                finished = position.view > node.view and position.state not in ("loading", "ready")
             else:
-                node.blockers.append(rank)
+                finished = position.done.get(channel, 0) >= seq
+            (node.finished if finished else node.blockers).append(rank)
 
     def is_winding_down(self) -> bool:
         """Some ranks have finished and nobody waits, so the rest may take as long as they like."""
         return not self.nodes and any(position.state == "finished" for position in self.idle)
 
-    def waiters_on(self, rank: int) -> list[Position]:
-        """The ranks of the view that wait in an operation which this one has not reached."""
-        blocked = (node for node in self.nodes if node.in_view and rank in node.blockers)
-        return [waiter for node in blocked for waiter in node.unordered]
+    @cached_property
+    def owed_by(self) -> dict[int, list[Node]]:
+        """For each rank, the operations that wait for it."""
+        owed: dict[int, list[Node]] = {}
+        for node in self.nodes:
+            for rank in node.blockers:
+                owed.setdefault(rank, []).append(node)
+        return owed
 
-    def checks(self) -> list[tuple[Position, int]]:
-        """Ranks that sit out, each with a peer that it was waiting for, and has since asked.
+    @cached_property
+    def open_ended(self) -> list[Node]:
+        """The operations that no rank is known to hold up: sinks, and those owed out of sight."""
+        return [node for node in self.nodes if not any(map(self.is_known_still, node.blockers))]
 
-        A peer answers such a check at once, whatever it waits on, unless it or the path is stuck.
-        """
-        return [
-            (node.waiters[0], node.blockers[0])
-            for node in self.nodes
-            if not node.in_view and node.blockers and node.view == self._facts.view.number
-            if channels.label(node.op.channel) == "check"
-        ]
+    @cached_property
+    def longest_wait_s(self) -> float:
+        return max((node.longest_s for node in self.nodes), default=0.0)
 
-    def unknown_ends(self) -> set[int]:
-        """Ranks that the job waits on, and that are not known to hold still."""
-        facts, node_of = self._facts, self.node_of
-        return {
-            rank
-            for rank in set[int]().union(*(node.blockers for node in self.nodes if node.in_view))
-            if node_of[rank] is None
-            and ((position := facts.positions[rank]) is None or not facts.held(position))
-        }
+    def is_known_still(self, rank: int) -> bool:
+        position = self._facts.positions[rank]
+        return self.node_of[rank] is not None or bool(position and self._facts.held(position))
+
+    def unknown_ends(self, circle: int) -> set[int]:
+        """Ranks that are waited on, and that are not known to hold still."""
+        ours = (node for node in self.nodes if self._facts.circle(node.lowest) == circle)
+        owing = set[int]().union(*(node.blockers for node in ours))
+        return {rank for rank in owing if not self.is_known_still(rank)}
 
     def behind(self, ranks: Sequence[int], sinks: Sequence[Node]) -> list[Wait]:
         """The operations that wait on these ranks and sinks, directly or not, nearest first."""
-        waited_on_by: dict[int, list[Node]] = {}
-        for node in self.nodes:
-            for rank in node.blockers:
-                waited_on_by.setdefault(rank, []).append(node)
+        waited_on_by = self.owed_by
         # Only waiters that others wait on lead any further.
         awaited_in: dict[Node | None, list[int]] = {}
         for rank in sorted(waited_on_by):
@@ -174,6 +186,7 @@ class WaitGraph:
                     queue += [each for each in awaited_in.get(node, ()) if each not in seen]
         return list(waits.values())
 
+    @cached_property
     def cycles(self) -> list[Node]:
         """The operations that wait on each other, without those that merely wait on them."""
         edges = {

@@ -10,9 +10,10 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
 
-from firstfault.attribution import collectives, records
+from firstfault.attribution import disagreements, elimination, records
 from firstfault.attribution.case import Case, Claim, Rule, name_hosts, name_op, name_ranks
-from firstfault.attribution.network import WITNESSES_NEEDED
+from firstfault.attribution.facts import TRAINING
+from firstfault.attribution.reach import WITNESSES_NEEDED
 from firstfault.attribution.verdict import Link, Outcome
 from firstfault.evidence.events import Event
 from firstfault.evidence.positions import Op, Position
@@ -266,8 +267,13 @@ def stuck_in_operation(case: Case) -> None:
     """As in a live job, except that a list of every host, or of very many, names nobody."""
     hosts = {case.facts.host(waiter.rank) for sink in case.graph.sinks for waiter in sink.waiters}
     everyone = len(hosts) == len(case.facts.job.hosts) > 1
-    if len(hosts) <= MAX_CANDIDATES and not everyone:
-        collectives.stuck_in_operation(case)
+    if len(hosts) <= MAX_CANDIDATES and not everyone and case.unexplained:
+        elimination.inside_operations(case, TRAINING)
+
+
+def wait_cycle(case: Case) -> None:
+    if case.unexplained:
+        disagreements.cycles(case, TRAINING)
 
 
 def no_root(case: Case) -> None:
@@ -373,13 +379,13 @@ RULES: tuple[Rule, ...] = (
     own_records,
     silent_host,
     hang,
-    collectives.mismatch,
+    disagreements.mismatches,
     left_behind,
     failed_link,
     lost_peer,
     no_last_words,
     stuck_in_operation,
-    collectives.wait_cycle,
+    wait_cycle,
     unproven_record,
     no_root,
 )

@@ -1,13 +1,24 @@
-"""Rules for a host's own record of a failure."""
+"""Proof by record: a host's own word that a device or a process is dead.
 
+A record from the kernel or a monitor convicts at once, as does a reboot. A process's death may be
+the job's own doing, so it first gets a moment to show whether it was alone. Processes that die
+alike on many hosts have one cause: the host with a trusted record, or nobody. An exception also
+needs a control, which is a rank that survived the same point.
+"""
+
+from collections.abc import Iterable, Sequence
 from math import inf
 
-from firstfault.attribution.case import Case, Claim, Lead, count_hosts, name_ranks
+from firstfault.attribution.case import NOBODY, Case, Claim, count_hosts, name_ranks
+from firstfault.attribution.controls import progress
 from firstfault.attribution.facts import position_in
 from firstfault.attribution.recurrence import failure_of
-from firstfault.attribution.twins import compare_with_twins, trained_past
-from firstfault.attribution.verdict import Link, Trouble
+from firstfault.attribution.verdict import Link, Proof, Trouble
 from firstfault.evidence.events import Event
+from firstfault.evidence.positions import Position
+
+MOMENT_S = 0.25  # for the records of deaths that came together; a settle time if no twin is ahead
+MIN_KILLED_ALIKE_HOSTS = 3  # two hosts do run out of memory, or get killed, together
 
 _TROUBLE: dict[str, Trouble] = {
     "device": "broken",
@@ -29,75 +40,134 @@ _ENDED = {
 }
 
 
-def fatal_record(case: Case) -> None:
-    """A dead device, or a rank that its own host ended, convicts that host at once."""
-    for cause in ("device", "lost", "killed"):  # a dead GPU also kills its rank
-        for event in case.open_faults:
-            if event.fault and event.fault.cause == cause and event.host not in case.blamed:
-                case.claim(record_claim(case, "fatal_record", event, []))
+def fatal_records(case: Case) -> None:
+    trusted = [event for event in case.open_faults if event.is_fatal_record]
+    for event in (*trusted, *_caused_by(case, "lost")):
+        if event.host not in case.blamed:
+            case.claim(record_claim(case, "fatal_record", event, []))
 
 
-def own_exception(case: Case) -> None:
-    """An exception convicts its host only if it is not what the job does at that point."""
-    facts = case.facts
-    raised = {
-        rank: event
-        for event in case.open_faults
-        if event.fault and event.fault.cause == "exception"
-        for rank in event.fault.ranks
-        if rank in facts.ranks_on(event.host)
-    }
-    raisers: dict[str, set[int]] = {}
-    for rank, event in raised.items():
-        raisers.setdefault(_signature(event), set()).add(rank)
-    job_wide: set[str] = set()
-    for rank, event in raised.items():
-        if event.host in case.blamed or _signature(event) in job_wide:
+def deaths(case: Case) -> None:
+    """Runs after the other first-hand proofs, since their trouble can keep every control away."""
+    # A dead device takes down the ranks of its whole NVLink domain, each in the same words.
+    explained = any(event.is_fatal_record for event in case.open_faults)
+    for cause in ("killed", "exception") if explained else ("device", "killed", "exception"):
+        alike: dict[str, list[Event]] = {}
+        for event in _caused_by(case, cause):
+            signature = event.fault.signature if event.fault else ""
+            alike.setdefault(signature or event.kind, []).append(event)
+        for events in alike.values():
+            ranks = sorted({rank for event in events for rank in _ranks(case, event)})
+            if _is_shared(case, cause, ranks):
+                case.claim(job_wide_claim(case, events[0], ranks))
+                continue
+            for event in events:
+                if event.host not in case.blamed:
+                    _judge_death(case, event, cause)
+
+
+def _caused_by(case: Case, cause: str) -> list[Event]:
+    return [event for event in case.open_faults if event.fault and event.fault.cause == cause]
+
+
+def _ranks(case: Case, event: Event) -> Sequence[int]:
+    here = case.facts.ranks_on(event.host)
+    return [rank for rank in event.fault.ranks if rank in here] or here if event.fault else here
+
+
+def _is_shared(case: Case, cause: str, dead: Sequence[int]) -> bool:
+    """Whether they died on many hosts, and most twins of one of them are among them."""
+    facts, hosts, alike = case.facts, case.facts.hosts(dead), set(dead)
+    many = min(MIN_KILLED_ALIKE_HOSTS, len(facts.places)) if cause == "killed" else 2
+    if len(hosts) < max(2, many):
+        return False
+    for rank in {facts.topology.shard(rank): rank for rank in dead}.values():
+        died = sum(twin in alike for twin in facts.topology.data_group(rank)) - 1
+        living = sum(twin not in alike for twin in case.controls.twins(rank))
+        if cause == "device" or died > living or not living:
+            return True
+    return False
+
+
+def _judge_death(case: Case, event: Event, cause: str) -> None:
+    facts, rank = case.facts, _ranks(case, event)[0]
+    at, known_s = position_in(event, rank), facts.bundle.ended_s.get(event.host, inf)
+    ahead = case.controls.twin_ahead(at) if at else None
+    if not ahead:
+        case.controls.ask(_controls_of(case, rank))
+    if known_s < (MOMENT_S if ahead else facts.timing.settle_s):
+        case.suspect([event.host], f"rank {rank} has died; others may too")
+    elif cause != "exception" or not at:
+        case.claim(record_claim(case, "fatal_record", event, []))
+    elif control := ahead or _survivor(case, at):
+        case.claim(record_claim(case, "own_exception", event, [], control))
+    elif _control_may_come(case, at, known_s):
+        case.suspect([event.host], f"rank {rank} raised; its twins may too")
+    else:
+        case.claim(_untried_claim(event, rank))
+
+
+def _controls_of(case: Case, rank: int) -> list[int]:
+    """Its twins. With none in sight, the rest of its replica."""
+    facts, twins = case.facts, case.controls.twins(rank)
+    if any(not case.reach.is_unseen(facts.host(twin)) for twin in twins):
+        return twins
+    return facts.topology.ranks_of(facts.topology.replica(rank))
+
+
+def _survivor(case: Case, dead: Position) -> Position | None:
+    """A control that lived at the same point."""
+    facts, graph = case.facts, case.graph
+    behind = {wait.node for wait in graph.behind([dead.rank], [])}
+    for theirs in filter(None, map(facts.positions.__getitem__, _controls_of(case, dead.rank))):
+        if theirs.state == "crashed" or theirs.step < dead.step:
             continue
-        alike = raisers[_signature(event)]
-        position = position_in(event, rank)
-        twins = compare_with_twins(case, rank, position, alike)
-        overdue = any(map(facts.overdue, facts.positions_on(event.host)))
-        alone = len(alike) <= facts.job.ranks_per_host and len(facts.hosts(alike)) == 1
-        if twins.mostly_alike or (twins.all_blocked and not twins.ahead and not alone):
-            job_wide.add(_signature(event))
-            case.claim(job_wide_claim(case, event, sorted(alike)))
-        elif twins.ahead or twins.as_far:
-            case.claim(record_claim(case, "own_exception", event, twins.links))
-        elif overdue and position and (links := trained_past(case, rank, position.step + 1)):
-            # Its replica is out of the view, and the rest of that has had time to raise too.
-            case.claim(record_claim(case, "own_exception", event, links))
-        else:
-            hopeless = twins.all_blocked and (twins.held_by_it or overdue)
-            untried = _untried_claim(event, sorted(alike)) if hopeless else None
-            because = f"rank {rank} raised; its twins may too"
-            case.leads.append(Lead((event.host,), because, last_resort=untried))
+        waits_for_it = graph.node_of[theirs.rank] in behind
+        as_far = theirs.pending and progress(theirs) == progress(dead) and dead.pending
+        # Nothing of firstfault's makes an unchanged script's ranks catch up with each other.
+        blocked = graph.node_of[theirs.rank] or theirs.state == "loading"
+        goes_on = not (facts.job.elastic or blocked)
+        if waits_for_it or as_far or goes_on or theirs.state == "ready":
+            return theirs
+    return None
 
 
-def _signature(event: Event) -> str:
-    return event.fault.signature if event.fault else ""
+def _control_may_come(case: Case, dead: Position, known_s: float) -> bool:
+    """Whether a twin still moves, or is held up by trouble that may yet be dealt with."""
+    facts = case.facts
+    others = [each for each in case.leads if not facts.faulted.keys() & set(each.hosts)]
+    if not facts.job.elastic:
+        return bool(others)
+    has_twins = bool(case.controls.twins(dead.rank))
+    is_early = not facts.past_limit(known_s)
+    return has_twins and bool(
+        is_early or others or case.claims or case.controls.twin_may_move(dead.rank)
+    )
 
 
-def record_claim(case: Case, rule: str, event: Event, links: list[Link]) -> Claim:
+def record_claim(
+    case: Case, rule: str, event: Event, links: Iterable[Link], control: Position | None = None
+) -> Claim:
     facts, cause = case.facts, event.fault.cause if event.fault else "device"
     same_host = facts.faulted.get(event.host, [])
     named = {rank for each in same_host if each.fault for rank in each.fault.ranks}
     ranks = [rank for rank in facts.ranks_on(event.host) if rank in named]
-    ends = _not_victims(case, event)
     summary = _SUMMARY[cause].format(
         host=event.host,
         kind=event.kind,
         ranks=name_ranks(ranks) if ranks else "a rank",
         ended=_ENDED.get(event.kind, "was killed by a signal"),
     )
+    chain = [Link("record", event.host, event.text, (event.id,)), *links]
+    witness = facts.witness(control) if control else None
     return Claim(
         rule=rule,
         summary=summary,
         hosts=(event.host,),
         ranks=tuple(ranks),
-        links=[Link("record", event.host, event.text, (event.id,)), *links],
-        ends=ends,
-        lasted_s=0.0 if cause == "lost" else inf,  # nothing says when the host went down
+        proof=Proof("record", events=(event.id,), control=witness),
+        links=[*chain, case.got_past(control)] if control else chain,
+        ends=_not_victims(case, event),
         trouble=_TROUBLE[cause],
         failure=failure_of(facts, event),
     )
@@ -126,13 +196,13 @@ def _not_victims(case: Case, event: Event) -> list[int]:
     return ends
 
 
-def _untried_claim(event: Event, ranks: list[int]) -> Claim:
+def _untried_claim(event: Event, rank: int) -> Claim:
     return Claim(
         rule="untried_exception",
         trouble="raised",
         outcome="unattributed",
-        summary=f"{name_ranks(ranks)} on {event.host} raised an error at a point "
-        "that no twin has reached",
+        summary=f"rank {rank} on {event.host} raised an error at a point that no twin has reached",
+        proof=NOBODY,
         links=[Link("record", event.host, event.text, (event.id,))],
         check="The error may be the job's. Check it, and what held the twins up.",
     )
@@ -145,6 +215,7 @@ def job_wide_claim(case: Case, event: Event, ranks: list[int]) -> Claim:
         trouble="raised",
         outcome="unattributed",
         summary=f"{len(ranks):,} ranks on {count_hosts(hosts)} failed with the same error",
+        proof=NOBODY,
         links=[Link("record", event.host, event.text, (event.id,))],
         check="No host is at fault. Check the job's code, configuration and data at this step.",
     )

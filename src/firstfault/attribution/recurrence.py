@@ -16,7 +16,7 @@ import dataclasses
 from msgspec.structs import replace
 
 from firstfault.attribution.bundle import Precedent
-from firstfault.attribution.case import Case, Claim, name_hosts
+from firstfault.attribution.case import NOBODY, Case, Claim, name_hosts
 from firstfault.attribution.facts import Facts, position_in
 from firstfault.attribution.verdict import Failure, Link
 from firstfault.evidence.events import Event
@@ -99,6 +99,7 @@ def _came_back(facts: Facts, failure: Failure, evidence: Link) -> Claim | None:
         summary=f"the same {what} came on {hosts}, and {shared}, so the cause is the job's "
         f"code, data or storage: {evidence.text[:MAX_QUOTED_CHARS]}",
         ranks=(failure.rank,),
+        proof=NOBODY,
         links=[evidence],
         check=f"No host is at fault. Check {check}.",
         failure=replace(failure, earlier=earlier, followed_rank=followed_rank),

@@ -1,44 +1,45 @@
-"""The rules, in order, and the verdict that they add up to.
+"""From a bundle to a verdict: each shape of proof is tried, and what they find is added up.
 
-A verdict is a pure function of its bundle: no clock, no randomness, no arrival order. A change
-that alters any verdict's bytes needs a new RULES_VERSION. An older bundle is judged by today's.
+A verdict is a pure function of its bundle: no clock, no randomness, no arrival order. Each of its
+findings has passed the verifier. A change that alters any verdict's bytes needs a new
+RULES_VERSION. An older bundle is judged by today's.
 """
 
 from firstfault.attribution import (
     chain,
-    collectives,
-    network,
+    disagreements,
+    elimination,
     postmortem,
     records,
     recurrence,
+    rootless,
     stalls,
-    unseen,
+    unreachable,
+    verifier,
 )
 from firstfault.attribution.bundle import RULES_VERSION, Bundle
 from firstfault.attribution.case import Case, Claim, Rule
-from firstfault.attribution.verdict import Verdict
+from firstfault.attribution.verdict import Finding, Verdict
 
-RULES: tuple[Rule, ...] = (
+# These rest on the root's own facts, so each holds whatever else is going on.
+FIRST_HAND: tuple[Rule, ...] = (
     recurrence.job_error,
-    records.fatal_record,
-    records.own_exception,
-    stalls.port_down,
-    stalls.ended_outage,
-    network.silent_host,
-    stalls.hang,
-    unseen.unanswered_check,
-    unseen.stuck_out_of_touch,
-    collectives.mismatch,
-    network.failed_probes,
-    network.recovering_paths,
-    unseen.unseen_root,
-    stalls.slow_start,
-    collectives.missing_reports,
-    collectives.stuck_in_operation,
-    stalls.stuck_loading,
-    collectives.wait_cycle,
-    collectives.dead_ends,
-    collectives.no_root,
+    records.fatal_records,
+    unreachable.ports,
+    stalls.past_stalls,
+    unreachable.silent_hosts,
+    disagreements.mismatches,
+    unreachable.cuts,
+    stalls.idle_ranks,
+    records.deaths,
+    unreachable.healed_paths,
+)
+# Other trouble could look like any of these, so each is tried only in a circle that has none yet.
+BY_ELIMINATION = (
+    elimination.inside_operations,
+    disagreements.cycles,
+    elimination.unseen_hosts,
+    stalls.slow_starts,
 )
 
 _STRENGTH = ("attributed", "ambiguous", "unattributed")
@@ -56,26 +57,53 @@ def examine(bundle: Bundle) -> Case:
             f"and this release has version {RULES_VERSION}"
         )
     case = Case(bundle)
-    for rule in postmortem.RULES if bundle.final else RULES:
+    for rule in postmortem.RULES if bundle.final else (*FIRST_HAND, _eliminate, rootless.no_root):
         rule(case)
     return case
+
+
+def _eliminate(case: Case) -> None:
+    elimination.dropped_hosts(case)
+    for circle in sorted({case.facts.circle(node.lowest) for node in case.graph.nodes}):
+        for rule in BY_ELIMINATION:
+            if circle not in case.troubled:
+                rule(case, circle)
 
 
 def conclude(case: Case) -> Verdict | None:
     """A verdict holds the strongest of the new claims. Any others get the next one."""
     bundle = case.facts.bundle
     fresh = [claim for claim in case.claims if not _already_ruled(claim, bundle)]
-    if not fresh:
-        return None
-    strongest = min(map(_weakness, fresh))
-    claims = [claim for claim in fresh if _weakness(claim) == strongest]
+    for weakness in sorted(set(map(_weakness, fresh))):
+        claims = [claim for claim in fresh if _weakness(claim) == weakness]
+        if proved := _verified(case, claims):
+            return _verdict(case, [claim for claim, _ in proved], [found for _, found in proved])
+    return None
+
+
+def _verified(case: Case, claims: list[Claim]) -> list[tuple[Claim, Finding]]:
+    """One that the verifier rejects is never proposed. Collected files allow no proof."""
+    found = [(claim, chain.finding(case, claim)) for claim in claims]
+    if case.facts.bundle.final:
+        return found
+    evidence, proved = verifier.Evidence(case.facts.bundle), []
+    for claim, finding in found:
+        if objection := verifier.objection(finding, evidence):
+            case.suspect(claim.hosts, f"its proof was rejected: {objection}")
+        else:
+            proved.append((claim, finding))
+    return proved
+
+
+def _verdict(case: Case, claims: list[Claim], findings: list[Finding]) -> Verdict:
+    bundle = case.facts.bundle
     hosts = tuple(dict.fromkeys(host for claim in claims for host in claim.hosts))
     return Verdict(
         outcome=claims[0].outcome,
         hosts=hosts,
         ranks=tuple(sorted({rank for claim in claims for rank in claim.ranks})),
         summary=_summary(case, claims, hosts),
-        findings=tuple(chain.finding(case, claim) for claim in claims),
+        findings=tuple(findings),
         cleared=chain.cleared(case),
         rules_version=RULES_VERSION,
         refines=next((claim.refines for claim in claims if claim.refines), bundle.refines),
@@ -102,7 +130,7 @@ def _summary(case: Case, claims: list[Claim], hosts: tuple[str, ...]) -> str:
     if len(claims) > 3:
         summary += f"; and {len(claims) - 3} more"
     facts = case.facts
-    networked = all(claim.rule in ("silent_host", "port_down") for claim in claims)
+    networked = all(claim.trouble == "absent" for claim in claims)
     if networked and len(hosts) > 1 and set(hosts) <= set(facts.job.hosts):
         racks = {facts.topology.rack(facts.job.hosts.index(host)) for host in hosts}
         if len(racks) == 1 and len(facts.job.hosts) > facts.job.hosts_per_rack:

@@ -9,6 +9,17 @@ from firstfault.evidence.positions import Op
 
 Outcome = Literal["attributed", "ambiguous", "unattributed"]
 
+Shape = Literal[
+    "record",  # the host's own record of a dead device or process
+    "stall",  # a rank made no move while it waited on nobody
+    "unseen_stall",  # the same, on a host whose agent is down, going by those that wait on it
+    "past_stall",  # the host itself reports a stall or outage that the job did not survive
+    "unreachable",  # a host is off the training network
+    "path",  # the path between two hosts is dead
+    "disagreement",  # ranks entered operations that can never all finish
+    "nobody",  # no host is named
+]
+
 # What kind of trouble a finding is. Recovery goes by this, and never by the name of a rule.
 Trouble = Literal[
     "broken",  # a fatal hardware record
@@ -59,6 +70,24 @@ class Link(Struct, frozen=True, omit_defaults=True):
     on_host: str | None = None
 
 
+class Witness(Struct, frozen=True):
+    """A rank, as one report of its host shows it."""
+
+    rank: int
+    event: str
+
+
+class Proof(Struct, frozen=True, omit_defaults=True):
+    """A finding's certificate: what `verifier` needs to check it against the bundle."""
+
+    shape: Shape
+    window_s: float = 0.0  # the trouble has lasted at least this long
+    limit_s: float = 0.0  # which it had to
+    events: tuple[str, ...] = ()  # ids of the records and reports that cover the window
+    waiter: Witness | None = None  # is held up by it; None if the job as a whole is
+    control: Witness | None = None  # ran the same code, and got past the same point
+
+
 class Finding(Struct, frozen=True):
     """One place where waiting ends, and what it explains."""
 
@@ -76,6 +105,7 @@ class Finding(Struct, frozen=True):
     check: str = ""  # unless attributed: what is missing, and what to look at
     trouble: Trouble | None = None  # None only as rules version 1 wrote it
     failure: Failure | None = None
+    proof: Proof | None = None  # None from rules before version 3, and for collected files
 
 
 class Cleared(Struct, frozen=True):

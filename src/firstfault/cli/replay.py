@@ -6,6 +6,7 @@ import click
 import msgspec
 
 from firstfault.attribution import bundle as bundles
+from firstfault.attribution import verifier
 from firstfault.attribution.rules import attribute
 from firstfault.attribution.verdict import Verdict, to_json
 from firstfault.cli.render import headline, verdict_lines
@@ -17,8 +18,9 @@ from firstfault.cli.render import headline, verdict_lines
 def replay(bundle: Path, as_json: bool) -> None:
     """Recompute the verdict of BUNDLE, an exported folder or the bundle file in it.
 
-    If the folder holds the recorded verdict.json, the two must match byte for byte. A bundle from
-    other rules than this release's is judged by this release's, and both verdicts are shown.
+    If the folder holds the recorded verdict.json, its certificates must pass the verifier, and the
+    two must match byte for byte. A bundle from other rules than this release's is judged by this
+    release's, and both verdicts are shown.
     """
     file = bundle / bundles.FILE_NAME if bundle.is_dir() else bundle
     recorded = file.with_name("verdict.json")
@@ -28,6 +30,8 @@ def replay(bundle: Path, as_json: bool) -> None:
         verdict = attribute(evidence)
         if older := evidence.rules_version != bundles.RULES_VERSION:
             _show_stored(evidence.rules_version, expected)
+        elif expected is not None and not evidence.final:
+            _verify(msgspec.json.decode(expected, type=Verdict), evidence, recorded)
     except (OSError, ValueError) as error:
         raise click.ClickException(f"cannot replay {file}: {error}") from error
     except LookupError as error:
@@ -40,6 +44,11 @@ def replay(bundle: Path, as_json: bool) -> None:
         click.echo("\n".join(verdict_lines(verdict)))
     if not older and expected not in (None, to_json(verdict)):
         raise click.ClickException(f"this verdict differs from the one recorded in {recorded}")
+
+
+def _verify(stored: Verdict, evidence: bundles.Bundle, path: Path) -> None:
+    if objections := list(verifier.objections(stored, evidence)):
+        raise click.ClickException(f"the verdict in {path} is not proved: {objections[0]}")
 
 
 def _show_stored(version: int, stored: bytes | None) -> None:

@@ -59,6 +59,9 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     pauses: tuple[Pause, ...] = ()  # its latest, which show how long its twins may need there
     # It is in the script's own code, after one step and before the next. Never so without steps.
     between_steps: bool = False
+    # Since it last completed an operation of the channel that it waits in, less its own pauses.
+    # The other members were last known to move then.
+    apart_s: float = 0.0
 
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):

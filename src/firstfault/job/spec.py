@@ -47,6 +47,10 @@ class Timing(Struct, frozen=True):
         return min(self.slack * min(self.stall_limit_s / 12, 0.5), self.settle_s / 3)
 
     @property
+    def ping_s(self) -> float:
+        return self.settle_s / 4
+
+    @property
     def probe_timeout_s(self) -> float:
         return self.settle_s / 2
 

@@ -4,8 +4,8 @@
   for the probe time-out, counted from that ping; *refused* if its host turns the ping away.
 - An ask lasts twice `settle_s`. A silent target is probed on until it answers, or for twice the
   job's time-out, so that the age of its silence carries across views.
-- A silent target gets a last ping just before its silence, or a wait on this host, reaches the
-  stall limit. So an outage that has ended is not timed out.
+- Linux sends one refusal a second. So a target that has refused must miss several seconds of pings
+  to be silent, and a silence that short says nothing of the path.
 - A target that answers after a silence is *recovering*, and is probed on, for as long as TCP may
   take to try the path again. TCP doubles its wait, so that is about as long as the cut lasted.
 - A report is due when the results are first all in, when one changes, and when one that is not
@@ -24,6 +24,7 @@ from firstfault.evidence.positions import Probe
 from firstfault.job.spec import Timing
 
 MAX_TARGETS = 128  # with all that they relay, a report still fits in one batch
+REFUSAL_GAP_S = 3.5  # so that two refusals in a row may be lost
 MAX_BACK_OFF_S = 120.0  # Linux's TCP_RTO_MAX
 
 Result = Literal["answered", "refused", "silent"]
@@ -49,7 +50,6 @@ class Prober:
         self._out = out
         self._targets: dict[str, _Target] = {}
         self._first_results_due = False
-        self._overdue_at_s = inf
         self.timing = Timing()
         self.wake_at = inf
 
@@ -74,12 +74,6 @@ class Prober:
             target.relay_asked_at_s = now_s
         target.asked_at_s = now_s
         self.wake_at = min(self.wake_at, max(now_s, target.ping_at_s))
-
-    def expect_overdue(self, at_s: float, now_s: float) -> None:
-        """A rank of this host will have waited for the stall limit then."""
-        self._overdue_at_s = at_s
-        for target in self._targets.values():
-            self._ping_before(target, at_s, now_s)
 
     def on_response(self, host: str, result: Result, now_s: float) -> bool:
         """Whether to report."""
@@ -125,7 +119,7 @@ class Prober:
                 if target.relayed and not relay:
                     target.relayed, report = (), True
                 self._out.append(Datagram(host, Ping(relay)))
-                target.ping_at_s = now_s + self.timing.settle_s / 4
+                target.ping_at_s = now_s + self.timing.ping_s
                 if target.unanswered_at_s is None:
                     target.unanswered_at_s = now_s
             self.wake_at = min(self.wake_at, target.ping_at_s)
@@ -151,13 +145,13 @@ class Prober:
         report = False
         if target.result != "silent" and target.unanswered_at_s is not None:
             waited_s = self._pauses.awake_s(target.unanswered_at_s, now_s)
-            if waited_s >= self.timing.probe_timeout_s:
+            timeout_s = self.timing.probe_timeout_s
+            if target.result == "refused":
+                timeout_s = max(timeout_s, REFUSAL_GAP_S)
+            if waited_s >= timeout_s:
                 report = self._set(target, "silent", target.unanswered_at_s)
             else:
-                self._wake_in(self.timing.probe_timeout_s - waited_s, now_s)
-        self._ping_before(target, self._overdue_at_s, now_s)
-        if not target.crossed:
-            self._ping_before(target, target.since_s + self.timing.stall_limit_s, now_s)
+                self._wake_in(timeout_s - waited_s, now_s)
         if target.result in ("silent", "refused"):
             limits_s = (self.timing.stall_limit_s, self.timing.collective_timeout_s)
             for_s = self._pauses.awake_s(target.since_s, now_s)
@@ -167,12 +161,6 @@ class Prober:
                 self._wake_in(limits_s[target.crossed] - for_s, now_s)
         return report
 
-    def _ping_before(self, target: _Target, deadline_s: float, now_s: float) -> None:
-        last_s = deadline_s - self.timing.heartbeat_s / 4
-        if target.result == "silent" and now_s + PAST_S < last_s < target.ping_at_s:
-            target.ping_at_s = last_s
-            self.wake_at = min(self.wake_at, last_s)
-
     def _wake_in(self, delay_s: float, now_s: float) -> None:
         self.wake_at = min(self.wake_at, now_s + delay_s + PAST_S)
 
@@ -180,7 +168,8 @@ class Prober:
         if target.result == result:
             return False
         changed, target.recovered_at_s = target.result is not None, None
-        if target.result == "silent":
+        only_held_back = result == "refused" and since_s - target.since_s < REFUSAL_GAP_S
+        if target.result == "silent" and not only_held_back:
             # Probing starts only once ranks have waited, so the cut is older than the silence.
             cut_s = since_s - target.since_s + 2 * self.timing.settle_s
             target.recovered_at_s = since_s + min(cut_s, MAX_BACK_OFF_S)

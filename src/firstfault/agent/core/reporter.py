@@ -84,7 +84,6 @@ class Reporter:
     def look(self, now_s: float) -> None:
         if kind := self._stillness.look(now_s):
             self.want(kind)
-        self._prober.expect_overdue(self._stillness.overdue_at_s, now_s)
         current = self._crew.current
         for process in current:
             at = process.progress

@@ -17,6 +17,7 @@ from math import inf
 from typing import Literal
 
 from firstfault.agent.core.crew import Crew
+from firstfault.agent.core.meetings import Meetings
 from firstfault.agent.core.process import Process
 from firstfault.agent.core.rhythm import Rhythm
 from firstfault.evidence.positions import Outage, Position
@@ -57,8 +58,8 @@ class Stillness:
         self.regroups: deque[tuple[int, float]] = deque(maxlen=MAX_REGROUPS)  # view, learned at
         self.outage: Outage | None = None
         self.wake_at = inf
-        self.overdue_at_s = inf  # when the next stalled rank will be overdue
         self._rhythms: dict[tuple[int, int], Rhythm] = {}  # by rank and generation
+        self._meetings: dict[int, Meetings] = {}  # by rank
         self.job = Job(hosts=())
 
     @property
@@ -69,12 +70,14 @@ class Stillness:
         """Reads every rank, and says which kind of report the changes call for."""
         report: Literal["stall", "moving"] | None = None
         crossings_s = []
-        hung_s, self.overdue_at_s = 0.0, inf
+        hung_s = 0.0
         for process in self._crew.current:
             before, rhythm = process.progress, self._rhythm(process, now_s)
             progress = process.progress = before if process.ended else self._crew.peek(process)
             if progress.moved_at_s != before.moved_at_s:
                 still_s = self._pauses.awake_s(before.moved_at_s, progress.moved_at_s)
+                usual_s = max(rhythm.usual_s(before), self.job.timing.heartbeat_s)
+                self._meetings[process.rank].moved(before, progress, still_s, usual_s)
                 rhythm.moved(before, progress, still_s)
             if before.pending and not progress.pending and progress.moved_at_s == before.moved_at_s:
                 self._freed_at_s[process.rank] = now_s
@@ -89,8 +92,6 @@ class Stillness:
             stall = bisect_right(limits_s, over_s)
             if stall < len(limits_s):
                 crossings_s.append(now_s + limits_s[stall] - over_s)
-            if stall == OVERDUE - 1:
-                self.overdue_at_s = min(self.overdue_at_s, crossings_s[-1])
             if not stall and state not in ("running", "loading", "ready"):
                 stall = 1
             if stall > process.stall or (stall and state != process.stalled_as):
@@ -128,6 +129,7 @@ class Stillness:
             live = self._crew.processes
             self._rhythms = {each: known for each, known in self._rhythms.items() if each in live}
             self._rhythms[key] = Rhythm(self.job, process.progress, now_s)
+            self._meetings[process.rank] = Meetings()
         return self._rhythms[key]
 
     def _limits_s(self, usual_s: float, timeout_s: float) -> tuple[float, float, float]:
@@ -159,7 +161,7 @@ class Stillness:
             at.pending, at.done, still_s, self._allowed_s(process),
             at.noticed or process.ended == "failed", at.awaits, at.familiar, at.timeout_s,
             0.0 if process.ended else rhythm.usual_s(at), rhythm.pauses(at, now_s),
-            at.between_steps,
+            at.between_steps, self._meetings[process.rank].apart_s(at, still_s),
         )  # fmt: skip
 
 

@@ -10,7 +10,6 @@ from math import inf
 
 from msgspec.structs import replace
 
-from firstfault.attribution import bundle as bundles
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import examine
@@ -25,7 +24,7 @@ from firstfault.coordinator.decider.inquiry import (
 )
 from firstfault.coordinator.decider.live import Live, Suspect
 from firstfault.coordinator.decider.orders import Dispatcher
-from firstfault.coordinator.decider.service import Service
+from firstfault.coordinator.decider.silences import Silences
 from firstfault.coordinator.decider.stopwatch import Stopwatch
 from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import Batch, unseal
@@ -82,7 +81,7 @@ class Decider:
         self._think_at_s = now.mono_s
         self._rested_at_s = self._least_rest_s = self._gathered_at_s = now.mono_s
         self._stall = StallClock()
-        self._service = Service(self.state, self._roster)
+        self._silences = Silences(self.state, self._roster, self._docket)
         self._told_peers_at_s = -inf
         self._requests: dict[str, tuple[Request, str]] = {}
         self._refusals: dict[str, Refused] = {}
@@ -91,7 +90,7 @@ class Decider:
         state, now_s = self.state, now.mono_s
         if beat.ledger not in (0, state.ledger):  # its generations and steps are another job's
             beat = replace(beat, duties=(), checkpoint=None)
-        self._service.forget(host)
+        self._silences.forget(host)
         previous = self._roster.hear(host, beat, state.view.lineage, now_s)
         if not self._roster.may_be_backlog(host, now_s):
             self._roster.motion.hear(beat, state.job, state.view, now_s)
@@ -288,7 +287,7 @@ class Decider:
         if self._draft:
             return min(DRAFT_KEEPS_S, 2 * timing.heartbeat_s)
         waits = [timing.heartbeat_s]
-        if case and 0 < len(case.want_report) <= FEW_HOSTS:
+        if case and case.facts.faults and 0 < len(case.want_report) <= FEW_HOSTS:
             waits.append(REPORT_EVERY_S)
         silences = [silence.for_s for silence in case.facts.silences.values()] if case else []
         for deadline_s in (timing.settle_s, timing.stall_limit_s + timing.heartbeat_s):
@@ -322,6 +321,7 @@ class Decider:
             now_s,
         )
         if not state.running or (docket.quiet and not unheard_s):
+            docket.ended_s([], now_s)
             return None
         events = docket.events(now_s)
         suspects = [state.aside.get(event.host) for event in events if event.fault]
@@ -332,12 +332,11 @@ class Decider:
             job=state.job,
             views=tuple(state.views),
             events=tuple(events),
-            silences=self._service.mark(roster.silences(unheard_s, now_s), now_s),
+            silences=self._silences.describe(unheard_s, now_s),
             stalled_s=min(stalled_s, now_s - roster.listening_since_s),
             loudest=(loudest, errors) if errors else None,
-            pinned=tuple(
-                dict.fromkeys(each.bundle for each in state.sitting.values() if each.bundle)
-            ),
+            moving=roster.is_moving(now_s),
+            ended_s=docket.ended_s(events, now_s),
             ruled=self._incidents.ruled(),
             precedents=self._incidents.precedents(events),
             refines=next((a.incident for a in suspects if a and a.standing == "suspect"), None),
@@ -351,8 +350,6 @@ class Decider:
             record = self._ending.end(now_s) or self._incidents.next_record(case, now)
             record = record or self._end_without_a_verdict(now)
             record = record or self._sit_outs.next_record()
-        if case and isinstance(record, records.SitOut):
-            record = replace(record, bundle=bundles.encode(replace(case.facts.bundle, pinned=())))
         if case and isinstance(record, records.Ruling):
             spent_s = self._stopwatch.until_decided(case, record.verdict, now_s)
             record = replace(record, spent_s=spent_s)

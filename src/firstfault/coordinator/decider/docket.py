@@ -22,12 +22,14 @@ class Docket:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._latest: dict[str, Event] = {}
+        self._arrived_at_s: dict[str, float] = {}  # each of those
         self._first_symptom: dict[str, Event] = {}  # in the latest view that a host logged one in
         self._port_records: dict[str, Event] = {}
         self._faults: dict[str, dict[str, Event]] = {}  # host -> id -> event
         self.stalled: dict[str, None] = {}  # hosts with a rank that holds still
         self.cut_off: dict[str, None] = {}  # hosts with a port down, or a probe that fails
         self.lagging_since_s: dict[str, float] = {}  # hosts whose latest snapshot has not come
+        self._ended_at_s: dict[str, float] = {}  # when a process's end there became known
         self.refused = 0  # fault records from fenced generations
 
     @property
@@ -56,6 +58,12 @@ class Docket:
             self._add_snapshot(event, event.snapshot, now_s)
         return self._add_fault(event)
 
+    def ended_s(self, events: list[Event], now_s: float) -> dict[str, float]:
+        """For each host where these show a fault or a terminated rank: how long they have."""
+        hosts = (event.host for event in events if event.fault or _shows_termination(event))
+        self._ended_at_s = {host: self._ended_at_s.get(host, now_s) for host in hosts}
+        return {host: now_s - at_s for host, at_s in self._ended_at_s.items()}
+
     def _add_fault(self, event: Event) -> bool:
         known = self._faults.get(event.host, {})
         if not event.fault or event.id in known or len(known) >= MAX_FAULTS_PER_HOST:
@@ -73,7 +81,7 @@ class Docket:
             self._port_records[host] = event
         if not self._supersedes(event):
             return
-        self._latest[host] = event
+        self._latest[host], self._arrived_at_s[host] = event, now_s
         if self._has_latest(host):
             self.lagging_since_s.pop(host, None)
         elif host in self.lagging_since_s:
@@ -116,11 +124,20 @@ class Docket:
         roster = self._roster
         return host not in self.lagging_since_s and roster.silent_s(host, now_s) <= roster.fresh_s
 
+    def last_report(self, host: str, now_s: float) -> tuple[Snapshot, float] | None:
+        """The one that its last heartbeat vouched for, and how long ago that arrived."""
+        latest = self._latest.get(host)
+        if latest is None or latest.snapshot is None or not self._has_latest(host):
+            return None
+        return latest.snapshot, now_s - self._arrived_at_s[host]
+
     def has_port_down(self, host: str) -> bool:
         latest = self._latest.get(host)
         return bool(latest and latest.snapshot and latest.snapshot.port_down_s is not None)
 
     def on_new_view(self) -> None:
+        self._live_faults()
+        self._ended_at_s = {h: at_s for h, at_s in self._ended_at_s.items() if h in self._faults}
         regroup = self._state.view.regroup
         for host in list(self.stalled):
             snapshot = self._latest[host].snapshot
@@ -202,10 +219,15 @@ class Docket:
         state, host = self._state, event.host
         if host not in state.known:
             return False
-        if event.fault and event.fault.cause == "device":
+        if event.is_fatal_record:
             handled = state.standings.is_condemned(host)
             return not handled and event.slot >= state.released.get(host, 0)
         return is_live_fault(event, state.topology, state.view, state.places.get(host))
+
+
+def _shows_termination(event: Event) -> bool:
+    positions = event.snapshot.positions if event.snapshot and event.kind == "stall" else ()
+    return any(position.state == "terminated" for position in positions)
 
 
 def _mark(hosts: dict[str, None], host: str, present: bool) -> None:

@@ -7,6 +7,7 @@ import math
 from collections.abc import Iterator
 from dataclasses import replace
 
+from firstfault.attribution import verifier
 from firstfault.attribution.rules import attribute
 from firstfault.attribution.verdict import Finding, to_json
 from firstfault.evidence.events import Event
@@ -134,6 +135,8 @@ def replay_is_identical(run: Run) -> Iterator[str]:
             continue
         if replayed is None or to_json(replayed) != to_json(judged.verdict):
             yield f"replaying the bundle of verdict {judged.number} gives a different verdict"
+        for objection in verifier.objections(judged.verdict, judged.bundle):
+            yield f"verdict {judged.number} is not proved: {objection}"
 
 
 def no_cause_after_its_symptom(run: Run) -> Iterator[str]:

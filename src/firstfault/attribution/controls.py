@@ -1,0 +1,147 @@
+"""Controls: ranks that run the same code as a suspect, and show what it should have done.
+
+A rank's *twins* hold its shard in the other replicas. An elastic job's are known, and their counts
+compare. An unchanged script may not have the layout that it was given, so there the groups that it
+really made decide: a member that has entered a collective is past any member that has not.
+
+All that is asked of a group is worked out once, so a job-wide stall costs one pass over the job.
+"""
+
+from collections.abc import Iterable, Sequence
+from functools import cache
+
+from firstfault.attribution.facts import Facts
+from firstfault.attribution.graph import WaitGraph
+from firstfault.evidence.positions import Position
+from firstfault.job import channels
+
+TWINS_ASKED = 4  # for fresh positions; one that is ahead is enough
+MIN_CROWD_HOSTS = 4  # and over a quarter of the job: so many never stop alike by chance
+# One pass can take this many times the usual, and up to this share of the stall limit, and be work.
+UNEVEN_FACTOR, UNEVEN_SHARE = 3.0, 0.75
+
+Point = tuple[str, int, int]
+
+
+def progress(position: Position) -> tuple[int, int]:
+    return position.step, position.enqueued
+
+
+def point(position: Position) -> Point:
+    return position.state, position.step, position.enqueued
+
+
+class Controls:
+    def __init__(self, facts: Facts, graph: WaitGraph) -> None:
+        self._facts, self._graph = facts, graph
+        self.wanted: set[str] = set()  # hosts of twins that have not reported
+        self._training = cache(self._find_training)
+        self._furthest = cache(self._find_furthest)
+        self._pauses_s = cache(self._find_pauses_s)
+        self._idle_at = cache(self._find_idle_at)
+        self._is_crowded = cache(self._find_is_crowded)
+        self._hosts_if_alike = cache(self._find_hosts_if_alike)
+
+    def twins(self, rank: int) -> list[int]:
+        """Those that train."""
+        return [twin for twin in self._training(self._facts.topology.shard(rank)) if twin != rank]
+
+    def twin_ahead(self, at: Position) -> Position | None:
+        """A twin that got past this point, on a host where nothing has crashed."""
+        twin = self._furthest(self._facts.topology.shard(at.rank))
+        return twin if twin and progress(twin) > progress(at) and twin.rank != at.rank else None
+
+    def ask(self, ranks: Sequence[int]) -> None:
+        """Asks where a few of these are, of those that may have moved."""
+        moving = [rank for rank in ranks if not self._graph.is_known_still(rank)]
+        self.wanted.update(self._facts.hosts(moving[:: max(1, len(moving) // TWINS_ASKED)]))
+
+    def twin_may_move(self, rank: int) -> bool:
+        """Whether a twin that can be asked has yet to stop, and so may still get past this rank."""
+        facts = self._facts
+        moving = (twin for twin in self.twins(rank) if not self._graph.is_known_still(twin))
+        return any(facts.positions[t] or facts.host(t) not in facts.silences for t in moving)
+
+    def waiter(self, rank: int, collective: bool = False) -> Position | None:
+        """A rank that has entered an operation which this one owes; one of the smallest."""
+        owed = self._graph.owed_by.get(rank, ())
+        nodes = [node for node in owed if node.is_collective or not collective]
+        nearest = min(nodes, key=lambda n: len(channels.members(n.op.channel)), default=None)
+        return nearest.waiters[0] if nearest else None
+
+    def is_crowded(self, at: Position) -> bool:
+        """Whether so much of the job is idle at this point that it must have one cause."""
+        return self._is_crowded(point(at))
+
+    def hosts_stopped_with(self, at: Position) -> int:
+        """The most hosts over which a whole group of this rank's is idle at the same point.
+
+        0 if there is no such group. Members that nobody reports do not count either way.
+        """
+        facts, topology = self._facts, self._facts.topology
+        names = (name for name in at.done if ">" not in name)
+        groups = [channels.members(n) for n in names if channels.is_within(n, facts.job.ranks)]
+        if facts.heals(at.rank) and at.state == "loading":
+            groups = [tuple(topology.ranks_of(topology.replica(at.rank)))]
+        else:
+            groups.append(topology.data_group(at.rank))
+        circle = facts.circle(at.rank)
+        return max(self._hosts_if_alike(group, point(at), circle) for group in groups)
+
+    def shared_pause_s(self, at: Position) -> float:
+        """How long a twin is known to have paused where this rank is, beyond uneven work."""
+        topology = self._facts.topology
+        twins = topology.data_group(at.rank)
+        controls = twins if len(twins) > 1 else range(self._facts.job.ranks)
+        paused_s = self._pauses_s(controls).get((at.step, at.enqueued, bool(at.pending)), 0.0)
+        uneven_s = min(UNEVEN_FACTOR * at.usual_s, UNEVEN_SHARE * self._facts.timing.stall_limit_s)
+        return max(0.0, paused_s - uneven_s)
+
+    def _find_training(self, shard: int) -> list[int]:
+        topology, view = self._facts.topology, self._facts.view
+        group = topology.data_group(topology.rank(0, shard))
+        return [rank for replica, rank in enumerate(group) if view.trains(replica)]
+
+    def _find_furthest(self, shard: int) -> Position | None:
+        alive = (p for p in self._seen(self._training(shard)) if self._has_survived(p))
+        return max(alive, key=progress, default=None)
+
+    def _has_survived(self, twin: Position) -> bool:
+        """One whose neighbours have just crashed may be a moment from doing so too."""
+        facts, host = self._facts, self._facts.host(twin.rank)
+        if twin.state in ("loading", "ready") or host in facts.faulted:
+            return False
+        return all(each.state != "crashed" for each in facts.positions_on(host))
+
+    def _find_pauses_s(self, ranks: Sequence[int]) -> dict[tuple[int, int, bool], float]:
+        longest_s: dict[tuple[int, int, bool], float] = {}
+        for position in self._seen(ranks):
+            for pause in position.pauses:
+                where = pause.step, pause.enqueued, pause.waiting
+                longest_s[where] = max(pause.lasted_s, longest_s.get(where, 0.0))
+        return longest_s
+
+    def _find_idle_at(self) -> dict[Point, set[int]]:
+        ranks: dict[Point, set[int]] = {}
+        for position in self._graph.idle:
+            ranks.setdefault(point(position), set()).add(position.rank)
+        return ranks
+
+    def _find_is_crowded(self, at: Point) -> bool:
+        crowd = max(MIN_CROWD_HOSTS, len(self._facts.places) // 4 + 1)
+        return len(self._facts.hosts(self._idle_at()[at])) >= crowd
+
+    def _find_hosts_if_alike(self, group: Sequence[int], at: Point, circle: int) -> int:
+        facts, idle = self._facts, self._idle_at()[at]
+        alike = []
+        for rank in group:
+            if rank in idle:
+                alike.append(rank)
+            elif facts.circle(rank) == circle and (
+                facts.positions[rank] or facts.host(rank) not in facts.silences
+            ):
+                return 0
+        return len(facts.hosts(alike)) if len(alike) > 1 else 0
+
+    def _seen(self, ranks: Iterable[int]) -> Iterable[Position]:
+        return filter(None, map(self._facts.positions.__getitem__, ranks))

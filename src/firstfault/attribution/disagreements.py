@@ -1,0 +1,80 @@
+"""Proof by disagreement: ranks have entered operations that can never all finish."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from firstfault.attribution.case import NOBODY, Case, Claim, name_hosts, name_ranks, outcome_for
+from firstfault.attribution.graph import Node
+from firstfault.attribution.verdict import Proof
+from firstfault.evidence.positions import Position
+
+
+def mismatches(case: Case) -> None:
+    """Members entered different operations under one number. The odd one out is at fault."""
+    facts = case.facts
+    for node in case.graph.nodes:
+        if not (node.mixed and node.is_collective):
+            continue
+        usual, count = Counter(w.pending[0].name for w in node.waiters).most_common(1)[0]
+        majority = 2 * count > len(node.members)
+        if not majority and not all(map(case.reach.is_unseen, facts.hosts(node.blockers))):
+            case.suspect(case.hosts_in(node), "they entered different operations")
+            continue
+        majority = majority and not _is_in_doubt(case, node, usual)
+        odd = [w for w in node.waiters if not majority or w.pending[0].name != usual]
+        hosts = facts.hosts(waiter.rank for waiter in odd)
+        if case.blamed.isdisjoint(hosts):
+            others = f"its peers ({usual})" if majority else "each other"
+            what = f"entered a different operation from {others}"
+            case.claim(_claim(case, "mismatch", what, odd, [node], majority))
+
+
+def _is_in_doubt(case: Case, node: Node, usual: str) -> bool:
+    """Two faults can outvote a sound member, so a bare majority must not look like the faulty side.
+
+    It does if its operation is new to it, and either the others' is not, or it is all one host.
+    """
+    most = [w for w in node.waiters if w.pending[0].name == usual]
+    if 2 * len(most) > len(node.members) + 1 or any(waiter.familiar for waiter in most):
+        return False
+    one_host = len(case.facts.hosts(waiter.rank for waiter in most)) == 1
+    return one_host or any(waiter.familiar for waiter in node.waiters)
+
+
+def cycles(case: Case, circle: int) -> None:
+    """Ranks wait on each other. One that is alone in its operation took a wrong turn."""
+    facts = case.facts
+    cycle = [node for node in case.graph.cycles if facts.circle(node.lowest) == circle]
+    waiters = [waiter for node in cycle for waiter in node.waiters]
+    if not waiters:
+        return
+    if not all(map(facts.overdue, waiters)):
+        case.suspect([], "ranks wait on each other", facts.hosts(w.rank for w in waiters))
+        return
+    outnumbered = [w for n in cycle if len(n.waiters) < len(n.blockers) for w in n.waiters]
+    decided = len(facts.hosts(waiter.rank for waiter in outnumbered)) == 1
+    named = outnumbered if decided else waiters
+    case.claim(_claim(case, "wait_cycle", "entered operations out of order", named, cycle, decided))
+
+
+def _claim(
+    case: Case, rule: str, what: str, odd: list[Position], nodes: Sequence[Node], decided: bool
+) -> Claim:
+    facts = case.facts
+    ranks = tuple(sorted(waiter.rank for waiter in odd))
+    hosts = facts.hosts(ranks)
+    outcome = "attributed" if decided else outcome_for(hosts)
+    named = outcome != "unattributed"
+    sides = {w.pending[0]: facts.host(w.rank) for node in nodes for w in reversed(node.waiters)}
+    events = facts.cite(*dict.fromkeys((*hosts, *sides.values())))
+    return Claim(
+        rule=rule,
+        outcome=outcome,
+        summary=f"{name_ranks(ranks)} on {name_hosts(hosts)} {what}",
+        hosts=hosts if named else (),
+        ranks=ranks if named else (),
+        proof=Proof("disagreement", min(w.still_s for w in odd), 0.0, events) if named else NOBODY,
+        links=[case.entered(waiter, "entered") for waiter in odd[:3]],
+        sinks=nodes if named else (),
+        check="" if outcome == "attributed" else "Nothing says which is right. Compare their code.",
+    )

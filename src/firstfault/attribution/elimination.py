@@ -1,0 +1,263 @@
+"""Stalls that only elimination shows: inside an operation, or on a host that nobody reports.
+
+Other trouble can leave a sound rank in either state. So these apply only in a circle that has no
+other claim or lead, and only over paths that probes show to be open.
+
+A dead or stalled agent is neither a dead host nor an alibi. Nobody saw the last move of its ranks,
+so their stall is timed by those that wait on them.
+"""
+
+from collections.abc import Iterable, Sequence
+
+from firstfault.attribution.case import (
+    NOBODY,
+    Case,
+    Claim,
+    name_hosts,
+    name_op,
+    name_ranks,
+    outcome_for,
+)
+from firstfault.attribution.graph import Node
+from firstfault.attribution.stalls import with_noted_record
+from firstfault.attribution.verdict import Link, Proof
+from firstfault.evidence.positions import Position
+from firstfault.job.spec import MAX_STALL_LIMIT_S
+
+# A host that nobody reports is named this long after it was last known to move, if it is late.
+UNSEEN_DEADLINE_S = MAX_STALL_LIMIT_S + 7.0
+
+
+def inside_operations(case: Case, circle: int) -> None:
+    """Every member reached the operation, and some did not finish it."""
+    facts = case.facts
+    sinks = [node for node in _all_reached(case) if facts.circle(node.lowest) == circle]
+    failed = [w for sink in sinks for w in sink.waiters if w.state == "failed"]
+    if failed and not facts.bundle.final:
+        _gave_up(case, failed)
+        return
+    for sink in sinks:
+        hosts = facts.hosts(waiter.rank for waiter in sink.waiters)
+        if not case.blamed.isdisjoint(hosts):
+            continue
+        # A peer that has only just finished may have sent what they wait for.
+        peers = (facts.positions[rank] for rank in sink.finished)
+        settled = all(peer and (facts.held(peer) or peer.state == "ready") for peer in peers)
+        noted = [host for host in hosts if facts.snapshots[host].noted]
+        if not (settled and _paths_are_open(case, hosts)):
+            case.suspect(hosts, f"stuck in {name_op(sink.op)}")
+        elif noted:
+            for host in noted:
+                case.claim(with_noted_record(case, _stuck_claim(case, sink, (host,), 0.0)))
+        elif all(map(facts.overdue, sink.waiters)):
+            timeout_s = min(waiter.timeout_s for waiter in sink.waiters)
+            case.claim(_stuck_claim(case, sink, hosts, facts.timing.overdue_after_s(0, timeout_s)))
+        else:
+            case.want_ages.update(hosts)
+            case.suspect(hosts, f"stuck in {name_op(sink.op)}")
+
+
+def _all_reached(case: Case) -> list[Node]:
+    """One member's finishing a collective shows that even those out of sight reached it."""
+    return [
+        node
+        for node in case.graph.open_ended
+        if not node.is_check
+        and (not node.blockers or (node.finished and _are_unseen(case, node.blockers)))
+    ]
+
+
+def _are_unseen(case: Case, ranks: Iterable[int]) -> bool:
+    return all(map(case.reach.is_unseen, case.facts.hosts(ranks)))
+
+
+def _paths_are_open(case: Case, hosts: Iterable[str]) -> bool:
+    """Whether a probe has got through on each path that was asked about, to or from these hosts."""
+    reach, ours = case.reach, set(hosts)
+    return case.facts.bundle.final or all(
+        reach.is_open(prober, target) or reach.is_mute(target) or prober in case.facts.silences
+        for prober, targets in case.want_probe.items()
+        for target in (targets if prober in ours else targets & ours)
+    )
+
+
+def _stuck_claim(case: Case, sink: Node, hosts: tuple[str, ...], limit_s: float) -> Claim:
+    facts = case.facts
+    stuck = [waiter for waiter in sink.waiters if facts.host(waiter.rank) in hosts]
+    ranks = tuple(waiter.rank for waiter in stuck)
+    control = facts.positions[sink.finished[0]] if sink.finished else None
+    links = [case.entered(stuck[0], "never finished")]
+    if control:
+        peer = facts.host(control.rank)
+        text = f"rank {control.rank} on {peer} completed it"
+        links.append(Link("twin", peer, text, facts.cite(peer), control.rank, sink.op))
+    how = "which its peers completed" if control else "which every member entered"
+    window_s = min(waiter.still_s - waiter.allowed_s for waiter in stuck)
+    witness = facts.witness(control) if control else None
+    named = outcome_for(hosts) != "unattributed"
+    return Claim(
+        rule="stuck_in_operation",
+        trouble="stuck" if named else "stalled",
+        outcome=outcome_for(hosts),
+        summary=f"{name_ranks(ranks)} on {name_hosts(hosts)} never finished "
+        f"{name_op(sink.op)}, {how}",
+        hosts=hosts if named else (),
+        ranks=ranks if named else (),
+        proof=Proof("stall", window_s, limit_s, facts.cite(*hosts), None, witness)
+        if named
+        else NOBODY,
+        links=links,
+        sinks=[sink] if named else (),
+        may_resume=facts.may_resume(stuck),
+        check="" if len(hosts) == 1 else "No port or probe singles one out. Test their GPUs.",
+    )
+
+
+def _gave_up(case: Case, failed: Sequence[Position]) -> None:
+    hosts = case.facts.hosts(position.rank for position in failed)
+    if any(map(case.reach.is_unseen, case.facts.silences)) and _owed_out_of_sight(case, None):
+        return  # a crash out of sight resets connections, which fails operations far from it
+    if not (_paths_are_open(case, hosts) and any(map(case.facts.overdue, failed))):
+        case.suspect([], "ranks gave up on an operation that every member reached", hosts)
+        return
+    case.claim(
+        Claim(
+            rule="gave_up",
+            trouble="passed",
+            outcome="unattributed",
+            summary="ranks gave up on an operation, and whatever delayed it has passed",
+            proof=NOBODY,
+            links=[case.entered(waiter, "gave up on") for waiter in failed[:2]],
+            check="Check for disturbances that together outlasted the job's time-out.",
+        )
+    )
+
+
+def _owed_out_of_sight(case: Case, circle: int | None) -> list[Node]:
+    return [
+        node
+        for node in case.graph.open_ended
+        if circle in (None, case.facts.circle(node.lowest))
+        and node.blockers
+        and not node.finished
+        and _are_unseen(case, node.blockers)
+    ]
+
+
+def unseen_hosts(case: Case, circle: int) -> None:
+    """All waiting ends at hosts that nobody reports."""
+    facts = case.facts
+    nodes = _owed_out_of_sight(case, circle)
+    if not nodes or not _are_unseen(case, case.graph.unknown_ends(circle)):
+        return
+    # An operation that several of them owe is explained by one that is known to be late.
+    owing = {node: facts.hosts(node.blockers) for node in nodes}
+    late = {host for node in nodes for host in owing[node] if _was_late(case, host, node)}
+    late = late or {hosts[0] for hosts in owing.values() if len(hosts) == 1}
+    nodes = [node for node in nodes if not late or not late.isdisjoint(owing[node])]
+    blockers = {rank for node in nodes for rank in node.blockers}
+    ends = sorted(rank for rank in blockers if not late or facts.host(rank) in late)
+    hosts = facts.hosts(ends)
+    if outcome_for(hosts) == "unattributed":
+        return
+    case.probe(facts.hosts(_peers(case, ends)), hosts)
+    waiters = [waiter for node in nodes for waiter in node.waiters]
+    askers = facts.hosts(waiter.rank for waiter in waiters)
+    if any(node.waiters[0].state == "loading" and not node.is_check for node in nodes):
+        case.suspect(hosts, "its agent is not heard, so its ranks may not have been started")
+        return
+    lost = [w for w in waiters if w.state == "failed" and len(hosts) == 1]
+    overdue = lost or [waiter for waiter in waiters if _has_waited_out(case, waiter, ends)]
+    if not overdue or not _paths_are_open(case, hosts):
+        case.want_ages.update(askers[:3])
+        case.suspect(hosts, "all waiting ends there, and its agent is not heard")
+        return
+    first, unheard = overdue[0], name_hosts(hosts)
+    asker, by = facts.host(first.rank), ", ".join(facts.silences[hosts[0]].by)
+    if len(askers) == 1 and any(map(_may_be_astray, waiters)):
+        hosts += askers
+    text = f"rank {first.rank} on {asker} has waited {first.still_s:.1f} s in "
+    text += f"{name_op(first.pending[0])}, which all have reached but ranks on {unheard}"
+    case.claim(
+        Claim(
+            rule="unseen_root",
+            outcome=outcome_for(hosts),
+            summary=f"all waiting ends at {unheard}, where no agent reports",
+            hosts=hosts,
+            proof=Proof("unseen_stall", first.still_s, waiter=facts.witness(first)),
+            links=[
+                Link("absence", hosts[0], f"{by} do not hear {hosts[0]}'s agent"),
+                Link("absence", asker, text, facts.cite(asker), first.rank, first.pending[0]),
+            ],
+            ends=ends,
+            may_resume=facts.may_resume(waiters),
+            check="" if len(hosts) == 1 else "Start their agents, and read their logs.",
+        )
+    )
+
+
+def _was_late(case: Case, host: str, node: Node) -> bool:
+    """Whether its last report showed it holding up this same wait."""
+    silence = case.facts.silences[host]
+    was_owed = node.longest_s >= silence.unheard_s - 2 * case.facts.timing.settle_s
+    return was_owed and not set(silence.idle_ranks).isdisjoint(node.blockers)
+
+
+def dropped_hosts(case: Case) -> None:
+    """A rank had stalled and been dropped when its agent went. The survivors still wait for it."""
+    facts, limit_s = case.facts, case.facts.timing.stall_limit_s
+    for host, silence in facts.silences.items():
+        if not (silence.dropped and silence.idle_ranks and case.reach.is_unseen(host)):
+            continue
+        if not case.troubled.isdisjoint(map(facts.circle, silence.idle_ranks)):
+            continue
+        if silence.idle_s < limit_s:
+            case.suspect([host], "it had stalled when its agent was last heard")
+            continue
+        text = f"{host}'s last report showed the stall, which began {silence.idle_s:.1f} s ago"
+        case.claim(
+            Claim(
+                rule="unseen_root",
+                summary=f"{name_ranks(silence.idle_ranks)} on {host} stopped, with no agent",
+                hosts=(host,),
+                ranks=silence.idle_ranks,
+                proof=Proof("unseen_stall", silence.idle_s, limit_s),
+                links=[Link("absence", host, text)],
+                ends=silence.idle_ranks,
+                may_resume=silence.idle_s < facts.timing.collective_timeout_s,
+            )
+        )
+
+
+def _peers(case: Case, ranks: Iterable[int]) -> set[int]:
+    """All that these ranks may be waiting on: their replicas, and their twins."""
+    topology = case.facts.topology
+    replicas = {topology.replica(rank) for rank in ranks}
+    peers = {peer for replica in replicas for peer in topology.ranks_of(replica)}
+    return peers.union(*map(case.controls.twins, ranks))
+
+
+def _has_waited_out(case: Case, waiter: Position, ends: Sequence[int]) -> bool:
+    """Whether its wait, less the pauses of others that went into it, is far past the usual."""
+    facts, timing = case.facts, case.facts.timing
+    limit_s = timing.overdue_after_s(waiter.usual_s, waiter.timeout_s)
+    if max(waiter.still_s, waiter.apart_s) - waiter.allowed_s < limit_s:
+        return False
+    peers = filter(None, map(facts.positions.__getitem__, _peers(case, ends)))
+    paused_s = max(map(_paused_s, peers), default=0.0) - _paused_s(waiter)
+    excused_s = waiter.allowed_s + max(0.0, paused_s - waiter.usual_s)
+    is_late = waiter.still_s - excused_s >= timing.stopped_after_s(max(waiter.usual_s, 1.0))
+    return waiter.still_s - excused_s >= limit_s or (
+        is_late and waiter.apart_s - excused_s >= max(limit_s, UNSEEN_DEADLINE_S)
+    )
+
+
+def _paused_s(position: Position) -> float:
+    pauses = (pause for pause in position.pauses if pause.step == position.step)
+    return max((pause.lasted_s for pause in pauses), default=0.0)
+
+
+def _may_be_astray(waiter: Position) -> bool:
+    """Whether its operation is not what it has done there before, or nothing has been done yet."""
+    has_a_past = waiter.pending[0].channel in waiter.done or not (waiter.step or waiter.done)
+    return has_a_past and not waiter.familiar and waiter.state == "running"

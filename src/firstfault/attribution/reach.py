@@ -1,0 +1,78 @@
+"""What probes and heartbeats say about the way to each host.
+
+A probe needs both directions of a path, so an answer in either shows that the path is open. A
+refusal is an answer: it comes from a host that is up and has no agent. Silence is weak evidence.
+It counts only from a prober that is on the network itself, and not for a host that has only just
+come back, since a result stands until the next ping.
+"""
+
+from collections.abc import Iterator
+
+from firstfault.attribution.facts import Facts
+from firstfault.evidence.positions import Probe
+
+WITNESSES_NEEDED = 2  # one failed probe may be one dead path
+
+
+class Reach:
+    def __init__(self, facts: Facts) -> None:
+        self._facts = facts
+        snapshots = facts.snapshots
+        healed = [p for each in snapshots.values() for p in each.probes if p.recovering]
+        back = {host for host, snapshot in snapshots.items() if snapshot.port_just_back}
+        back.update(probe.host for probe in healed if probe.for_s < facts.timing.settle_s)
+        # Hosts whose training traffic may not have resumed yet, as TCP backs off.
+        self.recovering = sorted(back.union(probe.host for probe in healed))
+        self.probes: dict[str, dict[str, Probe]] = {}  # target -> prober -> result
+        for host, snapshot in snapshots.items():
+            for probe in snapshot.probes if snapshot.port_down_s is None else ():
+                if probe.result != "silent" or back.isdisjoint((host, probe.host)):
+                    self.probes.setdefault(probe.host, {})[host] = probe
+        # A tiny job has few probers.
+        self.heard = len(facts.places) - sum(host in facts.places for host in facts.silences)
+
+    def responds(self, host: str) -> bool:
+        return any(probe.result != "silent" for probe in self.probes.get(host, {}).values())
+
+    def is_up(self, host: str) -> bool:
+        """Whether a host that the coordinators do not hear is known to run all the same."""
+        return self.responds(host) or self._facts.silences[host].served
+
+    def is_unseen(self, host: str) -> bool:
+        """Whether it is up, and its agent is down. One that is only cut off still answers."""
+        results = {probe.result for probe in self.probes.get(host, {}).values()}
+        return host in self._facts.silences and "answered" not in results and self.is_up(host)
+
+    def steady_witnesses(self, host: str) -> list[str]:
+        """The probers that it has responded to for long enough that every result is up to date."""
+        least_s, results = 2 * self._facts.timing.ping_s, self.probes.get(host, {})
+        return [by for by, p in results.items() if p.result != "silent" and p.for_s >= least_s]
+
+    def is_mute(self, host: str) -> bool:
+        """Whether its agent is stalled, so that a failed probe says nothing of the path to it."""
+        silence = self._facts.silences.get(host)
+        return bool(silence and silence.served) and not self.responds(host)
+
+    def is_open(self, one: str, other: str) -> bool:
+        return any(probe.result != "silent" for _, probe in self.between(one, other))
+
+    def between(self, one: str, other: str) -> Iterator[tuple[str, Probe]]:
+        """The results on this path, each with its prober."""
+        for prober, target in ((one, other), (other, one)):
+            if probe := self.probes.get(target, {}).get(prober):
+                yield prober, probe
+
+    def witnesses_against(self, host: str) -> dict[str, Probe]:
+        """Failed probes of a host that responds to nobody, if enough come from sound hosts."""
+        failed = self._failed(host)
+        sound = {prober: probe for prober, probe in failed.items() if not self._failed(prober)}
+        return sound if len(sound) >= self._needed(host) else {}
+
+    def _failed(self, host: str) -> dict[str, Probe]:
+        results = self.probes.get(host, {})
+        return results if len(results) >= self._needed(host) and not self.responds(host) else {}
+
+    def _needed(self, host: str) -> int:
+        """The coordinators are a second witness against a host that they do not hear."""
+        few = host in self._facts.silences and self.heard < WITNESSES_NEEDED
+        return 1 if few else WITNESSES_NEEDED

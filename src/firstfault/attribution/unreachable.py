@@ -1,0 +1,249 @@
+"""Proof by reach: a host that the job needs, or a path that it uses, is off the network.
+
+Neither needs a control. A host is timed by its own port's record, by the coordinators' silence, or
+by probes. A path is dead only if both ends answer others and the ranks' own traffic on it has
+stopped. Probes begin only once ranks have waited, so a wait that began just before them times it.
+"""
+
+from collections.abc import Sequence
+from itertools import islice
+from statistics import median
+
+from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, Case, Claim, name_hosts
+from firstfault.attribution.facts import lone_donor
+from firstfault.attribution.graph import Node
+from firstfault.attribution.reach import WITNESSES_NEEDED
+from firstfault.attribution.verdict import Link, Proof
+from firstfault.evidence.positions import Probe
+from firstfault.job.spec import MAX_SETTLING_S
+
+MAX_ALL_PAIRS_HOSTS = 256  # a larger group is probed only where its ranks say they wait
+TOGETHER_BEATS = 5  # hosts that fell silent together wait this long to share one verdict
+
+
+def ports(case: Case) -> None:
+    facts = case.facts
+    for host, snapshot in facts.snapshots.items():
+        down_s = snapshot.port_down_s
+        if down_s is None or host in case.blamed or not _is_needed(case, host):
+            continue
+        if not facts.past_limit(down_s):
+            case.suspect([host], "its training port is down")
+            continue
+        logged = [e for e in facts.events if e.host == host and e.kind == "port_down"][-1:]
+        links = [Link("record", host, event.text, (event.id,)) for event in logged]
+        text = f"the port is still down {down_s:.1f} s later"
+        links.append(Link("absence", host, text, facts.cite(host)))
+        summary = f"{host}'s training port went down and stayed down"
+        case.claim(_absent(case, "port_down", summary, [host], down_s, facts.cite(host), links))
+
+
+def silent_hosts(case: Case) -> None:
+    """Lost heartbeats convict only with failed probes, and only when the job is waiting."""
+    facts, timing = case.facts, case.facts.timing
+    silent = [h for h in facts.silences if facts.is_running(h) and not case.reach.is_up(h)]
+    windows_s = {host: _silent_s(case, host) for host in silent if host not in case.blamed}
+    due = [host for host, window_s in windows_s.items() if facts.past_limit(window_s)]
+    beats = (
+        (facts.silences[host].for_s - timing.stall_limit_s) / timing.heartbeat_s
+        for host in windows_s.keys() - due
+    )
+    company_is_near = any(-WITNESSES_NEEDED <= each < TOGETHER_BEATS for each in beats)
+    # Those that wait on it may be out of sight, or still within their allowance for starting.
+    all_need_it = not (facts.bundle.moving and facts.view.under_way)
+    if company_is_near or not (all_need_it or any(_is_needed(case, host) for host in due)):
+        due = []
+    for host in sorted(windows_s.keys() - due):
+        case.suspect([host], "it has gone silent")
+    if due:
+        silence, failed = facts.silences[due[0]], case.reach.witnesses_against(due[0])
+        unheard = f"{', '.join(silence.by)} have not heard {due[0]} for {silence.for_s:.1f} s"
+        links = [Link("absence", due[0], unheard), _probe_link(case, due[0], failed)]
+        probers = {prober for host in due for prober in case.reach.witnesses_against(host)}
+        summary = f"{name_hosts(due)} went silent on both networks"
+        window_s, events = min(map(windows_s.__getitem__, due)), facts.cite(*sorted(probers))
+        case.claim(_absent(case, "silent_host", summary, due, window_s, events, links))
+
+
+def _silent_s(case: Case, host: str) -> float:
+    """Two of three clocks must agree.
+
+    A coordinator's restart resets its count. Probes start late, and can miss a short return. The
+    job may have been waiting on another host.
+    """
+    facts, failed = case.facts, case.reach.witnesses_against(host)
+    # It may have run on for a whole period after its last heartbeat.
+    silence = facts.silences[host]
+    unheard_s = max(silence.for_s, silence.unplugged_s) - facts.timing.heartbeat_s
+    if not failed or silence.for_s < facts.timing.settle_s:
+        return 0.0
+    if silence.unplugged_s:  # its own word needs no second clock
+        return unheard_s
+    probed_s = max(probe.for_s for probe in failed.values())
+    return median([unheard_s, probed_s, case.graph.longest_wait_s])
+
+
+def cuts(case: Case) -> None:
+    """Tells a host that nobody can reach from one dead path between two sound hosts."""
+    facts, reach = case.facts, case.reach
+    _ask_for_probes(case)
+    known = {host for hosts, _ in case.open_ends() for host in hosts if host not in facts.faulted}
+    known.update(case.blamed, filter(reach.is_mute, facts.silences))
+    failing = {
+        tuple(sorted((prober, target)))
+        for target, results in reach.probes.items()
+        for prober, probe in results.items()
+        if probe.result == "silent"
+    }
+    for host in sorted(reach.probes.keys() - known):
+        if (failed := reach.witnesses_against(host)) and _is_needed(case, host):
+            _judge_host(case, host, failed)
+            known.add(host)
+    for ends in sorted(failing):
+        if known.isdisjoint(ends) and not reach.is_open(*ends) and _holds_traffic(case, *ends):
+            _judge_path(case, ends)
+
+
+def healed_paths(case: Case) -> None:
+    """TCP's back-off outlasts a cut, so a wait that spans a healed path is still that path's."""
+    hosts = case.reach.recovering
+    waiters = (waiter for node in case.graph.open_ended for waiter in node.unordered)
+    if hosts and any(waiter.state != "failed" for waiter in waiters):
+        because = f"the path to {name_hosts(hosts)} is back, and traffic has yet to resume"
+        case.suspect([], because, among=hosts)
+
+
+def _judge_host(case: Case, host: str, failed: dict[str, Probe]) -> None:
+    window_s = max(_cut_s(case, prober, probe) for prober, probe in failed.items())
+    if not case.facts.past_limit(window_s):
+        case.want_ages.update(islice(sorted(failed), WITNESSES_NEEDED + 1))
+        case.suspect([host], "no probe reaches it")
+        return
+    summary = f"no host can reach {host} on the training network"
+    events, links = case.facts.cite(*sorted(failed)), [_probe_link(case, host, failed)]
+    case.claim(_absent(case, "unreachable_host", summary, [host], window_s, events, links))
+
+
+def _judge_path(case: Case, ends: tuple[str, ...]) -> None:
+    facts, reach = case.facts, case.reach
+    case.want_witnesses.update(ends)
+    timed = ((_cut_s(case, by, probe), by, probe) for by, probe in reach.between(*ends))
+    window_s, prober, probe = max(timed, key=lambda each: each[:2])
+    both_are_sound = all(map(reach.steady_witnesses, ends)) or reach.heard <= WITNESSES_NEEDED
+    sinks = _stuck_between(case, *ends)
+    if not (both_are_sound and facts.past_limit(window_s)):
+        case.want_ages.update(by for by, _ in reach.between(*ends))
+        for host in (end for end in ends if not reach.steady_witnesses(end)):
+            case.want_ages.update(islice(reach.probes.get(host, ()), WITNESSES_NEEDED + 1))
+        # A path that only a healing host needs holds up nobody at its other end.
+        held_up = ends if any(n.in_view for n in sinks) else tuple(filter(facts.is_healing, ends))
+        case.suspect(held_up or ends, f"no probe passes between {name_hosts(ends)}")
+        return
+    text = f"{prober} cannot reach {probe.host}, though other hosts reach both"
+    waiter = facts.witness(sinks[0].waiters[0]) if sinks else None
+    case.claim(
+        Claim(
+            rule="dead_path",
+            trouble="cut",
+            outcome="ambiguous",
+            summary=f"the path between {ends[0]} and {ends[1]} is dead",
+            hosts=ends,
+            proof=Proof("path", window_s, facts.timing.stall_limit_s, facts.cite(prober), waiter),
+            links=[Link("probe", prober, text, facts.cite(prober), on_host=probe.host)],
+            sinks=sinks,
+            check="Neither end reports a fault. Check the cables and switches between them.",
+        )
+    )
+
+
+def _cut_s(case: Case, prober: str, probe: Probe) -> float:
+    """How long the way from the prober to its target has been shut, by the prober's own clock."""
+    facts, timing = case.facts, case.facts.timing
+    stuck = set(_stuck_between(case, prober, probe.host))
+    window_s = probe.for_s
+    for waiter in facts.positions_on(prober):
+        unprobed_s = timing.settled_after_s(waiter.usual_s) + 2 * timing.settle_s
+        if case.graph.node_of[waiter.rank] in stuck and waiter.still_s <= probe.for_s + unprobed_s:
+            window_s = max(window_s, waiter.still_s - min(waiter.usual_s, MAX_SETTLING_S))
+    # It may have opened since the last ping. Older agents sent one just before the limit.
+    return window_s - (timing.ping_s if facts.bundle.rules_version >= 3 else 0.0)
+
+
+def _stuck_between(case: Case, *hosts: str) -> list[Node]:
+    """The operations with a member on each of these hosts, which no rank is known to hold up."""
+    nodes = [case.open_ended_by_host.get(host, []) for host in hosts]
+    shared = set(nodes[0]).intersection(*nodes[1:])
+    return [node for node in nodes[0] if node in shared]
+
+
+def _holds_traffic(case: Case, one: str, other: str) -> bool:
+    """Ranks that heal, or that nobody reports, do not show whom they wait on."""
+    facts, topology = case.facts, case.facts.topology
+    if _stuck_between(case, one, other):
+        return True
+    hidden = (h for h in (one, other) if facts.is_healing(h) or case.reach.is_unseen(h))
+    ours, theirs = facts.ranks_on(one), facts.ranks_on(other)
+    return any(_is_needed(case, host) for host in hidden) and any(
+        not set(map(axis, ours)).isdisjoint(map(axis, theirs))
+        for axis in (topology.replica, topology.shard)
+    )
+
+
+def _is_needed(case: Case, host: str) -> bool:
+    """Whether a rank waits with it. The survivors count as waiting on a replica that is out."""
+    facts, graph = case.facts, case.graph
+    if not facts.is_running(host):
+        return False
+    ranks = facts.ranks_on(host)
+    return (
+        any(graph.node_of[rank] or rank in graph.blocking for rank in ranks)
+        or host in case.open_ended_by_host
+        or facts.is_healing(host)
+        or lone_donor(facts.topology, facts.view) == facts.places[host]
+    )
+
+
+def _ask_for_probes(case: Case) -> None:
+    facts = case.facts
+    for node in case.graph.open_ended:
+        owing = facts.hosts(node.blockers)
+        if len(owing) > MAX_AMBIGUOUS_HOSTS:
+            continue  # their reports are merely on their way
+        hosts = case.hosts_in(node)
+        hinted = len(hosts) > MAX_AMBIGUOUS_HOSTS and any(w.awaits for w in node.unordered)
+        for waiter in node.waiters if hinted or len(hosts) <= MAX_ALL_PAIRS_HOSTS else ():
+            awaited = facts.hosts(rank for rank in waiter.awaits if 0 <= rank < facts.job.ranks)
+            case.probe([facts.host(waiter.rank)], awaited if hinted else owing or hosts)
+    if (place := lone_donor(facts.topology, facts.view)) is not None:
+        healing = (facts.host(facts.topology.rank(replica, 0)) for replica in facts.view.healing)
+        case.probe(islice(healing, WITNESSES_NEEDED), [facts.view.holder(facts.job, place)])
+
+
+def _absent(
+    case: Case,
+    rule: str,
+    summary: str,
+    hosts: Sequence[str],
+    window_s: float,
+    events: tuple[str, ...],
+    links: Sequence[Link],
+) -> Claim:
+    facts = case.facts
+    unseen = [rank for host in hosts for rank in facts.ranks_on(host) if not facts.positions[rank]]
+    stuck = (node for host in hosts for node in _stuck_between(case, host))
+    return Claim(
+        rule=rule,
+        trouble="absent",
+        summary=summary,
+        hosts=tuple(hosts),
+        proof=Proof("unreachable", window_s, facts.timing.stall_limit_s, events),
+        links=links,
+        ends=unseen,
+        sinks=[node for node in dict.fromkeys(stuck) if not node.blockers],
+    )
+
+
+def _probe_link(case: Case, host: str, failed: dict[str, Probe]) -> Link:
+    probers = list(failed)
+    text = f"{host} answers no probe from {name_hosts(probers)} on the training network"
+    return Link("probe", probers[0], text, case.facts.cite(*probers[:4]), on_host=host)

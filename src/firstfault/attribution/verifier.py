@@ -1,0 +1,311 @@
+"""Checks a finding's certificate against its bundle. It imports no rule, and searches for nothing.
+
+It runs before a verdict is proposed, and again on `replay`. It does not say that a finding is the
+best answer, only that the evidence proves what it claims:
+
+- The events that it cites are in the bundle, and each report is its host's latest.
+- Its window is as long as the limit, and its own facts cover all of it.
+- A rank that is named for a stall waits on nobody, and its control got past it.
+- It explains no symptom that came before its window.
+"""
+
+from collections.abc import Callable, Iterator
+
+from firstfault.attribution.bundle import Bundle
+from firstfault.attribution.verdict import Finding, Proof, Verdict, Witness
+from firstfault.evidence.events import Event
+from firstfault.evidence.positions import Op, Position, Probe, Snapshot
+from firstfault.job import channels
+from firstfault.job.spec import MAX_STALL_LIMIT_S
+from firstfault.job.topology import Topology
+
+_EXITED = ("terminated", "finished")
+
+
+class Rejected(Exception):
+    """Why a certificate does not hold."""
+
+
+def require(holds: object, otherwise: str) -> None:
+    if not holds:
+        raise Rejected(otherwise)
+
+
+class Evidence:
+    """A bundle, indexed."""
+
+    def __init__(self, bundle: Bundle) -> None:
+        self.bundle, self.job, self.view = bundle, bundle.job, bundle.views[-1]
+        self.events = {event.id: event for event in bundle.events}
+        self.silences = {silence.host: silence for silence in bundle.silences}
+        reports = sorted(
+            (event for event in self.events.values() if event.snapshot),
+            key=lambda event: (event.hlc, event.incarnation, event.order),
+        )
+        self.latest = {event.host: event for event in reports}
+        self.probes: dict[str, dict[str, Probe]] = {}  # target -> prober -> result
+        for host, event in self.latest.items():
+            for probe in event.snapshot.probes if event.snapshot else ():
+                self.probes.setdefault(probe.host, {})[host] = probe
+
+    def event(self, name: str) -> Event:
+        require(name in self.events, f"event {name} is not in the bundle")
+        return self.events[name]
+
+    def report(self, name: str) -> Snapshot:
+        event = self.event(name)
+        if not event.snapshot or self.latest[event.host] is not event:
+            raise Rejected(f"{name} is not the latest report of {event.host}")
+        return event.snapshot
+
+    def host(self, rank: int) -> str:
+        require(0 <= rank < self.job.ranks, f"the job has no rank {rank}")
+        return self.view.holder(self.job, rank // self.job.ranks_per_host)
+
+    def position(self, rank: int) -> Position | None:
+        report = self.latest.get(self.host(rank))
+        return _position_in(report, rank) if report else None
+
+    def witness(self, witness: Witness | None, role: str) -> Position:
+        if witness is None:
+            raise Rejected(f"it has no {role}")
+        self.report(witness.event)
+        position = _position_in(self.event(witness.event), witness.rank)
+        if not position or self.event(witness.event).host != self.host(witness.rank):
+            raise Rejected(f"{witness.event} does not show its {role}, rank {witness.rank}")
+        return position
+
+
+def objections(verdict: Verdict, bundle: Bundle) -> Iterator[str]:
+    evidence = Evidence(bundle)
+    if set(verdict.hosts) != {host for finding in verdict.findings for host in finding.hosts}:
+        yield "the verdict names other hosts than its findings do"
+    for finding in verdict.findings:
+        if found := objection(finding, evidence):
+            yield f"{finding.summary}: {found}"
+
+
+def objection(finding: Finding, evidence: Evidence) -> str:
+    """Empty if the certificate holds."""
+    try:
+        if (proof := finding.proof) is None:
+            raise Rejected("it has no certificate")
+        require(bool(finding.hosts) == (proof.shape != "nobody"), "only a proof may name a host")
+        require(proof.window_s >= proof.limit_s, "its window is shorter than its limit")
+        for name in (*proof.events, *(name for link in finding.chain for name in link.events)):
+            evidence.event(name)
+        for link in (link for link in finding.chain if link.kind == "waits"):
+            waiter = evidence.position(link.rank) if link.rank is not None else None
+            require(waiter and waiter.pending[:1] == (link.op,), f"no report shows: {link.text}")
+        _SHAPES[proof.shape](finding, proof, evidence)
+        _causes_come_first(finding, proof, evidence)
+    except Rejected as rejection:
+        return str(rejection)
+    return ""
+
+
+def _record(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    records = [evidence.event(name) for name in proof.events]
+    require({each.host for each in records} == set(finding.hosts), "a host has no record")
+    for record in records:
+        require(record.fault, f"{record.id} is no record of a fault")
+        if record.fault and record.fault.cause == "exception" and record.snapshot:
+            control = evidence.witness(proof.control, "control")
+            require(control.state != "crashed", "its control crashed too")
+
+
+def _stall(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    reports = {evidence.event(name).host: evidence.report(name) for name in proof.events}
+    require(reports.keys() == set(finding.hosts), "a host has no report")
+    for report in reports.values():
+        named = [position for position in report.positions if position.rank in finding.ranks]
+        allowance = 0.0 if finding.trouble == "starting" or _gave_up(evidence) else 1.0
+        covering = [p for p in named if p.still_s - allowance * p.allowed_s >= proof.window_s]
+        require(covering, "no rank was still for the whole window")
+        root = max(covering, key=lambda position: position.still_s - position.allowed_s)
+        if root.state not in _EXITED and not report.noted:
+            waiter = evidence.witness(proof.waiter, "waiter") if proof.waiter else root
+            require(proof.limit_s >= _limit_s(evidence, waiter), "its limit is too short")
+        if root.pending and root.view >= evidence.view.regroup and root.state not in _EXITED:
+            _inside_an_operation(root, proof, evidence)
+        else:
+            _outside_any_operation(root, proof, evidence)
+
+
+def _gave_up(evidence: Evidence) -> bool:
+    """No allowance excuses a rank once a peer's time-out has run out."""
+    shots = (event.snapshot for event in evidence.latest.values() if event.snapshot)
+    return not evidence.job.elastic and any(p.state == "failed" for s in shots for p in s.positions)
+
+
+def _inside_an_operation(root: Position, proof: Proof, evidence: Evidence) -> None:
+    """It waits on nobody if every other member has reached the operation, over an open path."""
+    op, host = root.pending[0], evidence.host(root.rank)
+    for rank in channels.members(op.channel):
+        member = evidence.position(rank)
+        if member and member.view == root.view and member.state == root.state == "running":
+            in_it = _is_in(member, op)
+            trains = rank == root.rank or _share_a_circle(evidence, rank, root.rank)
+            require(in_it or not _owes(member, op) or not trains, f"it waits on rank {rank}")
+        probe = evidence.probes.get(evidence.host(rank), {}).get(host)
+        served = (silence := evidence.silences.get(evidence.host(rank))) and silence.served
+        back = evidence.probes.get(host, {}).get(evidence.host(rank))
+        shut = probe and probe.result == "silent" and (not back or back.result == "silent")
+        require(served or not shut, f"its path to rank {rank} is shut")
+    if proof.control:
+        require(not _owes(evidence.witness(proof.control, "control"), op), "its control is stuck")
+
+
+def _outside_any_operation(root: Position, proof: Proof, evidence: Evidence) -> None:
+    control = evidence.witness(proof.control, "control")
+    further = (control.step, control.enqueued) > (root.step, root.enqueued)
+    has_loaded = root.state == "loading" and (control.state != "loading" or control.pending)
+    waits = control.pending and root.rank in channels.members(control.pending[0].channel)
+    require(control.rank != root.rank and (further or has_loaded or waits), "its control is behind")
+    if proof.waiter or not evidence.job.elastic:  # each step of an elastic job needs every rank
+        _is_awaited(evidence.witness(proof.waiter, "waiter"), {evidence.host(root.rank)}, evidence)
+
+
+def _unseen_stall(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    unseen = {host for host in finding.hosts if host in evidence.silences}
+    for host in unseen:
+        results = (probe.result for probe in evidence.probes.get(host, {}).values())
+        is_up = evidence.silences[host].served or any(each != "silent" for each in results)
+        require(is_up, f"nothing shows that {host} is up")
+    if proof.waiter is None:
+        silences = [evidence.silences.get(host) for host in finding.hosts]
+        require(all(each and each.dropped for each in silences), "nothing waits on it")
+        covered = all(each and each.idle_s >= proof.window_s for each in silences)
+        require(covered, "its last report does not cover the window")
+        require(proof.limit_s >= evidence.job.timing.stall_limit_s, "its limit is too short")
+        return
+    waiter = evidence.witness(proof.waiter, "waiter")
+    _is_awaited(waiter, unseen, evidence)
+    require(waiter.still_s >= proof.window_s, "its waiter was not still for the whole window")
+    long_enough = max(waiter.still_s, waiter.apart_s) >= _limit_s(evidence, waiter)
+    require(long_enough or waiter.state == "failed", "its waiter has not waited for the limit")
+
+
+def _past_stall(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    outages = {evidence.event(name).host: evidence.report(name).outage for name in proof.events}
+    require(outages.keys() == set(finding.hosts), "a host has no report")
+    covered = all(outage and outage.lasted_s >= proof.window_s for outage in outages.values())
+    require(covered, "no outage covers the window")
+    require(proof.limit_s >= evidence.job.timing.collective_timeout_s, "its limit is too short")
+    require(evidence.witness(proof.waiter, "waiter").state == "failed", "nobody gave up")
+
+
+def _unreachable(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    require(proof.limit_s >= evidence.job.timing.stall_limit_s, "its limit is too short")
+    reports = {evidence.event(name).host: evidence.report(name) for name in proof.events}
+    for host in finding.hosts:
+        if host in reports and (reports[host].port_down_s or 0.0) >= proof.window_s:
+            continue
+        probes, silence = evidence.probes.get(host, {}), evidence.silences.get(host)
+        require(all(p.result == "silent" for p in probes.values()), f"{host} answers a probe")
+        require(not (silence and silence.served), f"the job went on with {host}")
+        witnesses = [prober for prober in probes if prober in reports]
+        require(witnesses and len(witnesses) + bool(silence) >= 2, "it has too few witnesses")
+        shut_s = [_shut_s(reports[prober], probes[prober], evidence) for prober in witnesses]
+        longest_s = max(*shut_s, max(silence.for_s, silence.unplugged_s) if silence else 0.0)
+        require(longest_s >= proof.window_s, "nothing covers the whole window")
+
+
+def _path(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    require(proof.limit_s >= evidence.job.timing.stall_limit_s, "its limit is too short")
+    require(len(finding.hosts) == 2 and finding.outcome == "ambiguous", "a path has two ends")
+    require(len(proof.events) == 1, "it has no prober")
+    prober, report = evidence.event(proof.events[0]).host, evidence.report(proof.events[0])
+    require(prober in finding.hosts, "its prober is at neither end")
+    other = finding.hosts[finding.hosts[0] == prober]
+    probe, back = (evidence.probes.get(a, {}).get(b) for a, b in ((other, prober), (prober, other)))
+    if not probe or probe.result != "silent" or (back and back.result != "silent"):
+        raise Rejected("the path is open")
+    require(_shut_s(report, probe, evidence) >= proof.window_s, "nothing covers the whole window")
+
+
+def _disagreement(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    shown = [p for name in proof.events for p in evidence.report(name).positions if p.pending]
+    named = [position for position in shown if position.rank in finding.ranks]
+    require(
+        {evidence.host(each.rank) for each in named} == set(finding.hosts), "a host is not shown"
+    )
+    ops = {position.pending[0] for position in shown}
+    for position in named:
+        own = position.pending[0]
+        differs = any(_is_in(position, op) and op.name != own.name for op in ops)
+        owed = (op for op in ops if not _is_in(position, op) and _owes(position, op))
+        in_a_cycle = any(position.rank in channels.members(op.channel) for op in owed)
+        require(differs or in_a_cycle or len(named) > 1, f"rank {position.rank} agrees with all")
+
+
+def _nobody(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    require(finding.outcome == "unattributed", "it names nobody")
+
+
+def _causes_come_first(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    """A symptom's age is how much longer its own rank has been still since, by one clock."""
+    for name in finding.explains:
+        symptom = evidence.event(name)
+        then, now = _position_in(symptom, symptom.rank), evidence.position(symptom.rank)
+        if not (then and now):
+            raise Rejected(f"nothing says when {name} came")
+        if proof.shape != "record":
+            require(now.still_s - then.still_s <= proof.window_s, f"{name} came before its window")
+    if proof.shape == "record" and finding.explains:
+        shots = filter(None, (evidence.event(name).snapshot for name in proof.events))
+        positions = [position for shot in shots for position in shot.positions]
+        victims = positions and all(each.noticed or each.state == "failed" for each in positions)
+        require(not victims, "its ranks had seen a symptom before its fault")
+
+
+def _is_awaited(waiter: Position, hosts: set[str], evidence: Evidence) -> None:
+    members = channels.members(waiter.pending[0].channel) if waiter.pending else ()
+    require(
+        any(evidence.host(rank) in hosts for rank in members), "its waiter is not waiting on it"
+    )
+
+
+def _shut_s(report: Snapshot, probe: Probe, evidence: Evidence) -> float:
+    """The longest that a prober can vouch for: its probes, or a wait that is with their target."""
+    waits = (p for p in report.positions if p.pending)
+    with_it = (
+        p.still_s
+        for p in waits
+        if any(evidence.host(rank) == probe.host for rank in channels.members(p.pending[0].channel))
+    )
+    return max(probe.for_s, *with_it, 0.0)
+
+
+def _limit_s(evidence: Evidence, waiter: Position) -> float:
+    return min(waiter.timeout_s or evidence.job.timing.collective_timeout_s, MAX_STALL_LIMIT_S)
+
+
+def _share_a_circle(evidence: Evidence, one: int, other: int) -> bool:
+    replicas = {Topology(evidence.job).replica(rank) for rank in (one, other)}
+    return len(replicas) == 1 or all(map(evidence.view.trains, replicas))
+
+
+def _is_in(position: Position, op: Op) -> bool:
+    return any((each.channel, each.seq) == (op.channel, op.seq) for each in position.pending[:1])
+
+
+def _owes(position: Position, op: Op) -> bool:
+    return position.done.get(op.channel, 0) < op.seq
+
+
+def _position_in(event: Event, rank: int) -> Position | None:
+    positions = event.snapshot.positions if event.snapshot else ()
+    return next((position for position in positions if position.rank == rank), None)
+
+
+_SHAPES: dict[str, Callable[[Finding, Proof, Evidence], None]] = {
+    "record": _record,
+    "stall": _stall,
+    "unseen_stall": _unseen_stall,
+    "past_stall": _past_stall,
+    "unreachable": _unreachable,
+    "path": _path,
+    "disagreement": _disagreement,
+    "nobody": _nobody,
+}
