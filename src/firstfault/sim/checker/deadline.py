@@ -1,18 +1,20 @@
 """A fault that stops a rank gets its verdict within a minute.
 
-The clock stops while no verdict could be had: while coordinators are in trouble, while the host's
-evidence is held up, and during a pause that all replicas share, in which a hung rank looks like
-all the others.
+The clock stops only while no verdict could be had: while no majority of coordinators is up and in
+touch, for as long as the root's own evidence is held back, and during a pause that all replicas
+share, in which a hung rank looks like all the others.
 """
 
 import math
 from collections.abc import Iterator
+from itertools import pairwise
 
 from firstfault.sim import faults
 from firstfault.sim.checker.run import Injected, Run
 from firstfault.sim.checker.verdicts import BLOCKS, KILLS, causes, longest_pass_s, served
 
 DEADLINE_S = 60.0
+REORDERED_LAG = 1.5  # times `lag_s`, at most
 
 _STOPS_A_RANK = KILLS | BLOCKS | faults.CommonCause
 
@@ -29,7 +31,7 @@ def late_verdicts(run: Run) -> Iterator[str]:
         )
         until_s = min(next(answers, run.end_s), hit.until_s)
         began_s = _began_s(run, hit, until_s)
-        if (took_s := until_s - began_s - _blind_s(run, began_s, until_s)) > DEADLINE_S:
+        if (took_s := until_s - began_s - _blind_s(run, hit, began_s, until_s)) > DEADLINE_S:
             yield f"fault {hit.fault.id!r} went for {took_s:.1f} s without its verdict"
 
 
@@ -42,6 +44,9 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
     if isinstance(hit.fault, faults.GpuFatal) and hit.fault.report_delay_s:
         # The rank notices nothing until it has enqueued its next operation.
         return hit.at_s + min(hit.fault.report_delay_s, longest_pass_s(run.scenario))
+    if isinstance(hit.fault, faults.GpuHang):
+        # Its device finishes what was enqueued, once its peers get there, and that is a move.
+        return min(max(hit.at_s, _last_move_s(run, hit)), hit.at_s + longest_pass_s(run.scenario))
     if isinstance(hit.fault, faults.CommonCause):  # it strikes the next step
         return next((step.at_s for step in run.steps if step.at_s >= hit.at_s), hit.at_s)
     if isinstance(hit.fault, faults.PathBlackhole):  # it may be idle until the gradient sum
@@ -51,13 +56,46 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
     return hit.at_s
 
 
-def _blind_s(run: Run, from_s: float, to_s: float) -> float:
-    """Periods that overlap are each counted, which errs towards patience."""
-    hiding = (
-        hit
-        for hit in run.faults.values()
-        if hit.fault.hits == "coordinators" or isinstance(hit.fault, faults.TelemetryLag)
+def _last_move_s(run: Run, hit: Injected) -> float:
+    """By the report of its agent that came with the verdict. Minus infinity without one."""
+    for judged in run.judgements:
+        if judged.at_s >= hit.at_s and _answers(judged.verdict.hosts, hit):
+            shots = (e.snapshot for e in judged.bundle.events if e.host in hit.targets)
+            positions = (position for shot in shots if shot for position in shot.positions)
+            return judged.at_s - max((each.still_s for each in positions), default=math.inf)
+    return -math.inf
+
+
+def _blind_s(run: Run, root: Injected, from_s: float, to_s: float) -> float:
+    troubles = [hit for hit in run.faults.values() if hit.fault.hits == "coordinators"]
+    pauses = [each for each in run.pauses if each.pause.replica is None]
+    changes_s = {at_s for each in (*troubles, *pauses) for at_s in (each.at_s, each.until_s)}
+    edges_s = sorted({from_s, to_s, *(at_s for at_s in changes_s if from_s < at_s < to_s)})
+    blind_s = sum(
+        end_s - at_s
+        for at_s, end_s in pairwise(edges_s)
+        if any(each.at_s <= at_s < each.until_s for each in pauses)
+        or not _has_majority(run, [hit for hit in troubles if hit.at_s <= at_s < hit.until_s])
     )
-    periods = [(each.at_s, each.until_s) for each in hiding]
-    periods += [(each.at_s, each.until_s) for each in run.pauses if each.pause.replica is None]
-    return sum(max(0.0, min(end_s, to_s) - max(start_s, from_s)) for start_s, end_s in periods)
+    lags_s = (
+        REORDERED_LAG * hit.fault.lag_s
+        for hit in run.faults.values()
+        if isinstance(hit.fault, faults.TelemetryLag)
+        and hit.at_s < to_s
+        and hit.until_s > from_s
+        and not set(hit.targets).isdisjoint(root.targets)
+    )
+    return blind_s + max(lags_s, default=0.0)
+
+
+def _has_majority(run: Run, troubles: list[Injected]) -> bool:
+    """Those that are down are taken to be on a partition's largest side."""
+    everyone = in_touch = run.scenario.job.coordinators
+    down: set[str] = set()
+    for hit in troubles:
+        if isinstance(hit.fault, faults.CoordPartition):
+            named = [len(side) for side in hit.fault.sides if "rest" not in side]
+            in_touch = min(in_touch, max(*named, everyone - sum(named)))
+        else:
+            down.update(hit.targets)
+    return 2 * (in_touch - len(down)) > everyone

@@ -31,6 +31,8 @@ class Case(NamedTuple):
 
 def draw(mode: str, seed: int) -> Case:
     label, draft = MODES[mode](random.Random(f"{mode}/{seed}"), seed)
+    if mode != "brief":
+        draft.tables["timing"] |= pace.guess(draft.rng, draft.step_s)
     return Case(label, {"name": f"{mode}-{seed}", "about": label, "seed": seed, **draft.tables})
 
 

@@ -28,6 +28,8 @@ if TYPE_CHECKING:
 CONNECT_S = 0.5  # a sender keeps trying this long to reach a rank that is not up yet
 MAX_EARLY_MESSAGES = 4096  # that wait on one host for such ranks
 NOISE_TICK_S = 0.05  # noise is printed in lumps at most this often
+# Linux limits the ICMP errors that it sends to each peer: `icmp_ratelimit` and XRLIM_BURST_FACTOR.
+REFUSAL_EVERY_S, REFUSAL_BURST = 1.0, 6
 
 
 class Kernel(Process):
@@ -36,6 +38,14 @@ class Kernel(Process):
     def __init__(self, host: Host) -> None:
         super().__init__(host, f"{host.name}'s kernel")
         self._host = host
+        self._refused_until_s: dict[str, float] = {}  # by sender: when its credit is whole again
+
+    def may_refuse(self, sender: str) -> bool:
+        now_s = self._host.scheduler.now_s
+        until_s = max(now_s, self._refused_until_s.get(sender, now_s)) + REFUSAL_EVERY_S
+        if allowed := until_s <= now_s + REFUSAL_BURST * REFUSAL_EVERY_S:
+            self._refused_until_s[sender] = until_s
+        return allowed
 
     def tick(self) -> None:
         host, now_s = self._host, self._host.scheduler.now_s
@@ -176,7 +186,7 @@ class Host(Machine):
             else:
                 self.world.trace.message(source, sent, self.name)
                 agent.carry_out(agent.core.on_datagram(source, message, self.now()))
-        elif isinstance(message, Ping):
+        elif isinstance(message, Ping) and self.kernel.may_refuse(source):
             self.world.network.probe(self.name, source, None)
 
     def print(

@@ -56,7 +56,7 @@ def _live(world: World, over: Callable[[World], bool]) -> None:
     patience_s = START_LIMIT_S + 10 * (
         timing.resync_s + timing.step_s + timing.collective_timeout_s
     )
-    _run_while(world, lambda: world.injector.origin_s is None, patience_s)
+    _run_while(world, lambda: world.injector.origin_s is None and not over(world), patience_s)
     if world.injector.origin_s is None:
         return
     left_s = world.injector.origin_s + world.scenario.duration_s - world.scheduler.now_s
