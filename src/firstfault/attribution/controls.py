@@ -9,6 +9,7 @@ All that is asked of a group is worked out once, so a job-wide stall costs one p
 
 from collections.abc import Iterable, Sequence
 from functools import cache
+from itertools import islice
 
 from firstfault.attribution.facts import Facts
 from firstfault.attribution.graph import WaitGraph
@@ -62,12 +63,16 @@ class Controls:
         moving = (twin for twin in self.twins(rank) if not self._graph.is_known_still(twin))
         return any(facts.positions[t] or facts.host(t) not in facts.silences for t in moving)
 
-    def waiter(self, rank: int, collective: bool = False) -> Position | None:
-        """A rank that has entered an operation which this one owes; one of the smallest."""
+    def waiter(self, rank: int, as_control: bool = False) -> Position | None:
+        """A rank in the smallest operation that this one owes. A control is in a collective."""
         owed = self._graph.owed_by.get(rank, ())
-        nodes = [node for node in owed if node.is_collective or not collective]
-        nearest = min(nodes, key=lambda n: len(channels.members(n.op.channel)), default=None)
-        return nearest.waiters[0] if nearest else None
+        waiters = (
+            (len(channels.members(node.op.channel)), waiter.rank, waiter)
+            for node in owed
+            if node.is_collective or not as_control
+            for waiter in islice((w for w in node.waiters if not (as_control and w.joining)), 1)
+        )
+        return min(waiters, default=(0, 0, None))[-1]
 
     def is_crowded(self, at: Position) -> bool:
         """Whether so much of the job is idle at this point that it must have one cause."""
@@ -109,7 +114,7 @@ class Controls:
     def _has_survived(self, twin: Position) -> bool:
         """One whose neighbours have just crashed may be a moment from doing so too."""
         facts, host = self._facts, self._facts.host(twin.rank)
-        if twin.state in ("loading", "ready") or host in facts.faulted:
+        if twin.state in ("loading", "ready") or twin.joining or host in facts.faulted:
             return False
         return all(each.state != "crashed" for each in facts.positions_on(host))
 

@@ -67,7 +67,7 @@ def _control(case: Case, at: Position) -> Position | None:
     controls.ask(controls.twins(at.rank))
     if controls.hosts_stopped_with(at) > 1:
         return None
-    if member := controls.waiter(at.rank, collective=True):
+    if member := controls.waiter(at.rank, as_control=True):
         return member
     if at.state == "loading":
         return controls.waiter(at.rank) or _has_loaded(case, at)

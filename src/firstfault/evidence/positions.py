@@ -62,6 +62,7 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     # Since it last completed an operation of the channel that it waits in, less its own pauses.
     # The other members were last known to move then.
     apart_s: float = 0.0
+    joining: bool = False  # it waits for a step whose passes it has not run, so it is no control
 
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):

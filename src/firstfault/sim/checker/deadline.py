@@ -69,7 +69,8 @@ def _last_move_s(run: Run, hit: Injected) -> float:
 def _blind_s(run: Run, root: Injected, from_s: float, to_s: float) -> float:
     troubles = [hit for hit in run.faults.values() if hit.fault.hits == "coordinators"]
     pauses = [each for each in run.pauses if each.pause.replica is None]
-    changes_s = {at_s for each in (*troubles, *pauses) for at_s in (each.at_s, each.until_s)}
+    changes_s = {at_s for hit in troubles for at_s in (hit.at_s, hit.until_s)}
+    changes_s.update(at_s for each in pauses for at_s in (each.at_s, each.until_s))
     edges_s = sorted({from_s, to_s, *(at_s for at_s in changes_s if from_s < at_s < to_s)})
     blind_s = sum(
         end_s - at_s
