@@ -131,3 +131,23 @@ def test_a_host_that_is_slow_to_start_is_named_in_a_minute_and_given_its_time(el
     assert job.answers == [("unattributed",), ("attributed", "h6")]
     assert job.outcome.verdicts[1].at_s < job.outcome.plans[0].at_s + 120 + 60
     assert (len(job.plans), job.closings[1], job.outcome.final.replicas) == (1, "resumed", 4)
+
+
+def evaluates(for_s):
+    return [{"kind": "evaluation", "every_steps": 12, "for_s": for_s, "replica": 0}]
+
+
+@pytest.mark.parametrize("pp", [1, 2])
+def test_a_replica_that_evaluates_alone_is_left_to_finish_though_spares_are_idle(pp):
+    job = play(pause=evaluates(70.0), job={"pp": pp}, duration_s=230)
+    assert (job.closings, job.plans, job.aside) == (["resumed"], [], {})
+    assert "script's own code" in job.state.incidents[0].verdict.summary
+    assert job.outcome.final.replicas == 4
+
+
+@pytest.mark.parametrize("pp", [1, 2])
+def test_a_replica_that_stays_between_steps_is_restarted_alone_at_the_time_out(pp):
+    timing = {"collective_timeout_s": 90.0}
+    job = play(pause=evaluates(1000.0), job={"pp": pp}, timing=timing, duration_s=235)
+    assert (job.closings, job.plans) == (["confirmed"], [("partial", 0)])
+    assert job.outcome.plans[0].at_s - job.outcome.verdicts[0].at_s == pytest.approx(40, abs=2)
