@@ -68,3 +68,15 @@ each process's last step, and building a note's key from the fields that are pre
 about half of that. A cache of whole lines would have won the benchmark, whose lines repeat, and
 nothing on a real log, so it was not built. Splitting one file among workers was not tried: the
 part that must run in order is about 45% of the time, so it could at most double the speed.
+
+## Sharing the live rules
+
+Three of the rules for a dead job had a live twin: own records, deaths and hangs. They now are the
+live ones, which took two conditions there (no window can be too short, and no twin counts as
+living), and changed no answer on any incident above. A rank with no last words is passed as one
+that gave up, since live a `terminated` rank is convicted at once.
+
+The others stay. Link errors could be passed as failed probes, but the live proofs of reach need a
+snapshot from each prober and an operation stuck between the ends, and a process whose rank no log
+gives has neither. The chain would also cite probes that were never sent, in place of the line.
+That was judged by reading those rules, and not tried.

@@ -15,6 +15,8 @@ from tests.analyze.collected import (
     started,
     steps,
     timed_out,
+    torchrun,
+    under,
     xid,
 )
 
@@ -128,3 +130,15 @@ def test_a_site_adds_its_own_label(tmp_path):
     site = "[[label]]\nregex = '<(?P<host>[\\w-]+)> '"
     saved(tmp_path, {"out": ["<dune-8> NVRM: GPU has fallen off the bus."]})
     assert analyze(tmp_path, patterns=[site]).verdict.hosts == ("dune-8",)
+
+
+@pytest.mark.parametrize(("raisers", "hosts"), [((0,), ["dune-3"]), ((0, 1), [])])
+def test_on_one_host_an_error_needs_a_rank_that_was_spared(tmp_path, raisers, hosts):
+    errors = [line for rank in raisers for line in raised("KeyError: 1", rank)]
+    lines = started(HOSTS[:1], [0]) + under("[rank0]: ", steps()) + errors + torchrun(0, 0, 1)
+    assert run(saved(tmp_path, {"out": lines}))["hosts"] == hosts
+
+
+def test_a_rotated_log_that_begins_with_a_caught_error(tmp_path):
+    lines = under("[default0]:", ["OSError: a read that it retried", *steps()])
+    assert run(saved(tmp_path, {"rank0.log": lines, "rank1.log": steps()}))["ranks"] == []

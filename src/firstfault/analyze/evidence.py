@@ -15,7 +15,7 @@ from firstfault.analyze.stories import BLOCKED, NOTICED, Stories
 from firstfault.attribution.bundle import Bundle, Silence
 from firstfault.evidence.events import Cause, Event, Fault, Role
 from firstfault.evidence.logs import stamps
-from firstfault.evidence.logs.classify import KILLS, signature
+from firstfault.evidence.logs.classify import signature
 from firstfault.evidence.positions import Position, Snapshot
 from firstfault.job.spec import Job
 from firstfault.job.view import View
@@ -84,21 +84,28 @@ class _Events:
         self._seq = count(1)
         by_block: dict[str, list[Position]] = {}
         for rank in sorted(positions):
-            by_block.setdefault(self._block(rank), []).append(positions[rank])
+            position = positions[rank]
+            if position.state == "terminated":  # live, that says that a signal ended it
+                position = replace(position, state="failed")
+            by_block.setdefault(self._block(rank), []).append(position)
         self._snapshots = {host: Snapshot(0, 0.0, tuple(here)) for host, here in by_block.items()}
 
     def fault(self, record: Record) -> None:
         line, rank = record.line, record.rank
         # A launcher's word of a SIGKILL stands in for the exit status that an agent would see.
-        cause: Cause = "killed" if line.kind in (*KILLS, "killed") else "exception"
+        cause: Cause = "killed" if line.kind in ("killed", "oom_kill") else "exception"
         ranks = (rank,) if rank is not None and self._block(rank) == record.host else ()
         alike = signature(line.note.reading, line.note.text, record.host)
         fault = Fault(cause if line.role == "software" else "device", ranks, alike)
         # The snapshot shows the rules that the host's ranks were victims already.
-        snapshot = self._snapshots.get(record.host) if record.late else None
+        # On a job's only host, it lets the rules ask whether any rank was spared.
+        shown = record.late or len(self._job.hosts) == 1
+        snapshot = self._snapshots.get(record.host) if shown else None
+        # A device's record has been weighed already, so it goes in as the host's own word.
+        by = rank if line.role == "software" else None
         role: Role = "software" if line.role == "software" else "hardware"
         self.all.append(
-            replace(self._quote(record.host, line, rank, snapshot), role=role, fault=fault)
+            replace(self._quote(record.host, line, by, snapshot), role=role, fault=fault)
         )
 
     def lead(self, record: Record) -> None:

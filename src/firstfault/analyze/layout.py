@@ -80,6 +80,7 @@ class Layout:
             tp=stride,
             dp=dp,
             pp=ranks // stride // dp,
+            elastic=False,
             layout="stage_major",
             ranks_per_host=size,
             hosts=(*blocks, *beyond),

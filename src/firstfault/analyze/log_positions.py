@@ -71,7 +71,7 @@ class Endings:
                 state = "running" if self._timed_out and story.first(_ALIVE) else "terminated"
         # A sequence number from a log counts within a group, so only a group's can be compared.
         done = {op.channel: op.seq - 1} if op and ">" not in op.channel else {}
-        return Position(rank, 0, 0, story.last_step, 0, state, (op,) if op else (), done, 0.0)
+        return Position(rank, 0, 0, 0, 0, state, (op,) if op else (), done, 0.0)
 
     def _stopped_for(self, rank: int) -> Op | None:
         """A launcher ends all of a host's ranks when one exits, before they can time out."""

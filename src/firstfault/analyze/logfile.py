@@ -157,8 +157,8 @@ class _Condenser:
             if self.restarts.boundary and self.restarts.is_earlier(note.last):
                 continue
             pace = self._paces.get(voice, self._anyone)
-            # Under a label that begins further down, steps may be from any time.
-            if pace.first < note.last < pace.lines[-1]:
+            # Another label's steps that all lie further down may be from any time.
+            if note.last < pace.lines[-1] and (voice in self._paces or pace.first < note.last):
                 note.steps_after = sum(at > note.last for at in pace.lines)
             note.text = strip_colour(note.text).strip()[:MAX_TEXT_CHARS]
             note.stamp = note.latest = stamps.wall(note.text)

@@ -14,6 +14,7 @@ from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.roster import Roster
 from firstfault.analyze.stories import Stories
 from firstfault.attribution.bundle import Bundle
+from firstfault.attribution.case import name_ranks
 from firstfault.attribution.rules import attribute
 from firstfault.attribution.verdict import Finding, Link, Verdict
 
@@ -21,6 +22,14 @@ MAX_REASONS_SHOWN = 5
 
 _ON_UNNAMED = re.compile(rf" on (?:(?:, )?{UNNAMED}(?:rank|task) \d+)+(?: and [\d,]+ more hosts)?")
 _BLOCK = re.compile(r" \(block \d+\)")
+# Failures that only collected files can show, in words that fit them better than the rules' own.
+_SUMMARIES = {
+    "node_failure": "{host} was reported lost by the job's scheduler or launcher",
+    "gid_changed": "{host} changed its RDMA address, and every failed path leads to or from it",
+    "odd_network": "{host} fell back to sockets, while its peers chose a faster network",
+    "exited": "{ranks} on {host} exited without a word, while the others were sound",
+    "segfault": "{ranks} on {host} crashed with a segmentation fault",
+}
 _Named = TypeVar("_Named", Verdict, Finding)
 
 
@@ -58,7 +67,7 @@ def analyze(*sources: Path, job_file: Path | None = None, patterns: Sequence[str
     placed = {p.rank for event in bundle.events if event.snapshot for p in event.snapshot.positions}
     notes = [f"{job_file} is not used: {roster.contradiction}"] if roster.contradiction else []
     return Report(
-        verdict=_only_what_is_known(verdict, roster.layout.ranks),
+        verdict=_only_what_is_known(_reworded(verdict, bundle), roster.layout.ranks),
         bundle=bundle,
         logs=len(collected.logs),
         lines=sum(log.lines for log in collected.logs),
@@ -92,6 +101,19 @@ def _notes(collected: Collected, stories: Stories) -> list[str]:
         f"no file says which host wrote {path}:{line.note.last}: {line.note.text}"
         for path, line in sorted(causes.items())
     ]
+
+
+def _reworded(verdict: Verdict, bundle: Bundle) -> Verdict:
+    kinds = {event.id: event.kind for event in bundle.events if event.fault}
+    summary, findings = verdict.summary, []
+    for finding in verdict.findings:
+        cited = finding.proof.events[0] if finding.proof and finding.proof.events else ""
+        if words := _SUMMARIES.get(kinds.get(cited, "")):
+            ranks = name_ranks(finding.ranks) if finding.ranks else "a rank"
+            words = words.format(host=finding.hosts[0], ranks=ranks)
+            summary = summary.replace(finding.summary, words)
+        findings.append(replace(finding, summary=words or finding.summary))
+    return replace(verdict, summary=summary, findings=tuple(findings))
 
 
 def _only_what_is_known(verdict: Verdict, job_ranks: int) -> Verdict:

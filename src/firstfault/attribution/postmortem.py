@@ -1,70 +1,32 @@
-"""The rules for evidence that was collected after the job died.
+"""How evidence that was collected after the job died is judged.
 
-Nothing can be probed or asked any more, and any file may be missing. So these rules share the
-live ones' graph and their handling of records, mismatches and cycles, and differ where those
-wait for more: link errors stand in for probes, a peer that waits stands in for a twin that got
-further, and a rank with no last words is named only when nothing else can be the cause.
+Records, deaths, stalls and disagreements have the same proofs as in a live job, with every window
+taken to be long enough. The rest of this file stands in for what a live job would ask and nobody
+now can. The ranks' own link errors take the place of probes, a log that stops takes that of lost
+heartbeats, and a rank with no last words is named only when nothing else can be the cause.
 """
 
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import replace
 
-from firstfault.attribution import disagreements, elimination, records
+from firstfault.attribution import disagreements, elimination, records, stalls
 from firstfault.attribution.case import Case, Claim, Rule, name_hosts, name_op, name_ranks
 from firstfault.attribution.facts import TRAINING
 from firstfault.attribution.reach import WITNESSES_NEEDED
 from firstfault.attribution.verdict import Link, Outcome
 from firstfault.evidence.events import Event
-from firstfault.evidence.positions import Op, Position
+from firstfault.evidence.positions import Op
 from firstfault.job import channels
 
 MAX_CANDIDATES = 16  # hosts; a longer list is no better than none
 # One member can finish these before another has begun.
 _ONE_SIDED = frozenset(("broadcast", "reduce", "gather", "scatter", "coalesced", "operation"))
-MIN_KILLED_ALIKE_HOSTS = 3  # two hosts do run out of memory, or get killed, together
-# Failures that only collected files can show.
-_SUMMARIES = {
-    "node_failure": "was reported lost by the job's scheduler or launcher",
-    "gid_changed": "changed its RDMA address, and every failed path leads to or from it",
-    "odd_network": "fell back to sockets, while its peers chose a faster network",
-    "exited": "had a process exit without a word, while the others were sound",
-}
 _ROLL_CALLS = ("peer_lost", "stall_warning")
 
 
 def needs_every_member(name: str) -> bool:
     """Whether one member's completing this collective proves that all of them took part."""
     return name.strip("_").removesuffix("_oop") not in _ONE_SIDED
-
-
-def own_records(case: Case) -> None:
-    """A record convicts its host, unless it is a process failure that another host shares."""
-    facts = case.facts
-    alike: dict[str, list[Event]] = {}
-    for event in facts.faults:
-        if event.fault and event.fault.cause != "device":
-            alike.setdefault(event.fault.signature, []).append(event)
-    broken = {e.host for e in facts.faults if e.fault and e.fault.cause == "device"}
-    shared = [
-        sound
-        for events in alike.values()
-        if (sound := [event for event in events if event.host not in broken])
-        and _is_job_wide(case, sound)
-    ]
-    # A launcher kills what is left on every host, so that excuses no host's own failure.
-    killed = {event.id for events in shared for event in events if event.kind == "killed"}
-    excused = {event.host for events in shared for event in events if event.id not in killed}
-    for cause in ("device", "killed", "exception"):
-        for event in facts.faults:
-            named = event.host in case.blamed or event.host in excused or event.id in killed
-            if event.fault and event.fault.cause == cause and not named:
-                rule = "own_exception" if cause == "exception" else "fatal_record"
-                claim = records.record_claim(case, rule, event, [])
-                words = _SUMMARIES.get(event.kind)
-                case.claim(replace(claim, summary=f"{event.host} {words}") if words else claim)
-    for events in shared:
-        case.claim(records.job_wide_claim(case, events[0], _failed_ranks(case, events)))
 
 
 def silent_host(case: Case) -> None:
@@ -93,31 +55,6 @@ def silent_host(case: Case) -> None:
             ends=[rank for host in hosts for rank in facts.ranks_on(host)],
         )
     )
-
-
-def hang(case: Case) -> None:
-    """A live rank with nothing pending, which never entered an operation that others did."""
-    facts = case.facts
-    idle = [p for p in case.graph.idle if p.state == "running"]
-    if not idle or _is_shared(case):
-        return
-    missed = _missed(case, idle)
-    if len(missed) > max(2, len(facts.positions) // 2) and len(facts.hosts(missed)) > 1:
-        return  # most of the job is outside any collective, so something that they share is slow
-    for host in facts.hosts(missed):
-        ranks = [rank for rank in facts.ranks_on(host) if rank in missed]
-        if host not in case.blamed:
-            op, text = missed[ranks[0]], f"rank {ranks[0]} is alive, and waits on nobody"
-            case.claim(
-                Claim(
-                    rule="hang",
-                    summary=f"{name_ranks(ranks)} on {host} never entered {name_op(op)}",
-                    hosts=(host,),
-                    ranks=tuple(ranks),
-                    links=[Link("absence", host, text, facts.cite(host), ranks[0], op)],
-                    ends=ranks,
-                )
-            )
 
 
 def left_behind(case: Case) -> None:
@@ -210,7 +147,8 @@ def no_last_words(case: Case) -> None:
     ranks = [
         rank
         for rank in sorted(case.graph.blocking)
-        if (position := facts.positions[rank]) is None or position.state == "terminated"
+        if (position := facts.positions[rank]) is None
+        or (position.state == "failed" and not position.pending)
     ]
     if not ranks or case.claims:
         return
@@ -267,12 +205,12 @@ def stuck_in_operation(case: Case) -> None:
     """As in a live job, except that a list of every host, or of very many, names nobody."""
     hosts = {case.facts.host(waiter.rank) for sink in case.graph.sinks for waiter in sink.waiters}
     everyone = len(hosts) == len(case.facts.job.hosts) > 1
-    if len(hosts) <= MAX_CANDIDATES and not everyone and case.unexplained:
+    if len(hosts) <= MAX_CANDIDATES and not everyone and not case.claims:
         elimination.inside_operations(case, TRAINING)
 
 
 def wait_cycle(case: Case) -> None:
-    if case.unexplained:
+    if not case.claims:
         disagreements.cycles(case, TRAINING)
 
 
@@ -292,45 +230,8 @@ def no_root(case: Case) -> None:
     )
 
 
-def _failed_ranks(case: Case, events: Sequence[Event]) -> list[int]:
-    """A record that names no rank stands for all on its host."""
-    listed = (
-        (event.fault.ranks if event.fault else ()) or case.facts.ranks_on(event.host)
-        for event in events
-    )
-    return sorted({rank for ranks in listed for rank in ranks})
-
-
-def _is_job_wide(case: Case, events: Sequence[Event]) -> bool:
-    """Processes that die alike on several hosts have one cause. So do all the ranks of a job."""
-    hosts, killed = {event.host for event in events}, events[0].kind in ("killed", "oom_kill")
-    many = min(MIN_KILLED_ALIKE_HOSTS, len(case.facts.job.hosts)) if killed else 2
-    if len(hosts) >= max(2, many):
-        return True
-    everyone = len(_failed_ranks(case, events)) == case.facts.job.ranks > 1
-    return everyone and all(event.rank >= 0 for event in events)
-
-
 def _is_shared(case: Case) -> bool:
     return any(claim.outcome == "unattributed" for claim in case.claims)
-
-
-def _missed(case: Case, idle: Sequence[Position]) -> dict[int, Op]:
-    """For each of these ranks, an operation that another has entered and it has not."""
-    done = {position.rank: position.done for position in idle}
-    ranks = set(done)
-    missed: dict[int, Op] = {}
-    # The smallest collective reads best: a send's number is not the job's own.
-    for node in sorted(case.graph.nodes, key=lambda n: (">" in n.op.channel, len(n.blockers))):
-        for rank in ranks.intersection(node.blockers):
-            missed.setdefault(rank, node.op)
-    if unmissed := ranks - set(missed):  # its peers may be held up earlier, by a second fault
-        queued = (op for node in case.graph.nodes for w in node.waiters for op in w.pending[1:])
-        for op in dict.fromkeys(op for op in queued if ">" not in op.channel):
-            for rank in unmissed.intersection(channels.members(op.channel)):
-                if done[rank].get(op.channel, 0) < op.seq:
-                    missed.setdefault(rank, op)
-    return missed
 
 
 def _leads(case: Case) -> dict[str, Link]:
@@ -376,9 +277,10 @@ def _outcome(hosts: Sequence[str]) -> Outcome:
 
 
 RULES: tuple[Rule, ...] = (
-    own_records,
+    records.fatal_records,
+    records.deaths,
     silent_host,
-    hang,
+    stalls.idle_ranks,
     disagreements.mismatches,
     left_behind,
     failed_link,

@@ -76,7 +76,10 @@ def _ranks(case: Case, event: Event) -> Sequence[int]:
 
 
 def _is_shared(case: Case, cause: str, dead: Sequence[int]) -> bool:
-    """Whether they died on many hosts, and most twins of one of them are among them."""
+    """Whether they died on many hosts, and most twins of one of them are among them.
+
+    In collected files no twin can show that it would have lived, so none counts as living.
+    """
     facts, hosts, alike = case.facts, case.facts.hosts(dead), set(dead)
     many = min(MIN_KILLED_ALIKE_HOSTS, len(facts.places)) if cause == "killed" else 2
     if len(hosts) < max(2, many):
@@ -84,7 +87,7 @@ def _is_shared(case: Case, cause: str, dead: Sequence[int]) -> bool:
     for rank in {facts.topology.shard(rank): rank for rank in dead}.values():
         died = sum(twin in alike for twin in facts.topology.data_group(rank)) - 1
         living = sum(twin not in alike for twin in case.controls.twins(rank))
-        if cause == "device" or died > living or not living:
+        if cause == "device" or facts.bundle.final or died > living or not living:
             return True
     return False
 
@@ -98,7 +101,8 @@ def _judge_death(case: Case, event: Event, cause: str) -> None:
     if known_s < (MOMENT_S if ahead else facts.timing.settle_s):
         case.suspect([event.host], f"rank {rank} has died; others may too")
     elif cause != "exception" or not at:
-        case.claim(record_claim(case, "fatal_record", event, []))
+        rule = "own_exception" if cause == "exception" else "fatal_record"
+        case.claim(record_claim(case, rule, event, []))
     elif control := ahead or _survivor(case, at):
         case.claim(record_claim(case, "own_exception", event, [], control))
     elif _control_may_come(case, at, known_s):

@@ -108,7 +108,7 @@ def _judge(case: Case, at: Position, idle: list[Position], control: Position) ->
         limit_s = 0.0  # by then, a signal for the whole job would have reached the others
     elif noted:
         limit_s = min(limit_s, facts.timing.stopped_after_s(at.usual_s))
-    if window_s < limit_s or not (waiter or facts.job.elastic):
+    if (window_s < limit_s and not facts.bundle.final) or not (waiter or facts.job.elastic):
         case.want_ages.add(host)
         case.suspect([host], f"rank {at.rank} waits on nobody")
         return
@@ -149,7 +149,8 @@ def _hung(
     elif all(position.between_steps for position in hung):
         trouble = "between_steps"
         what = f"is still in the script's own code, after step {first.step}"
-    text = f"rank {first.rank} has not moved for {first.still_s:.1f} s, and waits on nobody"
+    still = "is alive" if facts.bundle.final else f"has not moved for {first.still_s:.1f} s"
+    text = f"rank {first.rank} {still}, and waits on nobody"
     witnesses = facts.witness(waiter) if waiter else None, facts.witness(control)
     return Claim(
         rule="hang",
