@@ -105,8 +105,7 @@ class Replay:
         self.nodes = [replica.node for replica in replicas]
         self._decided = defaultdict(dict)  # by node and batches, and then by shard
         for note in notes:
-            # A joiner may be given the state within a step. Its next step shows whether rightly.
-            if note.kind == "decided" and note.replica in note.batches:
+            if note.kind == "decided":
                 self._follow(note)
 
     def find(self, note, state):

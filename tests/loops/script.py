@@ -10,6 +10,7 @@ import signal
 import sys
 import time
 import warnings
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
@@ -72,7 +73,7 @@ class Loop:
         for step in self.job.steps(end, manual=True) if recipe.manual else self.job.steps(end):
             if parts.is_done(step.number):  # as after a rerun
                 break
-            with step:
+            with self.noting(step), step:
                 self.step, self.number, self.before = step, step.number, self.fingerprint()
                 self.block(step)
                 if recipe.leaves_by == "break in block" and step.number + 1 == recipe.leaves_at:
@@ -114,13 +115,18 @@ class Loop:
     def decided(self):
         step = self.step
         self.shared_loss = float(step.shared["loss"]) if self.recipe.score == "shared" else None
-        gradients = self.parts.gradients()
-        self.journal.note(
-            "decided", number=step.number, batches=dict(step.batches), before=self.before,
-            gradients={name: gradient.detach().clone() for name, gradient in gradients.items()},
-            shared_loss=self.shared_loss,
-        )  # fmt: skip
+        self.gradients = {name: each.clone() for name, each in self.parts.gradients().items()}
         self.suffer("after reduce")
+
+    @contextmanager
+    def noting(self, step):
+        """Only once it has committed, since a new process's first attempt may be a warm-up."""
+        yield
+        if step.committed:
+            self.journal.note(
+                "decided", number=step.number, batches=dict(step.batches), before=self.before,
+                gradients=self.gradients, shared_loss=self.shared_loss,
+            )  # fmt: skip
 
     def communicate(self, requests):
         try:

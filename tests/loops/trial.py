@@ -179,7 +179,7 @@ class Trial:
         """Only a replica that has itself sat out may run a step's passes again."""
         passes, survivors = Counter(), set()
         for note in notes:
-            if note.kind == "decided" and note.replica in note.batches:
+            if note.kind == "decided":
                 survivors.add(note.process)
             elif note.kind == "forward" and note.process in survivors:
                 passes[note.process, note.replica, note.number] += 1
