@@ -318,8 +318,13 @@ class Stories:
         # The job cannot step without a rank, so a log that ends well before the rest is cut.
         told = [story for story in self.all.values() if story.logs and story.who.rank is not None]
         last_step = statistics.median_high(story.last_step for story in told) if told else 0
+        reached: dict[str, int] = defaultdict(int)  # by path, whoever logged it
+        for story in self.all.values():
+            for path, step in story.steps.items():
+                reached[path] = max(reached[path], step)
         for story in told:
-            story.cut = story.last_step < last_step - 1 or any(log.damage for log in story.logs)
+            is_short = max(reached[log.path] for log in story.logs) < last_step - 1
+            story.cut = is_short or any(log.damage for log in story.logs)
 
 
 def _owners(error: Line, unsigned: Sequence[Line], wordless: Sequence[Story]) -> list[Who]:
