@@ -127,3 +127,9 @@ def test_the_breaker_holds_a_run_of_quarantines_but_no_swap():
     cluster.wall_ns += BREAKER_WINDOW_NS
     cluster.fail(verdict("h6"))
     assert cluster.state.aside["h6"].standing == "quarantined"
+
+
+def test_a_replica_that_dies_at_each_start_with_no_spare_is_stopped_at_its_third_try():
+    tries = [raises("h3", f"try{n}", on="resync", of=f"try{n - 1}") for n in (1, 2)]
+    job = play(raises("h3", "try0", at_s=25), *tries, job={"spares": 0}, duration_s=200)
+    assert (len(job.plans), job.state.stopped, job.outcome.final.replicas) == (3, {1}, 3)

@@ -36,11 +36,11 @@ def failure_of(facts: Facts, event: Event) -> Failure | None:
     if not (at := position_in(event, fault.ranks[0])):
         return None
     raised, healing = fault.cause == "exception", facts.heals(at.rank)
+    # A rank that heals acts in no view, and may give one that is older than its own process.
+    view = event.snapshot.view if healing and event.snapshot else at.view
     return _counted(
         facts,
-        Failure(
-            event.host, at.rank, fault.signature, at.step, at.enqueued, at.view, healing, raised
-        ),
+        Failure(event.host, at.rank, fault.signature, at.step, at.enqueued, view, healing, raised),
     )
 
 
