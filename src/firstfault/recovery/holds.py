@@ -65,10 +65,11 @@ class Holds:
             return False
         moved_at_s = [roster.all_moved_at_s(host, now_s) for host in verdict.hosts]
         seen = bool(moved_at_s) and inf not in moved_at_s  # otherwise the job speaks for them
+        own = state.replicas_of(verdict) if verdict.hosts or verdict.ranks else set()
         return (
             min([roster.motion.moved_at_s, *moved_at_s]) > watch.since_s
             and (seen or roster.is_moving(now_s))
-            and state.replicas_on(verdict.hosts).isdisjoint(state.sitting)
+            and own.isdisjoint(state.sitting)
         )
 
     def has_timed_out(self, number: int, verdict: Verdict, case: Case | None, now_s: float) -> bool:
