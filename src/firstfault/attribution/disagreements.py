@@ -16,8 +16,9 @@ def mismatches(case: Case) -> None:
         if not (node.mixed and node.is_collective):
             continue
         usual, count = Counter(w.pending[0].name for w in node.waiters).most_common(1)[0]
-        majority = 2 * count > len(node.members)
-        if not majority and not all(map(case.reach.is_unseen, facts.hosts(node.blockers))):
+        unseen = [rank for rank in node.blockers if case.reach.is_unseen(facts.host(rank))]
+        majority = 2 * count > len(node.members) - len(unseen)
+        if not majority and len(unseen) < len(node.blockers):
             case.suspect(case.hosts_in(node), "they entered different operations")
             continue
         majority = majority and not _is_in_doubt(case, node, usual)

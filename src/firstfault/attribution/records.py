@@ -129,7 +129,7 @@ def _survivor(case: Case, dead: Position) -> Position | None:
         waits_for_it = graph.node_of[theirs.rank] in behind
         as_far = theirs.pending and progress(theirs) == progress(dead) and dead.pending
         # Nothing of firstfault's makes an unchanged script's ranks catch up with each other.
-        blocked = graph.node_of[theirs.rank] or theirs.state == "loading"
+        blocked = graph.node_of[theirs.rank] or (theirs.state == "loading" and not theirs.done)
         goes_on = not (facts.job.elastic or blocked)
         if waits_for_it or as_far or goes_on or theirs.state == "ready":
             return theirs

@@ -27,7 +27,12 @@ def ports(case: Case) -> None:
         down_s = snapshot.port_down_s
         if down_s is None or host in case.blamed or not _is_needed(case, host):
             continue
-        if not facts.past_limit(down_s):
+        # An agent that was down meanwhile times the port only from when it read the record.
+        failed = case.reach.witnesses_against(host)
+        older = {by: probe for by, probe in failed.items() if probe.for_s > down_s}
+        window_s = max([down_s, *(probe.for_s - facts.timing.ping_s for probe in older.values())])
+        if not facts.past_limit(window_s):
+            case.want_ages.update(islice(older, WITNESSES_NEEDED))
             case.suspect([host], "its training port is down")
             continue
         logged = [e for e in facts.events if e.host == host and e.kind == "port_down"][-1:]
@@ -35,7 +40,8 @@ def ports(case: Case) -> None:
         text = f"the port is still down {down_s:.1f} s later"
         links.append(Link("absence", host, text, facts.cite(host)))
         summary = f"{host}'s training port went down and stayed down"
-        case.claim(_absent(case, "port_down", summary, [host], down_s, facts.cite(host), links))
+        events = facts.cite(host, *(failed if older else ()))
+        case.claim(_absent(case, "port_down", summary, [host], window_s, events, links))
 
 
 def silent_hosts(case: Case) -> None:
@@ -127,6 +133,7 @@ def _judge_host(case: Case, host: str, failed: dict[str, Probe]) -> None:
 def _judge_path(case: Case, ends: tuple[str, ...]) -> None:
     facts, reach = case.facts, case.reach
     case.want_witnesses.update(ends)
+    case.probe(ends, ends)  # either end may lose its agent before the limit
     timed = ((_cut_s(case, by, probe), by, probe) for by, probe in reach.between(*ends))
     window_s, prober, probe = max(timed, key=lambda each: each[:2])
     both_are_sound = all(map(reach.steady_witnesses, ends)) or reach.heard <= WITNESSES_NEEDED

@@ -8,7 +8,7 @@ for loading does not cover waiting for other ranks, and no allowance outlives a 
 
 A rank that was waiting for others was not at fault for that time. So if it then fails to follow
 a view that takes effect at once, its stillness counts from when the host learned of that view.
-If its wait ends and it does not move on, its stillness counts from the end of the wait.
+If a wait begins or ends and the rank does not move, its stillness counts from then.
 """
 
 from bisect import bisect_right
@@ -54,7 +54,9 @@ class Stillness:
         self._crew = crew
         self._pauses = pauses
         self._outage_ends_with: tuple[tuple[int, int, int], ...] = ()
-        self._freed_at_s: dict[int, float] = {}  # by rank: when a wait last ended with no move
+        self._turned_at_s: dict[
+            int, float
+        ] = {}  # by rank: when a wait last began or ended with no move
         self.regroups: deque[tuple[int, float]] = deque(maxlen=MAX_REGROUPS)  # view, learned at
         self.outage: Outage | None = None
         self.wake_at = inf
@@ -79,8 +81,9 @@ class Stillness:
                 usual_s = max(rhythm.usual_s(before), self.job.timing.heartbeat_s)
                 self._meetings[process.rank].moved(before, progress, still_s, usual_s)
                 rhythm.moved(before, progress, still_s)
-            if before.pending and not progress.pending and progress.moved_at_s == before.moved_at_s:
-                self._freed_at_s[process.rank] = now_s
+            is_turn = bool(before.pending) != bool(progress.pending)
+            if is_turn and progress.moved_at_s == before.moved_at_s:
+                self._turned_at_s[process.rank] = now_s
             if process.stall and _spot(progress) != _spot(before):
                 if process.stall >= OVERDUE and before.state == "running" and not before.pending:
                     hung_s = max(hung_s, progress.moved_at_s - before.moved_at_s)
@@ -151,7 +154,7 @@ class Stillness:
         if behind and (at.pending or at.state == "failed"):
             learned_s = next(at_s for view, at_s in self.regroups if view > at.view)
             return max(at.moved_at_s, learned_s)
-        return max(at.moved_at_s, self._freed_at_s.get(process.rank, -inf))
+        return max(at.moved_at_s, self._turned_at_s.get(process.rank, -inf))
 
     def _position(self, process: Process, now_s: float) -> Position:
         at, rhythm = process.progress, self._rhythm(process, now_s)

@@ -72,7 +72,10 @@ class Absence:
             self._exchange.effects.append(Post(peers, self._check))
 
     def pending(self) -> tuple[Op, ...]:
-        return tuple(Op(pair_channel("check", p, self._rank), 1, "recv") for p in self._blocked_on)
+        """While no twin has answered, it waits on the first that it asked, among others."""
+        twin = None if self.heard else twin_for(self._topology, self._view, self._rank, 0)
+        peers = [*self._blocked_on] or (twin[1:] if twin else ())
+        return tuple(Op(pair_channel("check", p, self._rank), 1, "recv") for p in peers)
 
     def _twin(self) -> tuple[Address, ...]:
         twin = twin_for(self._topology, self._view, self._rank, self._turn)

@@ -137,6 +137,8 @@ def _settled(world: World) -> bool:
         return False
     if any(world.scenario.fault(name).until and not hit.ended_s for name, hit in fired):
         return False
+    if observer.members < len(state.view.members(world.job)):
+        return False  # a replica that has joined contributes only from its next step
     calm_s = timing.stall_limit_s + 2 * world.scenario.timing.step_s
     return observer.stepped_s - observer.disturbed_s > calm_s
 

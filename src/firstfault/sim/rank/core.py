@@ -106,7 +106,8 @@ class Rank:
         if progress.awaits and process.is_parked and not background.is_long_wait:
             progress = replace(progress, awaits=())
         if background.twins.is_mismatched and progress.pending:
-            progress = replace(progress, pending=(replace(progress.pending[0], name="all_gather"),))
+            wrong = replace(progress.pending[0], name="all_gather")
+            progress = replace(progress, pending=(wrong,), familiar=False)
         return progress
 
     def resets(self) -> Post:

@@ -27,6 +27,7 @@ class Observer:
         self.history = seen.History()
         self.step = 0  # the highest applied in the latest lineage
         self.stepped_s = 0.0  # when that was first applied
+        self.members = 0  # how many replicas contributed to it
         self.ruled_s = 0.0  # when the latest verdict was first seen
         self.disturbed_s = 0.0  # when a fault last acted, a spare came or the view changed
         self._lineage = 0
@@ -116,6 +117,7 @@ class Observer:
         self._applying.setdefault(key, []).append((now_s, step.rank, step.generation, step.state))
         if (step.lineage, step.step) > (self._lineage, self.step):
             self._lineage, self.step, self.stepped_s = step.lineage, step.step, now_s
+            self.members = len(step.members)
             self.cue(self._injector.first_step)
             self.flush(before_s=now_s - TOGETHER_S)
         life = self._world.topology.replica(step.rank), step.generation
