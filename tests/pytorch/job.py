@@ -1,7 +1,6 @@
 """The example's model, with a tally of the batches that reach the parameters, and faults on cue.
 
-A rank acts out the fault named in the file FOLDER/RANK-STEP, once. If FOLDER/late exists,
-gradients are averaged only on leaving the block.
+A rank acts out the fault named in the file FOLDER/RANK-STEP, once.
 """
 
 import json
@@ -78,8 +77,7 @@ for step in job.steps(5000):
         if fault == "die":
             time.sleep(1)
             os.kill(os.getpid(), signal.SIGKILL)
-        if not (folder / "late").exists():
-            step.reduce()
+        step.reduce()
         if fault == "pause at the commit":
             os.kill(os.getpid(), signal.SIGSTOP)
     say(step=step.number, members=step.members, committed=step.committed)

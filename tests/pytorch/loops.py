@@ -21,7 +21,8 @@ folder, total, traits = Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3:]
 device = "cuda" if "cuda" in traits else "cpu"
 LEAVES_AT = 7
 torch.set_num_threads(1)
-firstfault.torch.twins.PIECE_BYTES = 10_000  # so that even this model goes in several
+# So that even this model goes in several parts.
+firstfault.torch.averaging.BUCKET_BYTES = firstfault.torch.snapshot.PIECE_BYTES = 10_000
 
 
 def build():
@@ -130,7 +131,7 @@ def train(total):
             break
         if "until whole" in traits and job.step > 5 and len(step.batches) > 1:
             break
-        next_view = job._runtime.protocol.view
+        next_view = job._runtime.driver.view
         if "at a join" in traits and job.replica == 0 and 1 in next_view.admitted:
             break
         if job.step == 1 and job.rank == 0 and "no room" in traits:

@@ -8,7 +8,7 @@ import pytest
 
 pytest.importorskip("torch")
 
-from firstfault.torch.exits import loop_was_left_on_purpose
+from firstfault.torch.exits import Exits
 
 
 def by_break(steps):
@@ -46,42 +46,52 @@ def by_exit(steps):
         sys.exit(1)
 
 
+def by_exit_0(steps):
+    for _ in steps():
+        sys.exit(0)
+
+
+def by_raising_an_exit(steps):
+    for _ in steps():
+        raise SystemExit("the loss has diverged")
+
+
 @pytest.mark.parametrize(
     ("leave", "on_purpose"),
     [
-        *((leave, True) for leave in (by_break, by_return, through_wrappers)),
+        *((leave, True) for leave in (by_break, by_return, through_wrappers, by_exit_0)),
         *((leave, False) for leave in (by_error, by_error_through_wrappers, by_exit)),
+        (by_raising_an_exit, False),
     ],
 )
-def test_only_break_and_return_are_known_to_be_on_purpose(leave, on_purpose):
-    seen = []
+def test_only_break_return_and_exit_0_are_known_to_be_on_purpose(leave, on_purpose):
+    seen, exits, plain_exit = [], Exits(), sys.exit
 
     def steps():
         try:
             yield from range(3)
         except GeneratorExit:
-            seen.append(loop_was_left_on_purpose())
+            seen.append(exits.is_leaving_on_purpose())
             raise
 
+    exits.open_loop()
     with suppress(BaseException):
         leave(steps)
-    assert seen == [on_purpose]
+    exits.close_loop()
+    assert seen == [on_purpose] and sys.exit is plain_exit
 
 
 # Rank 1 never joins the call, and closes its connections only as the interpreter shuts down.
 ABANDONED_CALL = """
 import sys, threading, time, torch, torch.distributed as dist
-from contextlib import nullcontext
 from types import SimpleNamespace as Stub
-from firstfault.torch.lanes import Lane, Lanes
+from firstfault.torch.backends import Gloo
+from firstfault.torch.groups import Group, end_threads
 
-store, view = dist.HashStore(), Stub(view=Stub(regroup=0))
-Lane._connect = lambda lane, _: dist.ProcessGroupGloo(store, 0, 2)
-lanes = Lanes(Stub(
-    changed=threading.Condition(), acting=lambda: nullcontext(view),
-    note_begun=lambda _: None, enqueue=lambda *_: None,
-))
-lane, began = lanes.get("dp@0,1", [0, 1]), threading.Event()
+store, formed = dist.HashStore(), threading.Event()
+listener = Stub(introduce=lambda *_: 0, formed=lambda _: formed.set())
+group = Group(1, [0, 1], 0, lambda *_: Gloo("127.0.0.1", store, 0, 2), listener)
+group.connect({})
 
 class Peer:
     def __del__(self, sleep=time.sleep):
@@ -89,14 +99,15 @@ class Peer:
         sleep(0.5)
 
 peer = Peer()
-peer.group = dist.ProcessGroupGloo(store, 1, 2)
+peer.group = Gloo("127.0.0.1", store, 1, 2)
 sys.modules["peer"] = peer
 del peer
-lane.submit("all_reduce", lambda gloo: (gloo.allreduce([torch.ones(4)]), began.set())[0])
-began.wait()
-lanes.close()
-lanes.end_threads()
-assert not lane.thread.is_alive()
+formed.wait()
+for _ in range(5):
+    group.follow(group.backend.reduce(torch.ones(4)))
+group.abort()
+end_threads([group])
+assert not group.thread.is_alive()
 """
 
 

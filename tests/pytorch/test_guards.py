@@ -9,8 +9,10 @@ torch = pytest.importorskip("torch")
 from torch.optim import lr_scheduler as schedulers  # noqa: E402
 
 from firstfault.torch import RefusalError  # noqa: E402
-from firstfault.torch.guards import check_finite  # noqa: E402
-from firstfault.torch.state import State, Update  # noqa: E402
+from firstfault.torch.automatic import Automatic  # noqa: E402
+from firstfault.torch.clipping import Probes, shows_clipping  # noqa: E402
+from firstfault.torch.guards import Guards, check_kinds  # noqa: E402
+from firstfault.torch.state import State  # noqa: E402
 
 
 class Count:
@@ -43,17 +45,21 @@ class Sampler(Count, torch.utils.data.Sampler):
     pass
 
 
-class Facade(torch.optim.Optimizer):
-    """It only passes for an optimizer, as Accelerate's does."""
+class Wrapper:
+    """It is no Optimizer, but holds one's state, as Accelerate's and Megatron's do."""
 
     def __init__(self, optimizer):
-        self.optimizer = optimizer
+        self.step, self.state_dict = optimizer.step, optimizer.state_dict
+        self.load_state_dict = optimizer.load_state_dict
 
 
 class Lookahead(torch.optim.SGD):
     def __init__(self, optimizer):
         super().__init__(optimizer.param_groups)
         self.inner = optimizer
+
+    def step(self):
+        self.inner.step()
 
 
 @pytest.fixture
@@ -68,23 +74,30 @@ def optimizer(model):
 
 @pytest.fixture
 def train(model):
-    """Runs three steps as the real loop does, with `body` at the end of each block."""
-    states = []
+    """Runs three steps as the real loop does, with lines before and after `reduce()`."""
 
-    def run(*tracked, body=lambda: None):
-        states.append(state := State(tracked))
-        state.guards.check_before_the_loop()
-        for _ in range(3):
-            state.begin()
-            model(torch.ones(2)).sum().backward()
-            body()
-            state.guards.check_before_the_update()
-            state.apply(Update(state.gradients(), state.next_batches(1)))
-        return state
+    def run(*tracked, before=int, after=int, manual=False):
+        check_kinds(tracked, [])
+        state = State(tracked, [])
+        automatic = None if manual else Automatic(state)
+        guards = Guards(state, Probes(True), automatic, moved=int)
+        try:
+            guards.begin()
+            for number in range(3):
+                model.zero_grad()
+                guards.watch(state.parameters())
+                model(torch.ones(2)).sum().backward()
+                before()
+                guards.unaveraged.clear()
+                if automatic:
+                    automatic.note_reduced(ran_backward=True)
+                after()
+                if automatic:
+                    automatic.update(number)
+        finally:
+            guards.end()
 
-    yield run
-    for state in states:
-        state.guards.remove()
+    return run
 
 
 def chain(optimizer):
@@ -95,16 +108,11 @@ def chain(optimizer):
 @pytest.mark.parametrize(
     ("more", "cause"),
     [
-        (lambda o: [o, torch.amp.GradScaler("cpu")], "GradScaler"),
-        (lambda o: [o, WarmUp(o)], "WarmUp has a step"),
-        (lambda o: [WarmUp(o)], "not a wrapper"),
-        (lambda o: [Facade(o)], "Facade is a wrapper"),
-        (lambda o: [o, Lookahead(o)], "stepped twice"),
-        (lambda o: [o, o], "stepped twice"),
-        (lambda o: [o, *chain(o)], "stepped twice"),
+        (lambda o: [o, torch.amp.GradScaler("cpu")], "GradScaler .* manual=True"),
+        (lambda o: [o, WarmUp(o)], r"WarmUp\.step.* manual=True"),
+        (lambda o: [Wrapper(o)], "a wrapper .* manual=True"),
         (lambda o: [o, schedulers.StepLR(copy.deepcopy(o), 1)], "optimizer that is not tracked"),
-        (lambda o: [copy.deepcopy(o)], "in no tracked module"),
-        (lambda o: [o, Loader()], "Loader is a source of data"),
+        (lambda o: [o, Loader()], "Loader is a source of data.* own="),
         (lambda o: [o, torch.Generator()], "Generator is a source of data"),
         (lambda o: [o, torch.utils.data.RandomSampler(range(3))], "source of data"),
         (lambda o: [o, Sampler()], "Sampler is a source of data"),
@@ -118,11 +126,11 @@ def test_what_cannot_be_stepped_or_shared_is_refused(train, model, optimizer, mo
     assert torch.equal(model.weight, before)
 
 
-@pytest.mark.parametrize("make", [WarmUp, lambda optimizer: schedulers.StepLR(optimizer, 1)])
-def test_a_scheduler_that_is_not_tracked_is_refused(train, model, optimizer, make):
-    _scheduler = make(optimizer)
-    with pytest.raises(RefusalError, match="is not tracked"):
-        train(model, optimizer)
+@pytest.mark.parametrize("manual", [False, True])
+def test_a_scheduler_that_is_not_tracked_is_refused(train, model, optimizer, manual):
+    schedulers.StepLR(optimizer, 1)
+    with pytest.raises(RefusalError, match=r"scheduler .* is not tracked"):
+        train(model, optimizer, manual=manual)
 
 
 def test_a_scheduler_that_is_made_in_a_later_step_is_refused(train, model, optimizer):
@@ -132,81 +140,104 @@ def test_a_scheduler_that_is_made_in_a_later_step_is_refused(train, model, optim
         made.append(schedulers.ConstantLR(optimizer) if len(made) == 2 else None)
 
     with pytest.raises(RefusalError, match="is not tracked"):
-        train(model, optimizer, body=decay_from_the_third_step)
+        train(model, optimizer, after=decay_from_the_third_step)
 
 
-def test_a_loop_may_set_its_own_learning_rate(train, model, optimizer):
-    def halve():
-        optimizer.param_groups[0]["lr"] /= 2
-
-    assert train(model, optimizer, body=halve).batches == 3
-
-
-def test_a_scaler_that_is_not_tracked_is_refused_if_it_scales(train, model, optimizer):
+@pytest.mark.parametrize("manual", [False, True])
+def test_a_scaler_that_is_not_tracked_is_refused_if_it_scales(train, model, optimizer, manual):
     scaler = torch.amp.GradScaler("cpu")
     with pytest.raises(RefusalError, match="GradScaler"):
-        train(model, optimizer, body=lambda: scaler.scale(torch.ones(1)))
-    scaler._scale = None  # the error's traceback keeps it alive into other tests
-
-
-def test_a_scheduler_that_the_loop_steps_too_is_refused(train, model, optimizer):
-    scheduler = schedulers.ChainedScheduler([schedulers.StepLR(optimizer, 1)])
-    with pytest.raises(RefusalError, match=r"do not call StepLR\.step"), pytest.warns():
-        train(model, optimizer, scheduler, body=scheduler.step)
-
-
-def test_a_scheduler_that_a_hook_steps_too_is_refused(train, model, optimizer):
-    scheduler = schedulers.StepLR(optimizer, 1)
-    optimizer.register_step_post_hook(lambda *_: scheduler.step())
-    with pytest.raises(RefusalError, match=r"do not call StepLR\.step"):
-        train(model, optimizer, scheduler)
-
-
-def test_a_hook_does_not_excuse_a_scheduler_that_it_leaves_unstepped(train, model, optimizer):
-    optimizer.register_step_post_hook(lambda *_: None)
-    with pytest.raises(RefusalError, match="WarmUp has a step"):
-        train(model, optimizer, WarmUp(optimizer))
+        train(model, optimizer, before=lambda: scaler.scale(torch.ones(1)), manual=manual)
 
 
 def test_a_second_optimizer_that_is_not_tracked_is_refused(train, model, optimizer):
-    with pytest.raises(RefusalError, match="this replica's gradient alone"):
-        train(model, optimizer, body=torch.optim.Adam([model.bias]).step)
+    with pytest.raises(RefusalError, match=r"Adam .* is not tracked"):
+        train(model, optimizer, after=torch.optim.Adam([model.bias]).step, manual=True)
+
+
+@pytest.mark.filterwarnings("ignore:Detected call")
+@pytest.mark.parametrize("stepped", ["optimizer", "scheduler", "scheduler in a hook"])
+def test_what_an_automatic_loop_steps_too_is_refused(train, model, optimizer, stepped):
+    scheduler = schedulers.StepLR(optimizer, 1)
+    if stepped == "scheduler in a hook":
+        optimizer.register_step_post_hook(lambda *_: scheduler.step())
+    after = {"optimizer": optimizer.step, "scheduler": scheduler.step}.get(stepped, int)
+    with pytest.raises(RefusalError, match="and so does the script"):
+        train(model, optimizer, scheduler, after=after)
+
+
+def test_a_step_on_a_gradient_that_was_not_averaged_is_refused(train, model, optimizer):
+    def late_pass():
+        model(torch.ones(2)).backward()
+
+    for lines in ({"before": optimizer.step, "manual": True}, {"after": late_pass}):
+        with pytest.raises(RefusalError, match="this replica's gradient alone"):
+            train(model, optimizer, **lines)
 
 
 def test_a_loop_that_drops_every_gradient_is_refused(train, model, optimizer):
     with pytest.raises(RefusalError, match="zero_grad"):
-        train(model, optimizer, body=optimizer.zero_grad)
-
-
-def test_a_backward_pass_after_the_averaging_is_refused(train, model, optimizer):
-    train(model, optimizer).guards.reduced = True
-    with pytest.raises(RefusalError, match=r"after step\.reduce"):
-        model(torch.ones(2)).backward()
+        train(model, optimizer, after=optimizer.zero_grad)
 
 
 @pytest.mark.parametrize("value", ["nan", "inf", "-inf"])
 @pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16, torch.complex64])
 def test_a_gradient_that_is_not_finite_is_refused(dtype, value):
-    gradient = torch.full([1000], 60_000.0, dtype=dtype)
-    check_finite([gradient], 7)
-    gradient[500] = float(value)
+    weights = torch.nn.ParameterList([torch.zeros(1000, dtype=dtype)])
+    automatic = Automatic(State([weights, torch.optim.SGD(weights, lr=0)], []))
+    weights[0].grad = torch.full([1000], 60_000.0, dtype=dtype)
+    automatic.update(6)
+    weights[0].grad[500] = float(value)
     with pytest.raises(RefusalError, match="step 7 is not finite"):
-        check_finite([gradient], 7)
+        automatic.update(7)
 
 
 def test_the_sound_neighbours_of_those_loops_train(train, model, optimizer):
-    class Trainer(WarmUp):
-        def __init__(self):
-            self.model, self.optimizer = model, optimizer
-
-    _trainer, warm_up, count, (schedule, *_) = (
-        Trainer(),
-        WarmUp(optimizer),
-        Count(),
-        chain(optimizer),
-    )
-    optimizer.register_step_post_hook(lambda *_: warm_up.step(2))
+    warm_up, schedules, steps = WarmUp(optimizer), chain(optimizer), []
+    optimizer.register_step_post_hook(lambda *_: steps.append(warm_up.step(2)))
     idle_scaler = torch.amp.GradScaler("cpu", enabled=False)
-    probe = torch.optim.SGD(torch.nn.Linear(1, 1).parameters())
-    train(model, optimizer, schedule, warm_up, count, idle_scaler, body=probe.step)
-    assert (warm_up.count, schedule.last_epoch) == (6, 3)
+    probe = torch.optim.Adam(torch.nn.Linear(1, 1).parameters())
+    tracked = optimizer, optimizer, Lookahead(optimizer), *schedules, warm_up, Count(), idle_scaler
+    train(model, *tracked, after=probe.step)
+    assert (len(steps), warm_up.count, schedules[0].last_epoch) == (3, 6, 3)
+
+
+def test_a_manual_loop_may_step_a_wrapper_and_a_scaler(train, model):
+    wrapper, scaler = Wrapper(torch.optim.Adam(model.parameters())), torch.amp.GradScaler("cpu")
+    scale = lambda: scaler.scale(torch.ones(1))  # noqa: E731
+    train(model, wrapper, scaler, before=scale, after=wrapper.step, manual=True)
+    assert wrapper.state_dict()["state"][0]["step"] == 3
+
+
+def each_gradient(change):
+    return lambda parameters: [change(each.grad.data, each.data) for each in parameters]
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize(
+    ("change", "is_clipping"),
+    [
+        (lambda parameters: torch.nn.utils.clip_grad_norm_(parameters, 0.1), True),
+        (lambda parameters: torch.nn.utils.clip_grad_value_(parameters, 0.1), True),
+        (each_gradient(lambda gradient, _: gradient.div_(gradient.norm())), True),
+        (lambda parameters: torch.nn.utils.clip_grad_norm_(parameters, 1e9), False),
+        (each_gradient(lambda gradient, _: gradient.div_(3)), False),
+        (each_gradient(lambda gradient, weight: gradient.add_(weight, alpha=0.01)), False),
+        (each_gradient(lambda gradient, _: gradient.add_(torch.randn_like(gradient))), False),
+        (each_gradient(lambda gradient, _: gradient[::2].zero_()), False),
+    ],
+)
+def test_clipping_before_the_average_is_told_from_linear_changes(dtype, change, is_clipping):
+    changes = []
+    for replica in range(2):
+        torch.manual_seed(0)
+        model = torch.nn.Sequential(torch.nn.Linear(8, 8), torch.nn.Linear(8, 1)).to(dtype)
+        probes, parameters = Probes(trusts_small_tensors=True), list(model.parameters())
+        probes.choose(parameters)
+        torch.manual_seed(replica)
+        (model(torch.randn(4, 8, dtype=dtype)) + 3 * replica).square().sum().backward()
+        for each in parameters:
+            probes.note(each)
+        change(parameters)
+        changes.append(probes.change())
+    assert shows_clipping(changes) == is_clipping

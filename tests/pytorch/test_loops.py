@@ -93,7 +93,7 @@ def test_a_replica_that_joins_just_as_the_others_leave_follows_them(loop):
     ("trait", "cause"),
     [
         ("ddp", "DistributedDataParallel"),
-        ("cursor", "Notes differs between replicas"),
+        ("cursor", r"Notes\['count'\] differs between replicas"),
         ("nan", "step 3 is not finite"),
     ],
 )

@@ -10,8 +10,8 @@ from firstfault.cli.run.local import free_ports
 from firstfault.config.cluster import Config
 from firstfault.config.loading import validate
 from firstfault.job.view import View
+from firstfault.rank.driver.messages import News
 from firstfault.rank.fence import Sender
-from firstfault.rank.messages import News
 from firstfault.torch.mesh import Mesh
 from firstfault.wire.credentials import write_credentials
 

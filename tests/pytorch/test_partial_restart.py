@@ -85,24 +85,23 @@ def test_a_kill_a_stop_and_a_hang_each_restart_one_replica(run, tmp_path):  # no
     assert [job.pid(rank) for rank in range(4)] == survivors
 
 
-def test_a_replica_that_pauses_at_the_commit_wakes_while_the_step_is_redone(run, tmp_path):  # noqa: F811
+def test_a_replica_that_pauses_before_reducing_costs_the_rest_no_attempt(run, tmp_path):  # noqa: F811
     job = Job(run, tmp_path, "--pp=2", "--local-hosts=6", "--sit-out", "--collective-timeout=60")
     paused = [job.pid(2), job.pid(3)]
-    step = job.cue({2: "pause at the commit", 3: "pause before reducing"})
+    step = job.cue({3: "pause before reducing"})
     until(lambda: job.count(records.SitOut))
-    for pid in paused:
-        os.kill(pid, signal.SIGCONT)
+    os.kill(paused[1], signal.SIGCONT)
     job.whole_again(1, replicas=3)
     attempts = [
         (said["members"], said["committed"]) for said in job.said(0) if said["step"] == step
     ]
-    assert attempts == [([0, 1, 2], False), ([0, 2], True)]
+    assert attempts == [([0, 2], True)]
     assert job.run.plans() == []
     job.finish(shards=2, replicas=3)
     assert [job.pid(2), job.pid(3)] == paused
 
 
-def test_a_step_that_is_applied_in_the_regroup_is_reported_as_committed(run, tmp_path):  # noqa: F811
+def test_a_replica_that_pauses_once_its_step_is_decided_has_counted_in_it(run, tmp_path):  # noqa: F811
     job = Job(run, tmp_path, "--tp=1", "--local-hosts=3", "--collective-timeout=60")
     paused = job.pid(1)
     step = job.cue({1: "pause at the commit"})
@@ -114,8 +113,7 @@ def test_a_step_that_is_applied_in_the_regroup_is_reported_as_committed(run, tmp
     job.finish(shards=1, replicas=3)
 
 
-def test_survivors_that_have_their_gradients_redo_only_the_averaging(run, tmp_path):  # noqa: F811
-    (tmp_path / "late").touch()
+def test_survivors_that_wait_in_reduce_redo_only_the_averaging(run, tmp_path):  # noqa: F811
     job = Job(run, tmp_path, "--pp=2", "--local-hosts=6", "--spares=2")
     step = job.cue({3: "die"})
     job.whole_again(1, replicas=3)

@@ -1,113 +1,214 @@
-"""Tracked state survives the trip to a twin bit for bit, and replays to the same bits."""
+"""Tracked state comes back exactly as it was: from a file, from a twin, and in place."""
 
+import io
+import pickle
+import random
+import threading
+from collections import Counter, OrderedDict, defaultdict, deque
+from dataclasses import dataclass
+
+import numpy as np
 import pytest
 
 torch = pytest.importorskip("torch")
 
-from firstfault.torch import codec  # noqa: E402
-from firstfault.torch.state import State, Update  # noqa: E402
+from firstfault.torch import Counts, RefusalError, copying, digests, skeleton, snapshot  # noqa: E402
+from firstfault.torch.course import Course  # noqa: E402
+from firstfault.torch.own import Own  # noqa: E402
+from firstfault.torch.sampler import Sampler  # noqa: E402
+from firstfault.torch.state import State, read_course  # noqa: E402
+from firstfault.wire.peers import Address  # noqa: E402
 
 
-def make_state(seed):
+def make_state(seed, steps=2, optimizer="AdamW", dtype=torch.float32):
     torch.manual_seed(seed)
-    model = torch.nn.Sequential(torch.nn.Linear(3, 4), torch.nn.Linear(4, 2).to(torch.bfloat16))
-    optimizer = torch.optim.AdamW(model.parameters())
-    return State([model, optimizer, torch.optim.lr_scheduler.StepLR(optimizer, 2)])
+    model = torch.nn.Sequential(torch.nn.Conv2d(3, 40, 3), torch.nn.BatchNorm2d(40))
+    model = model.to(dtype, memory_format=torch.channels_last)
+    temperature = torch.rand((), requires_grad=True)  # in no module
+    optimizer = getattr(torch.optim, optimizer)([*model.parameters(), temperature])
+    scheduler = torch.optim.lr_scheduler.MultiStepLR(optimizer, [1, 5])
+    for _ in range(steps):
+        (model(torch.randn(2, 3, 5, 5, dtype=dtype)).square().sum() * temperature).backward()
+        optimizer.step()
+        scheduler.step()
+    return State([model, optimizer, scheduler, Counts(seed=seed)], [])
 
 
-def random_update(state):
-    return Update([torch.randn_like(flat) for flat in state.gradients()], state.next_batches(3))
+def through_a_file(source, target):
+    source.write(file := io.BytesIO(), Course(step=7))
+    file.seek(0)
+    target.read(file)
+    file.seek(0)
+    return read_course(file, 7)
 
 
-def test_a_copy_and_a_replay_reach_the_donors_bytes():
-    donor, follower = make_state(0), make_state(1)
-    donor.apply(random_update(donor))
-    copy, buffered = donor.dump(), []
-    for _ in range(4):
-        update = random_update(donor)
-        buffered.append(codec.encode(list(update)))
-        donor.apply(update)
-    follower.load(copy)
-    assert follower.dump() != donor.dump()
-    for data in buffered:
-        follower.replay(data)
-    assert (follower.dump(), follower.batches) == (donor.dump(), 15)
-
-
-def test_a_batch_that_a_step_left_out_is_handed_out_next_also_by_a_copy():
-    donor, follower = make_state(0), make_state(1)
-    donor.apply(Update(donor.gradients(), [1, 4]))
-    follower.load(donor.dump())
-    assert follower.next_batches(4) == [0, 2, 3, 5]
-    follower.apply(Update(follower.gradients(), [2]))
-    assert (follower.next_batches(3), follower.batches) == ([0, 3, 5], 3)
-
-
-def test_odd_tensors_and_containers_round_trip():
-    tensors = [
-        torch.tensor(1.5),
-        torch.empty(0, 3),
-        torch.eye(3)[:, 1],
-        torch.ones(2, dtype=torch.bool),
-    ]
-    plain = {1: (0.9, None), "name": [b"x", True]}
-    got_tensors, got_plain = codec.decode(codec.encode([tensors, plain]))
-    assert got_plain == plain
-    for got, sent in zip(got_tensors, tensors, strict=True):
-        assert got.dtype == sent.dtype
-        assert torch.equal(got, sent)
-
-
-def test_what_cannot_be_sent_is_refused_when_it_is_tracked():
-    class Odd(torch.nn.Linear):
-        def get_extra_state(self):
-            return object()
-
-    model = Odd(1, 1)
-    with pytest.raises(TypeError, match="holds the type object"):
-        State([model, torch.optim.SGD(model.parameters())])
-    with pytest.raises(ValueError, match="optimizer"):
-        State([model])
+def layouts(state):
+    return {
+        path: (each.dtype, each.stride()) for path, each in snapshot.dense(state.tree()).items()
+    }
 
 
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float32, torch.float64])
 @pytest.mark.parametrize("name", ["Adafactor", "Adagrad", "AdamW", "ASGD", "NAdam", "RMSprop"])
-def test_optimizer_state_keeps_its_own_dtype(name, dtype):
-    models = [torch.nn.Linear(3, 4).to(dtype) for _ in range(2)]
-    donor, follower = (State([m, getattr(torch.optim, name)(m.parameters())]) for m in models)
-    donor.apply(random_update(donor))
-    follower.load(donor.dump())
-    assert follower.dump() == donor.dump()
+def test_a_checkpoint_brings_back_values_types_and_strides(name, dtype):
+    source, target = make_state(0, 2, name, dtype), make_state(1, 0, name, dtype)
+    assert source.digest() != target.digest()
+    assert through_a_file(source, target).step == 7
+    assert (target.digest(), layouts(target)) == (source.digest(), layouts(source))
 
 
-def test_a_parameter_is_stepped_only_if_some_replica_has_a_gradient_for_it():
-    replicas = [torch.nn.ParameterList(torch.ones(2) for _ in range(2)) for _ in range(2)]
-    states = [State([each, torch.optim.AdamW(each.parameters())]) for each in replicas]
-    replicas[0][0].sum().backward()
-    total = [sum(flats) for flats in zip(*(state.gradients() for state in states), strict=True)]
-    states[1].apply(Update(total, [0, 1]))
-    assert [parameter.eq(1).all().item() for parameter in replicas[1]] == [False, True]
+def test_a_load_goes_into_the_tensors_that_are_there():
+    def addresses():
+        return {path: each.data_ptr() for path, each in target.reusable().items()}
+
+    source, target = make_state(0), make_state(1)
+    before = addresses()
+    through_a_file(source, target)
+    assert (addresses(), target.digest()) == (before, source.digest())
 
 
-def test_an_abandoned_attempt_leaves_no_mark_on_batch_statistics():
-    model = torch.nn.BatchNorm1d(3)
-    state = State([model, torch.optim.SGD(model.parameters())])
-    before = state.dump()
-    state.begin()
-    model(torch.randn(8, 3)).sum().backward()
-    assert state.dump() != before
+def test_gradients_that_a_loop_carries_to_the_next_step_are_state():
+    source, target = make_state(0), make_state(1)
+    source.unapplied = {source.parameters()[0]}
+    through_a_file(source, target)
+    first, *rest = target.parameters()
+    assert torch.equal(first.grad, source.parameters()[0].grad)
+    assert all(each.grad is None for each in rest)
+
+
+def test_containers_keep_their_types_their_order_and_what_they_share():
+    shared = torch.arange(6.0).view(2, 3).t()
+    tree = {
+        "z": OrderedDict(b=shared, a=shared),
+        "a": [Counter({3: 1}), defaultdict(list, x=[1]), deque([1.5], maxlen=2), {"p", "q"}],
+        10: (None, b"x", 2**100, 1j, torch.Size([2]), torch.bfloat16, np.float32(1.5)),
+        9: [random.getstate(), np.random.default_rng(0).bit_generator.state, np.arange(3)],
+        "odd": [torch.empty(0, 3), torch.eye(3)[:, 1], torch.ones(2).expand(2, 2) > 0],
+        "sparse": torch.eye(3).to_sparse(),
+    }
+    back = snapshot.unpack(snapshot.pack(tree))
+    assert repr({**back, "a": 0}) == repr({**tree, "a": 0})
+    assert back["a"] == tree["a"] and list(map(type, back["a"])) == list(map(type, tree["a"]))
+    assert back["z"]["a"] is back["z"]["b"] and back["z"]["a"].stride() == shared.stride()
+    assert digests.of_tree(back) == digests.of_tree(tree)
+
+
+def test_a_digest_ignores_the_order_of_keys_and_names_what_differs():
+    one = {"model": {"a": torch.ones(3), "b": 1}}
+    assert digests.of_tree(one) == digests.of_tree({"model": {"b": 1, "a": torch.ones(3)}})
+    other = digests.by_path({"model": {"a": torch.tensor([1, 1, 1.0000001]), "b": 1}})
+    assert [path for path, own in digests.by_path(one).items() if own != other[path]] == [
+        "model['a']"
+    ]
+
+
+@dataclass
+class Recipe:
+    rate: float
+
+
+def test_a_class_is_refused_when_it_is_tracked_unless_the_script_vouches_for_it():
+    with pytest.raises(RefusalError, match=r"Counts .*Recipe is not plain data"):
+        State([Counts(recipe=Recipe(0.1))], [])
+    with pytest.raises(RefusalError, match="Counts cannot be copied"):
+        State([Counts(hook=lambda: 0)], [])
+    with torch.serialization.safe_globals([Recipe]):
+        assert snapshot.unpack(snapshot.pack([Recipe(0.1)])) == [Recipe(0.1)]
+
+
+def test_loading_a_skeleton_calls_nothing_that_it_names(tmp_path):
+    class Touch:
+        def __reduce__(self):
+            return open, (str(tmp_path / "touched"), "w")
+
+    with pytest.raises(skeleton.NotPlainError):
+        skeleton.rebuild(pickle.dumps(Touch()), [])
+    assert not (tmp_path / "touched").exists()
+
+
+def test_a_dropped_attempt_leaves_no_mark_on_batch_statistics_or_gradients():
+    state = make_state(0)
+    before = state.digest()
+    state.mark()
+    state.modules[0](torch.randn(2, 3, 5, 5)).sum().backward()
+    assert state.digest() != before
     state.rewind()
-    assert state.dump() == before
+    assert state.digest() == before and all(each.grad is None for each in state.parameters())
 
 
-def test_what_would_step_on_one_replicas_own_gradient_is_refused():
-    model = torch.nn.Linear(1, 1)
-    model.bias.requires_grad_(False)
-    optimizer = torch.optim.SGD(model.parameters())
-    state = State([model, optimizer])
-    with pytest.raises(RuntimeError, match="do not call optimizer"):
-        optimizer.step()
-    model.bias.requires_grad_(True)
-    model(torch.ones(1)).backward()
-    with pytest.raises(RuntimeError, match="unfrozen or added after track"):
-        state.gradients()
+@pytest.mark.parametrize("torn", [False, True])
+def test_a_joiner_takes_shares_from_two_donors_and_mends_a_copy_that_was_torn(monkeypatch, torn):
+    monkeypatch.setattr(snapshot, "PIECE_BYTES", 1000)
+    donors, joiner, sockets = [make_state(0), make_state(0)], make_state(1), copying.Sockets()
+    fetcher = copying.Fetcher(sockets, "127.0.0.1", moved=int)
+    tops = [donor.snapshot(Course(step=2)) for donor in donors]
+    at_top = donors[0].digest()
+    for donor in donors:  # their forward passes are under way
+        donor.modules[0](torch.ones(2, 3, 5, 5))
+    if torn:
+        donors[1].parameters()[0].data.clamp_(-0.01, 0.01)
+
+    def digest(state):
+        return int.from_bytes(digests.of_tree(state.without_buffers())[:8])
+
+    def serve(share):
+        donor, address = donors[share], Address("127.0.0.1", fetcher.port)
+        rest = lambda: digest(donor), lambda: donor.snapshot(Course())
+        copying.serve(sockets, address, fetcher.key, share, 2, tops[share], *rest)
+
+    threads = [threading.Thread(target=serve, args=[share]) for share in range(2)]
+    for thread in threads:
+        thread.start()
+    joiner.load(fetcher.fetch(2, joiner.reusable()))
+    assert (joiner.digest() == at_top) != torn
+    again = fetcher.confirm(digest(joiner), joiner.reusable)
+    assert bool(again) == torn
+    if again:
+        joiner.load(again)
+    assert digest(joiner) == digest(donors[0])
+    for thread in threads:
+        thread.join()
+    fetcher.close()
+
+
+def test_a_fetch_ends_when_its_group_is_given_up():
+    fetcher = copying.Fetcher(sockets := copying.Sockets(), "127.0.0.1", moved=int)
+    threading.Timer(0.05, sockets.close).start()
+    with pytest.raises(OSError):
+        fetcher.fetch(1, {})
+    fetcher.close()
+
+
+def test_every_batch_is_dealt_until_it_is_used_and_never_after():
+    draw, course, used = random.Random(0), Course(dealt=(0, 1, 2, 3, 4)), []
+    for _ in range(300):
+        members = sorted({draw.choice(course.dealt), *draw.sample(range(5), draw.randrange(5))})
+        # Each replica works its own number out alone, knowing nothing of who else joins.
+        own = {replica: course.deal({*course.dealt, replica})[replica] for replica in members}
+        assert course.use(members, set(members) - set(course.dealt)) == own
+        used += own.values()
+    assert course.batches == len(used) and len(course.skipped) < 5
+    assert sorted(used + course.skipped) == list(range(len(used) + len(course.skipped)))
+
+
+def test_own_state_is_loaded_only_where_it_differs():
+    class Cursor(Counts):
+        def load_state_dict(self, state):
+            loads.append(state)
+
+    loads, generator = [], torch.Generator()
+    own = Own([Cursor(at=3), generator])
+    saved, drawn = own.dump(), torch.rand(1, generator=generator)
+    own.restore(saved)
+    assert (loads, torch.rand(1, generator=generator)) == ([], drawn)
+
+
+@pytest.mark.parametrize(("drop_last", "seen"), [(False, 10), (True, 9)])
+def test_a_sampler_goes_through_each_sample_once_an_epoch(drop_last, seen):
+    sampler = Sampler(10, 3, shuffle=True, seed=0, drop_last=drop_last)
+    epochs = [
+        [index for batch in range(len(sampler)) for index in sampler[epoch * len(sampler) + batch]]
+        for epoch in range(3)
+    ]
+    assert all(len(each) == len(set(each)) == seen for each in epochs)
+    assert epochs[0] != epochs[1] and sampler[0] == epochs[0][:3]

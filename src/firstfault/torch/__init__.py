@@ -1,18 +1,36 @@
-"""Partial restart for a PyTorch training loop.
+"""Partial restart for a PyTorch training loop, which trains as it would under DDP.
 
     job = firstfault.torch.join(checkpoints="/shared/run-7")
     job.track(model, optimizer)
-    for step in job.steps(1000):
+    for step in job.steps(1000, manual=True):
         with step:
             model(data[step.batch]).backward()
+            step.reduce()
+            optimizer.step()
+            optimizer.zero_grad()
 
-Leaving the `with` block averages the gradients, votes, and steps the optimizer. See
-docs/pytorch.md.
+docs/pytorch.md is the manual. In reading order:
+
+    training, step           what the script sees
+    sampler, counts, files   helpers for its data, its variables and its exports
+    world, start             a process joins its replica, and finds its place in the job
+    loop, automatic, exits   attempts at steps, their last lines, and the ways of leaving
+    commit                   what the training thread does while it waits in `reduce()`
+    averaging, twins         the reduction across replicas
+    guards, clipping         the mistakes that digests cannot show
+    state, own, course       what is tracked
+    skeleton, snapshot, digests, first_format
+                             how that is stored and compared
+    donor, copying, checkpoints
+                             how it reaches a joiner, and the folder
+    runtime, mesh, notes     the shell of `firstfault.rank.driver`, and its messages
+    position                 what the rank tells its agent
+    groups, backends         the group across replicas
 """
 
+from firstfault.torch.counts import Counts
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.runtime import Interrupted
-from firstfault.torch.step import Step
+from firstfault.torch.step import Interrupted, Step
 from firstfault.torch.training import Training, join
 
-__all__ = ["Interrupted", "RefusalError", "Step", "Training", "join"]
+__all__ = ["Counts", "Interrupted", "RefusalError", "Step", "Training", "join"]

@@ -39,8 +39,13 @@ class Checkpoints:
         client: RankClient,
         topology: Topology,
         report: Callable[[str], None],
+        writes: Callable[[], bool],
     ) -> None:
-        """`report` publishes why this rank's latest save failed, or "" if it did not."""
+        """`report` publishes why this rank's latest save failed, or "" if it did not.
+
+        `writes` says whether its replica is now the one that writes.
+        """
+        self._writes = writes
         self._keep, self._client, self._topology, self._publish = keep, client, topology, report
         self._seat, job = client.seat, topology.job
         self._replica = topology.replica(self._seat.rank)
@@ -60,7 +65,7 @@ class Checkpoints:
         """For a rank that loads: the step that its lineage starts from."""
         with self._starting(view):
             self._origin = self._folder.origin(view)
-        if self._origin and self._leads(view):
+        if self._origin and self._seat.rank == 0:
             self._say(f"resuming from {self._folder.root / folder_of(self._origin)}")
         return self._origin.step if self._origin else 0
 
@@ -84,7 +89,7 @@ class Checkpoints:
         """After each step. As a rule it touches no file."""
         number, steps = self._steps_in_view
         self._steps_in_view = _, steps = view.number, steps + 1 if number == view.number else 1
-        if self._leads(view) and not self._has_claimed:
+        if self._leads() and not self._has_claimed:
             with self._reporting("no checkpoint can be saved"):
                 self._folder.claim(view)
                 self._has_claimed = True
@@ -92,15 +97,14 @@ class Checkpoints:
             with self._starting(view):
                 self._folder.check_shared(view, self._seat.generation)
             self._is_shared = True
+        if self.trouble and not self._writes():
+            self._report("")
         self._prune_further(view)
 
     def save(self, view: View, step: int, write: Stream) -> bool:
-        """Whether this rank is a writer, and its shard of that step is now durable."""
-        if not self._writes(view):
-            self._report("")
-            return False
+        """For a writer. Returns whether its shard of that step is now durable."""
         if self._saved_step != step:
-            if self._leads(view):
+            if self._leads():
                 with suppress(OSError, Unusable):
                     self._folder.clear_failed(view, step)
             with self._reporting(f"the checkpoint of step {step} was not saved"):
@@ -131,13 +135,9 @@ class Checkpoints:
             return True
         return False
 
-    def _writes(self, view: View) -> bool:
-        """The lowest replica in the view does."""
-        return view.trains(self._replica) and not any(map(view.trains, range(self._replica)))
-
-    def _leads(self, view: View) -> bool:
+    def _leads(self) -> bool:
         """One of the writers claims and prunes."""
-        return self._shard == 0 and self._writes(view)
+        return self._shard == 0 and self._writes()
 
     def _ordered(self) -> View:
         """The agent's view, whose `recorded` is newer than that of the rank's own."""
@@ -145,7 +145,7 @@ class Checkpoints:
 
     def _prune(self, view: View) -> None:
         self._awaits_ledger = False
-        if self._leads(view):
+        if self._leads():
             with suppress(OSError, Unusable):  # the next save tries again
                 ordered = self._ordered()
                 if (ordered.ledger, ordered.lineage) == (view.ledger, view.lineage):

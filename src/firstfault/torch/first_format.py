@@ -32,6 +32,14 @@ def arranged(saved: Any, like: Any) -> Any:
     return saved
 
 
+def restore_strides(optimizer: Any) -> None:
+    """A fused optimizer takes its state to lie in memory as its parameter does."""
+    for parameter, state in optimizer.state.items():
+        for name, value in state.items():
+            if isinstance(value, torch.Tensor) and value.shape == parameter.shape and value.dim():
+                state[name] = arranged(value, parameter)
+
+
 def _unpack(data: memoryview) -> Any:
     return msgspec.msgpack.decode(data, ext_hook=_extension)
 

@@ -1,119 +1,160 @@
-"""Process groups for `torch.distributed` calls, which stay valid from one view to the next.
+"""The group across replicas: one rank and its twins, for one view.
 
-Each call publishes the rank's position, and raises `Interrupted` if the view ends first. Results
-are copied into the caller's tensors when it waits, so an abandoned call can change nothing.
+It is formed, used and aborted. Neither forming nor a Gloo call can be cancelled, so a group has a
+thread that does all its waiting, and whoever aborts it just walks away. The tensors of a call that
+had not ended by then may still be written to, and must never be used again.
 
-Gloo sees only host memory. Both copies are made by the caller's thread, and so on its current CUDA
-stream: a call is ordered with the caller's kernels as it would be under NCCL.
+A thread that came back from Gloo while the interpreter shuts down would abort the process. So
+before it exits, a rank breaks the connections of its abandoned calls and waits for their threads.
 """
 
-from collections.abc import Callable, Sequence
-from typing import Any, NoReturn
+import queue
+import threading
+import time
+from collections.abc import Callable, Mapping, Sequence
+from datetime import timedelta
+from typing import Protocol
 
-import torch
+import msgspec
 import torch.distributed as dist
 
-from firstfault.job.channels import group_channel, pair_channel
-from firstfault.torch.lanes import Call, Lane, Lanes
-from firstfault.torch.runtime import Runtime
+from firstfault.torch.backends import Backend
+from firstfault.torch.copying import Sockets
 
-Tensors = list[torch.Tensor]
+EXIT_WAIT_S = 2.0  # a thread that takes longer is connecting to a peer that will never answer
 
 
-class Work(dist.Work):  # type: ignore[misc]
-    def __init__(self, runtime: Runtime, call: Call, outputs: Tensors, results: Tensors) -> None:
+class Aborted(Exception):
+    """The group has been given up, or has failed. The driver says what comes next."""
+
+
+class Listener(Protocol):
+    """Told on the group's thread."""
+
+    def introduce(self, group: int, card: bytes) -> None: ...
+    def formed(self, group: int) -> None: ...
+    def failed(self, group: int, error: Exception) -> None: ...
+
+
+class Group:
+    def __init__(
+        self,
+        number: int,
+        ranks: Sequence[int],
+        rank: int,
+        form: Callable[[dist.Store, int, int], Backend],
+        listener: Listener,
+    ) -> None:
+        self.number, self.ranks, self.index = number, ranks, ranks.index(rank)
+        self._listener = listener
+        self._backend: Backend | None = None
+        self._waits: queue.SimpleQueue[Callable[[], object] | None] = queue.SimpleQueue()
+        self._changed = threading.Condition()
+        self._begun = self._ended = 0
+        self._cards: Mapping[int, bytes] | None = None
+        self.is_over = False
+        self.sockets = Sockets()  # of the copies of state that are made in it
+        self.thread = threading.Thread(target=self._serve, args=[form], name="twins", daemon=True)
+        self.thread.start()
+
+    @property
+    def backend(self) -> Backend:
+        if self.is_over or (backend := self._backend) is None:
+            raise Aborted
+        return backend
+
+    def connect(self, cards: Mapping[int, bytes]) -> None:
+        with self._changed:
+            self._cards = cards
+            self._changed.notify_all()
+
+    def follow(self, wait: Callable[[], object]) -> int:
+        """Takes what an operation of `backend` returned, and gives a number for `wait_for`."""
+        self._begun += 1
+        self._waits.put(wait)
+        return self._begun
+
+    def wait_for(self, number: int) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: self.is_over or self._ended >= number)
+            if self.is_over:
+                raise Aborted
+
+    def abort(self) -> None:
+        with self._changed:
+            self.is_over = True
+            self._changed.notify_all()
+        self._waits.put(None)
+        self.sockets.close()
+        if backend := self._backend:
+            backend.abort()
+
+    def _serve(self, form: Callable[[dist.Store, int, int], Backend]) -> None:
+        store = _Cards(self._exchange)  # PyTorch does not keep the Python half of it alive
+        try:
+            self._backend = form(store, self.index, len(self.ranks))
+            store.exchange()  # the driver awaits a card even from a rank that needs none
+            self._listener.formed(self.number)
+            while wait := self._waits.get():
+                wait()
+                del wait  # or its tensors would be kept until the next one
+                with self._changed:
+                    self._ended += 1
+                    self._changed.notify_all()
+        except (RuntimeError, Aborted) as error:
+            if not self.is_over:
+                self._listener.failed(self.number, error.with_traceback(None))
+        self.abort()
+        if self._ended < self._begun:  # or the backend would wait for them as it is destroyed
+            self.break_calls()
+        self._backend = None
+
+    def _exchange(self, card: bytes) -> Mapping[int, bytes]:
+        self._listener.introduce(self.number, card)
+        with self._changed:
+            self._changed.wait_for(lambda: self.is_over or self._cards is not None)
+            if self._cards is None:
+                raise RuntimeError("the group was given up while it formed")
+            return self._cards
+
+    def break_calls(self) -> None:
+        if backend := self._backend:
+            backend.break_calls()
+
+
+def end_threads(groups: Sequence[Group]) -> None:
+    for group in groups:
+        group.abort()
+        group.break_calls()
+    give_up_s = time.monotonic() + EXIT_WAIT_S
+    for group in groups:
+        group.thread.join(max(give_up_s - time.monotonic(), 0.0))
+
+
+class _Cards(dist.Store):  # type: ignore[misc]
+    """The store that a backend forms through. What it sets before it first reads is its card."""
+
+    def __init__(self, exchange: Callable[[bytes], Mapping[int, bytes]]) -> None:
         super().__init__()
-        self._runtime, self._call = runtime, call
-        self._copies = list(zip(outputs, results, strict=True))
+        self._exchange = exchange
+        self._values: dict[str, bytes] = {}
+        self._is_exchanged = False
 
-    def is_completed(self) -> bool:
-        """Even then, the outputs are written only by `wait`."""
-        return self._call.ended
+    def exchange(self) -> None:
+        if not self._is_exchanged:
+            self._is_exchanged = True
+            for card in self._exchange(msgspec.msgpack.encode(self._values)).values():
+                self._values |= msgspec.msgpack.decode(card, type=dict[str, bytes])
 
-    def wait(self, timeout: object = None) -> bool:
-        self._runtime.wait_for(lambda: self._call.ended or None)
-        if (error := self._call.error) is not None:
-            if _is_about_a_peer(error):
-                self._runtime.fail(error)
-            raise error
-        with torch.no_grad():
-            while self._copies:
-                output, result = self._copies.pop()
-                output.copy_(result)
-        return True
+    def set(self, key: str, value: bytes) -> None:
+        self._values[key] = value
 
+    def get(self, key: str) -> bytes:
+        self.wait([key])
+        return self._values[key]
 
-class Group(dist.ProcessGroup):  # type: ignore[misc]
-    """A fixed set of ranks in one replica."""
-
-    def __init__(self, runtime: Runtime, lanes: Lanes, label: str, ranks: Sequence[int]) -> None:
-        super().__init__(ranks.index(runtime.sender.rank), len(ranks))
-        self._runtime, self._lanes, self._ranks = runtime, lanes, ranks
-        self._channel = group_channel(label, ranks)
-        # torch.distributed translates `src=` and `dst=` here, and has no public way to add a group.
-        dist.distributed_c10d._world.pg_group_ranks[self] = {r: i for i, r in enumerate(ranks)}
-
-    def getBackendName(self) -> str:
-        return "firstfault"
-
-    def lane(self) -> Lane:
-        return self._lanes.get(self._channel, self._ranks)
-
-    def pair_lane(self, source: int, destination: int) -> Lane:
-        pair = self._ranks[source], self._ranks[destination]
-        return self._lanes.get(pair_channel("pp", *pair), pair)
-
-    def allreduce(self, tensors: Tensors, opts: Any) -> Work:
-        own = _private(tensors)
-        return self._run("all_reduce", lambda gloo: gloo.allreduce(own, opts), tensors, own)
-
-    def broadcast(self, tensors: Tensors, opts: Any) -> Work:
-        own = _private(tensors)
-        return self._run("broadcast", lambda gloo: gloo.broadcast(own, opts), tensors, own)
-
-    def allgather(self, outputs: list[Tensors], inputs: Tensors, opts: Any = None) -> Work:
-        (wanted,) = outputs
-        own, given = _private(wanted), _private(inputs)
-        return self._run("all_gather", lambda gloo: gloo.allgather([own], given), wanted, own)
-
-    def barrier(self, opts: Any = None) -> Work:
-        return self._run("barrier", lambda gloo: gloo.barrier(), [], [])
-
-    def send(self, tensors: Tensors, destination: int, tag: int) -> Work:
-        _refuse_tag(tag)
-        own, lane = _private(tensors), self.pair_lane(self.rank(), destination)
-        return Work(self._runtime, lane.submit("send", lambda gloo: gloo.send(own, 1, tag)), [], [])
-
-    def recv(self, tensors: Tensors, source: int, tag: int) -> Work:
-        _refuse_tag(tag)
-        own, lane = _private(tensors), self.pair_lane(source, self.rank())
-        call = lane.submit("recv", lambda gloo: gloo.recv(own, 0, tag))
-        return Work(self._runtime, call, tensors, own)
-
-    def _refuse(self, *_: object, **__: object) -> NoReturn:
-        raise NotImplementedError(
-            "these groups have all_reduce, all_gather, broadcast, barrier, and send and recv "
-            "with a named peer"
-        )
-
-    reduce = gather = scatter = alltoall = reduce_scatter = recv_anysource = _refuse
-    all_gather_single = reduce_scatter_single = all_to_all_single = _refuse
-
-    def _run(self, name: str, start: Callable[[Any], Any], outputs: Tensors, own: Tensors) -> Work:
-        return Work(self._runtime, self.lane().submit(name, start), outputs, own)
-
-
-def _refuse_tag(tag: int) -> None:
-    """A lane runs one call at a time, so tags used out of order would wait for ever."""
-    if tag:
-        raise ValueError("these groups take no tags: sends and receives match in order, as in NCCL")
-
-
-def _private(tensors: Tensors) -> Tensors:
-    layout = torch.contiguous_format
-    return [tensor.detach().to("cpu", copy=True, memory_format=layout) for tensor in tensors]
-
-
-def _is_about_a_peer(error: Exception) -> bool:
-    """Gloo's connection errors name their source file. Any other error is this rank's own."""
-    return "gloo/transport/" in str(error)
+    def wait(self, keys: list[str], timeout: timedelta | None = None) -> None:
+        if not self._values.keys() >= set(keys):
+            self.exchange()
+        if missing := set(keys) - self._values.keys():
+            raise RuntimeError(f"no twin's card has {missing}")

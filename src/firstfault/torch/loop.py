@@ -1,330 +1,218 @@
-"""Drives the step protocol on the training thread, between the script's attempts at steps.
+"""One call of `steps`, from its first attempt to the checkpoint that ends it.
 
-A rank publishes `finished` only once every rank has left the loop at the same step, and the last
-checkpoint is complete. A process that exits in any other state has failed, whatever its status.
+An attempt is the script's passes, `reduce()`, and the script's update. It is *decided* when
+`reduce()` returns, and *applied* when its block ends. What the script does after the block belongs
+to the same step, so a checkpoint waits for the top of the next.
+
+A new process first *warms up*: it runs one whole attempt by itself, on the weights that it built.
+Only then does it ask to be let in.
+
+A loop ends only with every replica that has processes, as it would under DDP. So the lines after it
+run in all of them, and no process is ever more than one loop behind the job.
 """
 
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext, suppress
-from enum import IntEnum
-from operator import or_
-
-import torch
+import copy
 
 from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.job.view import Checkpoint
-from firstfault.rank.agreement import Ballot
-from firstfault.rank.protocol import Phase
-from firstfault.rank.routes import Routes
-from firstfault.torch import guards
+from firstfault.rank.driver import effects
+from firstfault.torch.automatic import Automatic
+from firstfault.torch.averaging import Offer
 from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
-from firstfault.torch.departure import Departure
-from firstfault.torch.lanes import Lanes
-from firstfault.torch.refusal import RefusalError
-from firstfault.torch.resync import Resync
-from firstfault.torch.runtime import Interrupted, Runtime
-from firstfault.torch.state import State, Update
+from firstfault.torch.clipping import Probes
+from firstfault.torch.commit import Answer, CommitPoint
+from firstfault.torch.guards import Guards
+from firstfault.torch.refusal import RefusalError, refusal_behind
+from firstfault.torch.runtime import Runtime
 from firstfault.torch.step import Step
-from firstfault.torch.twins import Twins
-
-AFTERWARDS_S = 86_400.0  # for whatever the script does after its last step
-
-
-class Vote(IntEnum):
-    """The votes that a step can have, in their order."""
-
-    LEAVE = 1
-    CLOSE = 2
-    EXIT = 3
-    COMMIT = 4
-
-
-def _if_same(one: bytes, other: bytes) -> bytes:
-    return one if one == other else b""
 
 
 class Loop:
     def __init__(
-        self,
-        runtime: Runtime,
-        lanes: Lanes,
-        checkpoints: Checkpoints,
-        checkpoint_steps: int,
-        connect: Callable[[], None],
+        self, runtime: Runtime, point: CommitPoint, checkpoints: Checkpoints, manual: bool
     ) -> None:
-        self._runtime, self._protocol, self._lanes = runtime, runtime.protocol, lanes
-        self._checkpoints, self._checkpoint_steps = checkpoints, checkpoint_steps
-        self._connect = connect
-        self._departure = Departure(runtime)
-        self._routes = Routes(runtime.topology, self._protocol.view, runtime.sender.rank)
-        self._prepared = Update([], [])
-        self._closed_at: tuple[int, int] | None = None  # a view and a step
-        self._has_left = False  # since the script last entered the loop
-        self._unsaved = ""  # why the job last closed with no checkpoint
-        self._stopped = False  # by an operator
-        self._torn = False  # an error has cut the protocol short, perhaps inside an update
-        self._undisturbed = self._protocol.phase == "loading"  # it has run each step just once
-        self.has_begun = False
+        self._runtime, self._driver, self._point = runtime, runtime.driver, point
+        self._checkpoints, self._state = checkpoints, point.state
+        self._automatic = None if manual else Automatic(self._state)
+        self._probes = Probes(trusts_small_tensors=runtime.topology.shards == 1)
+        self.guards = Guards(self._state, self._probes, self._automatic, runtime.position.tick)
+        self._step: Step | None = None  # the latest attempt
+        self._metrics: dict[str, float] = {}  # shared within it
+        self._has_failed = self.is_exiting_well = False  # how its block ended
+        self._is_warm = False
+        self.is_over = False  # the job has left this loop, or an operator has stopped it
         self.refusal: RefusalError | None = None  # it stands, even if the script has caught it
 
-    @property
-    def step(self) -> int:
-        return max(self._protocol.step, 0)
-
-    def enter(self, state: State) -> None:
-        with self._driving():
-            if not self.has_begun:
-                self._state, self._resync = state, Resync(self._runtime, state)
-            self.has_begun, self._has_left = True, False
-            state.guards.check_before_the_loop()
+    def share(self, metrics: dict[str, float]) -> None:
+        """What is shared between attempts waits for one that counts."""
+        is_open = self._step and not (self._step.reduced or self._step.ended)
+        (self._metrics if is_open else self._point.metrics).update(metrics)
 
     def next_step(self, total: int) -> Step | None:
-        """None once the rank has left the loop, with the others or alone."""
-        if self.refusal:
-            raise self.refusal
-        with self._driving():
-            while True:
-                try:
-                    return self._next_step(total)
-                except Interrupted:
-                    self._leave_view()
+        point, state, last = self._point, self._state, self._step
+        if last and not last.ended:
+            raise RefusalError("put the body of the training loop inside `with step:`")
+        self._finish_attempt()
+        while self._is_warm and not (point.holds_state or self.is_over):
+            self._runtime.position.move(between_steps=False)
+            self._follow(point.offer(None))
+        if self.is_over or point.course.step >= total:
+            return None
+        for order in self._runtime.take_orders(effects.Save):
+            self.save(order.step)
+        parameters = state.parameters()
+        if self._automatic:
+            self._automatic.check_schedules()
+            for parameter in parameters:
+                parameter.grad = None
+        self.guards.watch(parameters)
+        state.mark()
+        course, replica = point.course, self._runtime.replica
+        if point.holds_state:
+            point.prepare_to_serve()
+        batches = course.deal({*course.dealt, replica} if point.holds_state else {replica})
+        self._runtime.position.begin_passes()
+        self._step, self._metrics = Step(course.step, batches, replica, self._reduce, self._end), {}
+        return self._step
 
-    def leave(self) -> None:
-        """The script is done with the loop before its total, or never began it."""
-        if not self._has_left and not self._torn:
-            with suppress(RefusalError):  # nothing could catch it here, so it waits for the exit
-                self.next_step(total=0)
-
-    def exit(self) -> None:
-        """The script has ended well. The job has not, if its last checkpoint is missing.
-
-        That is said only now, and once all ranks are here, since it ends them all: the script
-        may be saving its model somewhere else.
-        """
-        self.leave()
-        if self._is_closed and not self._unsaved:
-            self._checkpoints.finish(self._protocol.view)
-        if self._unsaved and self._is_closed and not self.refusal:
-            with suppress(Interrupted):
-                self._runtime.reduce(
-                    self._routes.vote, self._seq(Vote.EXIT), Ballot(), Ballot.merge
-                )
-            self._runtime.mesh.flush()
-            self.refusal = RefusalError(self._unsaved)
-
-    def end_threads(self) -> None:
-        self._lanes.end_threads()
-        if self.has_begun:
-            self._resync.end_thread()
-
-    @contextmanager
-    def _driving(self) -> Iterator[None]:
-        try:
-            yield
-        except BaseException as error:
-            self._torn = True
-            if isinstance(error, RefusalError):
-                self.refusal = error
-            raise
-
-    def _next_step(self, total: int) -> Step | None:
-        runtime, protocol = self._runtime, self._protocol
-        while True:
-            phase = self._phase()
-            is_done = protocol.step >= total or self._departure.follows
-            if phase == "loading":
-                step = self._restore() if self.has_begun else 0
-                with runtime.acting():
-                    protocol.restored(step)
-            elif phase == "regrouping":
-                self._regroup()
-            elif phase == "fenced":
-                runtime.wait_for(lambda: None)  # its agent ends it
-            elif phase == "healing" and self.has_begun:
-                self._resync.heal()
-            elif phase == "stepping" and not is_done:
-                return self._begin()
-            elif phase == "closing" and self._is_closed and not is_done and not self._stopped:
-                with runtime.acting():
-                    protocol.reopen()
-            else:
-                self._depart(phase)
-                self._has_left = True
-                return None
-
-    def _conclude(self, step: Step, error: BaseException | None) -> bool:
-        """Whether the step was applied. If it is interrupted, the regroup decides that.
-
-        Waiting for it here means that twins run the script's next lines in the same state. And if
-        every survivor still has its own gradient from one attempt, only the averaging is redone.
-        """
-        self._state.guards.reduced = False
-        if error is not None and not isinstance(error, Interrupted):
-            if isinstance(error, RefusalError):
-                self.refusal = error
+    def leave(self) -> bool:
+        """Returns whether all have left. If not, this rank is alone, and the rest train on."""
+        runtime, point = self._runtime, self._point
+        self._finish_attempt(is_leaving=True)
+        if self._automatic and point.holds_state:
+            self._automatic.check_schedules()
+        runtime.position.end_passes()
+        runtime.position.move(state="running", between_steps=False)
+        before = copy.copy(point.course)
+        self._state.mark()
+        point.course.leave()
+        have_left = not point.is_offering and point.leave(is_first=True)
+        while have_left and not point.holds_state:  # that was the end of a loop that it skipped
+            have_left = point.leave(is_first=True)
+        if not have_left:
+            runtime.say(f"this rank left the loop after {before.step} steps, but others train on")
+            point.course = before
             return False
-        finished = error is None
-        keeps = finished and step.own_gradient and not self._runtime.unwound
-        attempt = b"%d %d" % (step.number, self._routes.view.number) if keeps else b""
-        batches = step.batches
-        with self._driving():
-            while self.step == step.number:
-                try:
-                    phase = self._phase()
-                    if phase == "regrouping":
-                        finished = self._regroup(attempt)
-                    elif phase == "stepping" and finished and not self._departure.follows:
-                        step.batches = {member: batches[member] for member in self._routes.members}
-                        self._commit(step)
-                    else:
-                        self._state.rewind()
-                        return False
-                except Interrupted:
-                    self._leave_view()
+        if point.has_fetched:
+            self._restore_own()
+        point.show()
+        point.leave(save=True)
         return True
 
-    def _phase(self) -> Phase:
-        with self._runtime.acting() as protocol:
-            if protocol.view is not self._routes.view:
-                self._routes = Routes(protocol.topology, protocol.view, protocol.sender.rank)
-            return protocol.phase
+    def is_saved(self) -> bool:
+        driver = self._driver
+        is_out = not driver.latest.trains(self._runtime.replica)  # so it cannot know
+        return is_out or driver.checkpoint == Checkpoint(driver.view.lineage, driver.step)
 
-    @property
-    def _twins(self) -> Twins:
-        return Twins(self._runtime, self._lanes, self._routes)
+    def save(self, step: int) -> None:
+        point, durable = self._point, False
+        with self._runtime.tracker.long_section(CHECKPOINT_S):
+            if point.holds_state and point.course.step == step:
+                self._state.check_plain()
+                durable = self._checkpoints.save(
+                    self._driver.view,
+                    step,
+                    lambda file: self._state.write(file, point.course),
+                )
+        self._runtime.tell(self._driver.saved, step, durable)
 
-    @property
-    def _is_closed(self) -> bool:
-        return self._closed_at == (self._routes.view.number, self.step)
-
-    def _seq(self, vote: Vote) -> int:
-        return len(Vote) * self.step + vote
-
-    def _leave_view(self) -> None:
-        self._undisturbed = False
-        self._lanes.close()
-        self._runtime.enter()
-
-    def _begin(self) -> Step:
-        state, members = self._state, self._routes.members
-        self._runtime.advance("running", 0.0)
-        self._resync.serve()
-        self._twins.lane()
-        self._connect()
-        # At steps 0, 1, 2, 4 and so on, since a cursor that is to differ mostly does so soon.
-        if self.step.bit_count() <= 1 and len(members) > 1:
-            self._twins.check_alike(state.tracked.others, has_a_say=self._undisturbed)
-        if self.step == 0 and len(members) > 1:
-            self._twins.start_alike(state)
-        state.begin()
-        batches = dict(zip(members, state.next_batches(len(members)), strict=True))
-        return Step(self.step, batches, self._protocol.replica, self._reduce_early, self._conclude)
-
-    def _average_gradients(self) -> list[torch.Tensor]:
-        guards.check_default_group(self._runtime.topology.shards)
-        self._runtime.moved()
-        self._state.guards.check_before_the_update()
-        gradients = self._state.gradients()
-        self._twins.average(gradients)
-        return gradients
-
-    def _reduce_early(self) -> None:
-        gradients = self._average_gradients()
-        self._state.set_gradients(gradients)
-        self._state.guards.note_reduced(gradients)
-
-    def _commit(self, step: Step) -> None:
-        runtime, state = self._runtime, self._state
-        gradients = state.gradients() if step.reduced else self._average_gradients()
-        state.guards.check_schedules()
-        guards.check_finite(gradients, step.number)
-        update = Update(gradients, list(step.batches.values()))
-        with runtime.acting() as protocol:
-            self._prepared, ballot = update, protocol.prepare()
-            runtime.note_begun(self._routes.vote.channel)
-        result = runtime.reduce(self._routes.vote, self._seq(Vote.COMMIT), ballot, Ballot.merge)
-        with state.lock:
-            with runtime.acting():
-                protocol.commit(result)
-            self._resync.apply(self._prepared)
-        self._stopped = result.stop
-        self._after_step()
-
-    def _regroup(self, attempt: bytes = b"") -> bool:
-        """Whether every rank has brought its gradient from this same attempt."""
-        runtime = self._runtime
-        with runtime.acting() as protocol:
-            claims = protocol.claims()
-            runtime.advance(None if runtime.state == "loading" else "running")
-        claims = runtime.reduce(self._routes.regroup, 1, claims, or_)
-        attempt = runtime.reduce(self._routes.regroup, 2, attempt, _if_same)
-        with self._state.lock if self.has_begun else nullcontext():
-            with runtime.acting():
-                applies = protocol.open(claims)
-            if applies:
-                self._resync.apply(self._prepared)
-        if applies:
-            self._after_step()
-        return bool(attempt)
-
-    def _after_step(self) -> None:
-        runtime = self._runtime
-        runtime.advance()
-        self._resync.serve()
-        if runtime.client.seat.local_rank == 0:
-            runtime.client.log([f"{METRIC_PREFIX}step={self.step} batches={self._state.batches}"])
-        with runtime.allowing(CHECKPOINT_S):
-            self._checkpoints.applied(self._protocol.view)
-        if self.step % self._checkpoint_steps == 0:
-            self._save()
-
-    def _restore(self) -> int:
-        view = self._protocol.view
-        with self._runtime.allowing(CHECKPOINT_S):
-            step = self._checkpoints.first_step(view)
-            self._checkpoints.read(view, lambda file: self._state.load(file.read()))
-        return step
-
-    def _save(self) -> None:
-        view, state = self._protocol.view, self._state
-        with self._runtime.allowing(CHECKPOINT_S):
-            if self._checkpoints.save(view, self.step, lambda file: file.write(state.dump())):
-                self._protocol.saved(self.step)
-
-    def _depart(self, phase: Phase) -> None:
-        """Closes the job, unless some rank trains on."""
-        runtime = self._runtime
-        if phase == "healing" or self._is_closed:
+    def _reduce(self, step: Step) -> None:
+        runtime, point, state = self._runtime, self._point, self._state
+        if step.ended and not self._automatic:
+            raise RefusalError("call step.reduce() inside `with step:`")
+        if self._automatic:
+            self._automatic.check_schedules()
+        state.settle()
+        runtime.position.end_passes()
+        ran_backward, self.guards.unaveraged = bool(self.guards.unaveraged), set()
+        metrics = point.metrics | self._metrics
+        if not point.holds_state:
+            step.shared, step.reduced = metrics, True
             return
-        runtime.advance("running", 0.0)
-        if self.has_begun:
-            self._state.rewind()  # the script may have left in the middle of an attempt
-            self._state.guards.check_schedules()
-            self._resync.serve()
-        if phase == "stepping":
-            if not self._departure.all_leave(self._routes, self._seq(Vote.LEAVE)):
-                self._say(f"this rank left the loop after {self.step} steps, but others train on")
-                return
-            with runtime.acting() as protocol:
-                protocol.finish()
-        self._close()
+        own = state.own.dump()
+        offer = Offer(state.parameters(), state.buffers(), self._probes.change(), own, metrics)
+        if not isinstance(answer := point.offer(offer), effects.Decided):
+            step.dropped = True
+            return self._follow(answer)
+        average, course = point.take_average(), point.course
+        average.put_back()
+        state.settle()
+        step.shared, step.reduced, point.metrics = average.metrics(), True, {}
+        step.batches = course.use(answer.present, set(answer.present).difference(answer.members))
+        course.own = course.own | {
+            replica: (course.own.get(replica, (b"", b""))[1], report.own)
+            for replica, report in zip(answer.present, average.reports, strict=True)
+            if report.own
+        }
+        state.unapplied = set() if self._automatic else set(offer.parameters)
+        point.is_stopped = self.is_over = answer.stop
+        if self._automatic:
+            self._automatic.note_schedules()
+            self._automatic.note_reduced(ran_backward)
 
-    def _close(self) -> None:
-        runtime = self._runtime
-        if self.has_begun:
-            self._save()
-        with runtime.acting() as protocol:
-            ballot = protocol.last_ballot()
-        result = runtime.reduce(self._routes.vote, self._seq(Vote.CLOSE), ballot, Ballot.merge)
-        with runtime.acting():
-            protocol.close(result)
-        runtime.mesh.flush()
-        self._closed_at = self._routes.view.number, self.step
-        self._unsaved = ""
-        if self.has_begun and protocol.checkpoint != Checkpoint(protocol.view.lineage, self.step):
-            why = self._checkpoints.trouble or f"step {self.step} was not saved by every writer"
-            self._unsaved = f"the job has no final checkpoint; mend its folder and rerun it ({why})"
-        runtime.advance("running" if self._unsaved else "finished", AFTERWARDS_S)
+    def _follow(self, answer: Answer) -> None:
+        """The step is to be run again, or the job has left a loop."""
+        point = self._point
+        if isinstance(answer, effects.Again):
+            point.course.dealt = tuple(range(self._runtime.job.dp))
+        if not point.has_fetched:
+            self._state.rewind()
+        self.is_over = point.holds_state and isinstance(answer, effects.Overtaken)
+        point.is_stopped = self.is_over and self._driver.latest.stopping
+        while self._driver.is_overtaken and not point.holds_state:  # by a loop that it skipped
+            point.leave()
+        if point.holds_state:
+            self._restore_own()
+        if self._automatic:
+            self._automatic.note_schedules()
 
-    def _say(self, text: str) -> None:
-        self._runtime.client.log([f"firstfault: {text}"])
+    def _end(self, step: Step, error: BaseException | None) -> None:
+        """The block has ended. After an error nothing is applied, unless the script carries on."""
+        self._has_failed = error is not None
+        self.is_exiting_well = isinstance(error, SystemExit) and error.code in (None, 0)
+        self.refusal = self.refusal or refusal_behind(error)
+        if error is not None:
+            return
+        try:
+            if self._automatic and not (step.reduced or step.dropped):
+                self._reduce(step)
+            if step.reduced and self._point.holds_state:
+                self._apply(step)
+            elif step.reduced and self._automatic:
+                self._automatic.warm_up()
+        except RefusalError as refusal:
+            self.refusal = refusal
+            raise
+
+    def _finish_attempt(self, is_leaving: bool = False) -> None:
+        step, self._step = self._step, None
+        if step is None or step.committed or step.dropped or not self._point.holds_state:
+            self._is_warm |= step is not None
+            return
+        if step.reduced:
+            return self._apply(step)
+        if not is_leaving and not self._has_failed:
+            raise RefusalError("with manual=True, call step.reduce() in every `with step:` block")
+        self._state.rewind()
+        if is_leaving:
+            self._restore_own()
+
+    def _apply(self, step: Step) -> None:
+        runtime, point = self._runtime, self._point
+        if self._automatic:
+            self._automatic.update(step.number)
+        point.course.step += 1
+        step.committed = True
+        point.show()
+        runtime.position.applied()
+        runtime.tell(self._driver.applied)
+        if runtime.client.seat.local_rank == 0:
+            course = point.course
+            runtime.client.log([f"{METRIC_PREFIX}step={course.step} batches={course.batches}"])
+        with runtime.tracker.long_section(CHECKPOINT_S):
+            self._checkpoints.applied(self._driver.view)
+
+    def _restore_own(self) -> None:
+        """To where it was after the replica's last batch that counted."""
+        _, latest = self._point.course.own.get(self._runtime.replica, (b"", b""))
+        self._state.own.restore(latest or self._state.own.first)

@@ -16,15 +16,19 @@ import uvloop
 
 from firstfault.agent.shell.datagrams import probe_address
 from firstfault.config.cluster import Config
-from firstfault.rank.messages import Message, Piece
+from firstfault.rank.driver import messages
 from firstfault.rank.routes import Address
+from firstfault.torch import own
+from firstfault.torch.notes import Note
 from firstfault.wire import peers
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import Limits
 from firstfault.wire.network import Accept, Link, Network
 
-PIECE_BYTES = 4 << 20
-LIMITS = Limits(2 * PIECE_BYTES, 100_000, 1 << 34, 4 * PIECE_BYTES, 256)
+Message = messages.Message | Note
+
+FRAME_BYTES = 3 * own.MAX_BYTES  # the largest message holds two own states
+LIMITS = Limits(FRAME_BYTES, 100_000, 1 << 34, 2 * FRAME_BYTES, 256)
 MAX_RESENT = 32  # more than one rank sends to another in a step
 BIND_PATIENCE_S = 10.0  # for a replaced rank on this host to die and free the port
 
@@ -42,7 +46,7 @@ class Mesh:
         self._config, self._ranks_per_host, self._on_message = config, ranks_per_host, on_message
         self._network = Network(peers.Peer("host", me[0]), config.credentials)
         self._links: dict[Address, tuple[Link, deque[bytes]]] = {}
-        self.address = self._locate(me)
+        self.address = self.locate(me)
         self.loop = uvloop.new_event_loop()
         self._thread = threading.Thread(
             target=self.loop.run_forever, name="firstfault", daemon=True
@@ -54,12 +58,11 @@ class Mesh:
         asyncio.run_coroutine_threadsafe(self._listen(), self.loop).result()
 
     def send(self, to: Iterable[Address], message: Message) -> None:
-        """From any thread. Messages may arrive twice, or out of order. Only a piece may be lost."""
-        resend = not isinstance(message, Piece)
+        """From any thread. Messages may arrive twice, or out of order."""
         if threading.current_thread() is self._thread:
-            self._send(tuple(to), frame(message), resend)
+            self._send(tuple(to), frame(message))
         else:
-            self.loop.call_soon_threadsafe(self._send, tuple(to), frame(message), resend)
+            self.loop.call_soon_threadsafe(self._send, tuple(to), frame(message))
 
     def keep_only(self, current: Callable[[Address], bool]) -> None:
         """Stops trying to reach ranks that have moved."""
@@ -78,7 +81,7 @@ class Mesh:
         for address in [address for address in self._links if not current(address)]:
             self._links.pop(address)[0].close()
 
-    def _locate(self, address: Address) -> peers.Address:
+    def locate(self, address: Address) -> peers.Address:
         host, rank = address
         first = probe_address(self._config, host)
         return first._replace(port=first.port + rank % self._ranks_per_host)
@@ -102,11 +105,10 @@ class Mesh:
             known[0].hurry()
         self._on_message(host, message)
 
-    def _send(self, to: tuple[Address, ...], data: bytes, resend: bool) -> None:
+    def _send(self, to: tuple[Address, ...], data: bytes) -> None:
         for address in to:
             link, recent = self._links.get(address) or self._connect(address)
-            if resend:
-                recent.append(data)
+            recent.append(data)
             link.send(data)
 
     def _connect(self, address: Address) -> tuple[Link, deque[bytes]]:
@@ -116,7 +118,7 @@ class Mesh:
             link.send(b"".join(recent))
 
         link = self._network.link(
-            self._locate(address),
+            self.locate(address),
             peers.Peer("host", address[0]),
             Message,
             on_message=lambda _: None,

@@ -1,345 +1,204 @@
-"""What a real rank's threads share: the step protocol, its inbox, and its published position.
+"""The step driver's shell: it feeds the driver, and takes each effect to where it is carried out.
 
-The mesh's thread learns views and takes messages at any time. The training thread acts on them
-only where it waits, and every wait ends with `Interrupted` once the view is gone. The position
-follows the training thread, so a rank that hangs shows as one, whatever its other threads do.
-
-All of it is guarded by `changed`.
+- Messages and views come and go on the mesh's thread.
+- A group across replicas forms on a thread of its own, and a donor serves on another.
+- All that touches tensors is an *order*, which waits for the training thread to ask for it.
 """
 
 import secrets
 import threading
-import time
-from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from typing import Any, NoReturn, TypeVar
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from typing import Any, TypeVar
+
+from msgspec.structs import replace
 
 from firstfault.config.cluster import Config
-from firstfault.evidence.positions import Op, RankState
-from firstfault.job.channels import members
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
-from firstfault.rank.client import RankClient
-from firstfault.rank.donor import Donor
-from firstfault.rank.fence import Sender, outdated
-from firstfault.rank.follower import Follower
-from firstfault.rank.messages import Answer, Message, News, Outgoing, Part
-from firstfault.rank.progress import Progress
-from firstfault.rank.protocol import StepProtocol
-from firstfault.rank.routes import Address, Route, Routes, address
-from firstfault.torch.mesh import PIECE_BYTES, Mesh
-from firstfault.torch.reduction import Reduction, V
-
-MAX_INBOX = 1 << 16
-MAX_AWAITS = 8
+from firstfault.rank.driver import effects
+from firstfault.rank.driver.core import RESEND_S, Driver
+from firstfault.rank.driver.effects import Effect
+from firstfault.rank.fence import Sender
+from firstfault.rank.routes import Address, address, twin_for
+from firstfault.rank.watch.publisher import Publisher
+from firstfault.torch import backends, groups
+from firstfault.torch.course import Course
+from firstfault.torch.groups import Group
+from firstfault.torch.mesh import Mesh, Message
+from firstfault.torch.notes import Ask, Meet, Note, Pull, Told
+from firstfault.torch.position import Position
 
 T = TypeVar("T")
 
-
-class Interrupted(Exception):
-    """The view changed under the step in progress. `with step:` catches this; let it pass."""
+Order = Effect | Callable[[], None]
 
 
 class Runtime:
-    def __init__(self, client: RankClient, config: Config) -> None:
-        self.client, seat = client, client.seat
-        self.job, view = client.orders()
+    def __init__(self, publisher: Publisher, config: Config, checkpoint_steps: int) -> None:
+        self.client, self.tracker, seat = publisher.client, publisher.tracker, publisher.client.seat
+        self.job, view = self.client.orders()
         self.topology = Topology(self.job)
         self.sender = Sender(seat.rank, seat.generation, secrets.randbits(63))
-        self.protocol = StepProtocol(self.topology, self.sender, view)
-        self.changed = threading.Condition()
-        self.interrupted = False
-        self.unwound = False  # `Interrupted` has been raised since `enter`, whoever caught it
-        self.inbox: dict[tuple[int, str, int], dict[int, Part]] = {}
-        self._reduction: Reduction[Any] | None = None
-        self.donor = Donor(self.protocol, PIECE_BYTES)
-        self.follower = Follower(self.protocol, seat.host)
-        self.on_question: Callable[[], None] = lambda: None
-        self.on_traffic: Callable[[], None] = lambda: None  # an operation began, or a part came
-        self.on_view: Callable[[View], None] = lambda _: None
+        self.driver = Driver(self.topology, self.sender, view, seat.host, checkpoint_steps)
+        self.replica, self.shard = self.driver.replica, self.topology.shard(seat.rank)
         self.mesh = Mesh(config, (seat.host, seat.rank), self.job.ranks_per_host, self._receive)
-        self._begun: Counter[str] = Counter()
-        self._begun_in = (0, 0)  # a view and a step
-        # The position.
-        self._view, self._step = self.protocol.view, 0
-        self.state: RankState = "loading"
-        self._pending: list[Op] = []
-        self._done: dict[str, int] = {}
-        self._enqueued = 0
-        self._awaits: tuple[int, ...] = ()
-        self._completed: set[tuple[str, str]] = set()  # channels and names, over all views
-        self._moved_at_s, self._allowed_s, self._noticed = time.monotonic(), 0.0, False
-        self._copying_s: list[float] = []  # allowed for each copy of the state that is under way
-        self._copied_s = 0.0  # spent on those that have ended since the last move
-        self._checkpoint_trouble = self._refusal = ""
-        self.checkpoint_folder = 0
+        self.on_view: Callable[[View], None] = lambda _: None
+        self.on_serve: Callable[[effects.Serve, Group], None] = lambda *_: None
+        self.device: Any = None  # the GPU that holds the gradients, if they are on one
+        self.shown: Course | None = None  # to a new process that asks; never changed in place
+        self._changed = threading.Condition()
+        self._orders: deque[Order] = deque()
+        self._notes: dict[tuple[type, int], Any] = {}  # the latest, by kind and sender
+        self._groups: list[Group] = []  # the last is the latest, and the rest may still be stuck
+        self.position = Position(publisher, self.driver, self._changed)
 
     def start(self) -> None:
         self.mesh.start()
-        self.mesh.loop.call_soon_threadsafe(
-            self.mesh.loop.add_reader,
-            self.client.fileno(),
-            lambda: self.learn(self.client.orders()[1], told_host=self.client.seat.host),
-        )
+        loop = self.mesh.loop
+        loop.call_soon_threadsafe(loop.add_reader, self.client.fileno(), self._learn)
+        loop.call_soon_threadsafe(self._resend)
+
+    def stop(self) -> None:
+        self.mesh.flush()
+        with self._changed:
+            left = list(self._groups)
+        groups.end_threads(left)
 
     def address(self, rank: int) -> Address:
-        return address(self.topology, self.protocol.latest, rank)
+        return address(self.topology, self.driver.latest, rank)
 
-    def send(self, outgoing: list[Outgoing]) -> None:
-        for to, message in outgoing:
-            self.mesh.send(to, message)
+    def say(self, text: str) -> None:
+        self.client.log([f"firstfault: {text}"])
 
-    # For the training thread.
+    # The driver.
 
-    @contextmanager
-    def acting(self) -> Iterator[StepProtocol]:
-        """The protocol, held still, and known to be in the view that this thread last saw."""
-        with self.changed:
-            if self.interrupted:
-                self._unwind()
-            yield self.protocol
+    def tell(self, call: Callable[..., list[Effect]], *arguments: Any) -> None:
+        """`call` is a method of the driver. From any thread."""
+        with self._changed:
+            for effect in call(*arguments):
+                self._carry_out(effect)
+            self.position.publish()
 
-    def wait_for(self, ready: Callable[[], T | None]) -> T:
-        """Never times out: a peer may be in a long section, which only coordinators can see."""
-        with self.changed:
-            while not self.interrupted:
-                if (result := ready()) is not None:
-                    return result
-                self.changed.wait()
-        self._unwind()
+    def introduce(self, group: int, card: bytes) -> None:
+        self.tell(self.driver.introduce, group, card)
 
-    def fail(self, error: BaseException) -> NoReturn:
-        """Becomes a victim: keeps its state and its position, until a view says what to do."""
-        with self.acting():
+    def formed(self, group: int) -> None:
+        self.tell(self.driver.formed, group)
+
+    def failed(self, group: int, error: Exception) -> None:
+        if self.group(group):
             self.client.log([f"[rank{self.sender.rank}]: {type(error).__name__}: {error}"])
-            self.state, self._noticed = "failed", True
-            self._publish()
-        self.wait_for(lambda: None)
-        self._unwind()
+            self.tell(self.driver.failed, group)
 
-    def reduce(self, route: Route, seq: int, value: V, merge: Callable[[V, V], V]) -> V:
-        """A vote or a regroup."""
-        with self.reducing(route, seq, value, merge) as reduction:
-            return self.wait_for(lambda: reduction.result)
+    def group(self, number: int) -> Group | None:
+        """None if it has been given up."""
+        with self._changed:
+            latest = self._groups[-1] if self._groups else None
+            return latest if latest and latest.number == number and not latest.is_over else None
 
-    @contextmanager
-    def reducing(
-        self, route: Route, seq: int, value: V, merge: Callable[[V, V], V]
-    ) -> Iterator[Reduction[V]]:
-        """Leaving the block before the reduction has its result withdraws from it."""
-        with self.acting() as protocol:
-            reduction = Reduction(self.sender, protocol.view.number, route, seq, value, merge)
-            self._reduction, key = reduction, reduction.key
-            op = self.enqueue(route.channel, seq, "all_reduce")
-            self._advance_reduction()
-            yield reduction
-            if reduction.result is None:
-                self._reduction, self._awaits = None, ()
-                self._pending.remove(op)
-                self._move()
-                return
-            for seen in [k for k in self.inbox if k[:2] == key[:2] and k[2] <= seq]:
-                del self.inbox[seen]
-            self.complete(op)
+    def latest_group(self) -> Group:
+        with self._changed:
+            return self._groups[-1]
 
-    def enter(self) -> None:
-        """Takes notice of the view that interrupted this thread."""
-        with self.changed:
-            self.interrupted, self.unwound, self._reduction = False, False, None
-            peers = (self._awaits or members(self._pending[0].channel)) if self._pending else ()
-            self.follower.left(self._view, peers)
-            self._pending, self._done, self._awaits, self._noticed = [], {}, (), False
+    # Orders for the training thread.
 
-    def follow(self, moved: bool) -> None:
-        """Publishes where the follower stands. Trying its paths is no move."""
-        self._view, self._pending = self.protocol.latest, list(self.follower.pending())
-        self.state = "ready" if self.follower.ready else "loading"
-        if moved:
-            self.advance(allowed_s=2 * self.job.timing.resync_s)
-        else:
-            self._publish()
+    def order(self, order: Order) -> None:
+        with self._changed:
+            self._orders.append(order)
+            self._changed.notify_all()
 
-    def advance(self, state: RankState | None = None, allowed_s: float | None = None) -> None:
-        """Publishes a new view, step or state. Each is a move."""
-        with self.changed:
-            protocol = self.protocol
-            if not self.interrupted:
-                self._view = protocol.latest if protocol.phase == "healing" else protocol.view
-            self._step, self._enqueued = max(protocol.step, 0), 0
-            self.state = state or self.state
-            self._allowed_s = self._allowed_s if allowed_s is None else allowed_s
-            self._move()
+    def next_order(self) -> Order:
+        """Never times out: a peer may be in a long section, which only coordinators can see."""
+        with self._changed:
+            self._changed.wait_for(lambda: self._orders)
+            return self._orders.popleft()
 
-    @contextmanager
-    def allowing(self, seconds: float) -> Iterator[None]:
-        before = self._allowed_s
-        self._allow(max(seconds, before))
-        try:
-            yield
-        finally:
-            self._allow(before)
+    def take_orders(self, kind: type[T]) -> list[T]:
+        with self._changed:
+            taken = [order for order in self._orders if isinstance(order, kind)]
+            self._orders = deque(order for order in self._orders if not isinstance(order, kind))
+            return taken
 
-    def moved(self) -> None:
-        """A part of the runtime's own work is done."""
-        with self.changed:
-            self._move()
+    # Notes.
 
-    def report_checkpoint_trouble(self, trouble: str) -> None:
-        with self.changed:
-            self._checkpoint_trouble = trouble
-            self._publish()
+    def await_note(
+        self, kind: type[T], rank: int, is_wanted: Callable[[T], bool], group: Group | None = None
+    ) -> T:
+        """Raises `Aborted` if the group is given up first."""
+        with self._changed:
+            while not ((note := self._notes.get((kind, rank))) and is_wanted(note)):
+                if group and group.is_over:
+                    raise groups.Aborted
+                self._changed.wait()
+            return note  # type: ignore[no-any-return]
 
-    def report_refusal(self, refusal: BaseException) -> None:
-        """Ends the whole job, so it is for a process that is about to exit."""
-        with self.changed:
-            self._refusal = str(refusal)
-            self._publish()
+    def ask_a_twin(self) -> Course:
+        """Tries each twin that trains in turn."""
+        turn = 0
+        with self._changed:
+            while not (told := [n for n in self._notes.values() if isinstance(n, Told)]):
+                if twin := twin_for(self.topology, self.driver.latest, self.sender.rank, turn):
+                    self.mesh.send([twin], Ask(self.sender, self.client.seat.host))
+                turn += not self._changed.wait(RESEND_S)
+        return Course.decode(told[0].course)
 
-    def _unwind(self) -> NoReturn:
-        self.unwound = True
-        raise Interrupted
+    # Effects, views and messages, mostly on the mesh's thread.
 
-    # For any thread.
+    def _carry_out(self, effect: Effect) -> None:
+        match effect:
+            case effects.Post():
+                self.mesh.send(effect.to, effect.message)
+            case effects.Learned():
+                self.mesh.keep_only(lambda peer: peer == self.address(peer[1]))
+                self.on_view(effect.view)
+            case effects.Form():
+                form = partial(backends.form, self.mesh.address.host, self.device)
+                group = Group(effect.group, effect.ranks, self.sender.rank, form, self)
+                self._groups = [*(old for old in self._groups if old.thread.is_alive()), group]
+            case effects.Connect():
+                self._groups[-1].connect(effect.cards)
+            case effects.Abort():
+                self._groups[-1].abort()
+                self._changed.notify_all()
+            case effects.Serve():
+                self.on_serve(effect, self._groups[-1])
+            case effects.Refused() | effects.Fenced():
+                pass  # the one shows in the position, and the agent acts on the other
+            case _:
+                self.order(effect)
 
-    @contextmanager
-    def copying(self, seconds: float) -> Iterator[None]:
-        """Declares work on the whole state, which holds up the training thread wherever it runs.
+    def _learn(self) -> None:
+        self.tell(self.driver.learn, self.client.orders()[1], self.client.seat.host)
 
-        It is no move, or a donor whose training thread hangs would never show as hung.
-        """
-        began_s = time.monotonic()
-        with self.changed:
-            self._copying_s.append(seconds)
-            self._publish()
-        try:
-            yield
-        finally:
-            with self.changed:
-                self._copying_s.remove(seconds)
-                self._copied_s += min(seconds, time.monotonic() - max(began_s, self._moved_at_s))
-                self._publish()
-
-    def begun(self) -> Counter[str]:
-        """How many operations each channel has had at this step of this view."""
-        now = self.protocol.view.number, self.protocol.step
-        if self._begun_in != now:
-            self._begun, self._begun_in = Counter(), now
-        return self._begun
-
-    def note_begun(self, channel: str) -> None:
-        with self.changed:
-            self.begun()[channel] += 1
-            self.on_traffic()
-
-    def enqueue(self, channel: str, seq: int, name: str) -> Op:
-        with self.changed:
-            self._pending.append(op := Op(channel, seq, name))
-            self._enqueued += self.protocol.phase != "regrouping"
-            self._move()
-        return op
-
-    def complete(self, op: Op) -> None:
-        """Does nothing for an operation of a view that has been left."""
-        with self.changed:
-            if any(op is pending for pending in self._pending):
-                self._pending.remove(op)
-                self._done[op.channel] = op.seq
-                self._completed.add((op.channel, op.name))
-                self._move()
-
-    def _allow(self, seconds: float) -> None:
-        with self.changed:
-            self._allowed_s = seconds
-            self._move()
-
-    def _advance_reduction(self) -> None:
-        if (reduction := self._reduction) and not self.interrupted:
-            self.send(reduction.advance(self.inbox.get(reduction.key, {})))
-            self._awaits = reduction.awaits[:MAX_AWAITS]
-            if self._awaits:
-                self._publish()
-            else:
-                self._reduction = None
-                self.changed.notify_all()
-
-    def _move(self) -> None:
-        self._moved_at_s, self._copied_s = time.monotonic(), 0.0
-        self._publish()
-
-    def _publish(self) -> None:
-        view, protocol = self._view, self.protocol
-        allowed_s = self._allowed_s + self._copied_s + sum(self._copying_s)
-        self.client.publish(
-            Progress(
-                view.number, self._step, self._enqueued, self.state, tuple(self._pending),
-                self._done, self._moved_at_s, allowed_s, self._noticed, view.epoch,
-                view.regroup, protocol.trained, protocol.checkpoint, protocol.fence.refused,
-                self._awaits,
-                any((op.channel, op.name) in self._completed for op in self._pending[:1]),
-                checkpoint_trouble=self._checkpoint_trouble, refusal=self._refusal,
-                checkpoint_folder=self.checkpoint_folder,
-            )
-        )  # fmt: skip
-
-    # Mostly on the mesh's thread.
+    def _resend(self) -> None:
+        if self.driver.unanswered:
+            self.tell(self.driver.resend)
+        self.mesh.loop.call_later(RESEND_S, self._resend)
 
     def _receive(self, host: str, message: Message) -> None:
-        with self.changed:
+        with self._changed:
             if not self._speaks_for(host, message.sender):
                 return
-            if self.protocol.fence.refuse(message.sender):
-                self._publish()
-            elif isinstance(message, News):
-                self.learn(message.view)
-            elif isinstance(message, Answer):
-                self.follower.receive(message)
-            elif not isinstance(message, Part):
-                if message.host == host:
-                    self.send(self.donor.receive(message))
-                    self.on_question()
-            elif message.view >= self.protocol.view.regroup and len(self.inbox) < MAX_INBOX:
-                key = (message.view, message.channel, message.seq)
-                self.inbox.setdefault(key, {})[message.sender.rank] = message
-                if self._reduction and key == self._reduction.key:
-                    self._advance_reduction()
-                    return
-                self.on_traffic()
-            self.changed.notify_all()
+            if not isinstance(message, Meet | Ask | Told | Pull):
+                self.tell(self.driver.receive, message)
+            elif not self.driver.fence.refuse(message.sender):
+                self._take_note(host, message)
+
+    def _take_note(self, host: str, note: Note) -> None:
+        rank = note.sender.rank
+        if not isinstance(note, Ask):
+            self._notes[type(note), rank] = note
+            self._changed.notify_all()
+        elif note.host == host and self.shown and self.driver.view.trains(self.replica):
+            replica = self.topology.replica(rank)
+            own = {replica: self.shown.own[replica]} if replica in self.shown.own else {}
+            self.mesh.send([(host, rank)], Told(self.sender, replace(self.shown, own=own).encode()))
 
     def _speaks_for(self, host: str, sender: Sender) -> bool:
         """A host speaks only for its own ranks. Other generations are the fence's to judge."""
         if not 0 <= sender.rank < self.job.ranks:
             return False
-        known = self.protocol.latest.generation(self.topology.replica(sender.rank))
+        known = self.driver.latest.generation(self.topology.replica(sender.rank))
         return sender.generation != known or self.address(sender.rank)[0] == host
-
-    def learn(self, view: View, told_host: str = "") -> None:
-        with self.changed:
-            protocol = self.protocol
-            if view.number <= protocol.latest.number:
-                return
-            interrupts = protocol.learn(view)
-            self.interrupted |= interrupts
-            self._forget_before(view)
-            if interrupts and protocol.phase == "regrouping":
-                routes = Routes(self.topology, protocol.view, self.sender.rank)
-                self.mesh.send(routes.gossips_to(told_host), News(self.sender, view))
-            elif protocol.phase == "healing":  # its training thread may be what is stuck
-                self.send(self.follower.tell())
-            self.on_view(view)
-            self.changed.notify_all()
-
-    def _forget_before(self, view: View) -> None:
-        """Also fences parts that came early, before the view that could judge their senders."""
-        replica = self.topology.replica
-        self.inbox = {
-            key: {
-                rank: part
-                for rank, part in parts.items()
-                if not outdated(view, replica(rank), part.sender.generation)
-            }
-            for key, parts in self.inbox.items()
-            if key[0] >= view.regroup
-        }
-        self.mesh.keep_only(lambda peer: peer == self.address(peer[1]))

@@ -154,7 +154,9 @@ def _sparse(indices: torch.Tensor, values: torch.Tensor, size: Any, coalesced: b
 def _distributed(mesh: Any, part: torch.Tensor, placements: Any, shape: Any, stride: Any) -> Any:
     from torch.distributed.tensor import DTensor
 
-    return DTensor.from_local(part, mesh, placements, shape=shape, stride=stride)
+    whole = DTensor.from_local(part, mesh, placements, shape=shape, stride=stride)
+    whole._local_tensor = part  # in place of a view, whose strides may differ where a size is 1
+    return whole
 
 
 def _is_d(value: object) -> bool:

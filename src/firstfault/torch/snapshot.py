@@ -1,4 +1,4 @@
-"""One moment of a shard's state, in the form in which it is saved, sent and compared.
+"""One moment of a shard's state, in the form in which it is saved and sent.
 
 A snapshot refers to the script's own tensors, and a load goes straight into them, so the state is
 never in memory twice. As a stream it is a format byte, the manifest's length, the manifest, and
@@ -8,20 +8,17 @@ then each tensor's bytes in the order in which they lie in memory.
 import io
 import struct
 from collections.abc import Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import Any, BinaryIO, NamedTuple
 
 import msgspec
 import torch
-import xxhash
 from msgspec import Struct
 
 from firstfault.torch import skeleton
 
 FORMAT = 2
 PIECE_BYTES = 4 << 20  # small enough to stay in a core's cache between two passes over it
-HASHING_THREADS = 4
 
 _LENGTH = struct.Struct("<Q")
 
@@ -141,46 +138,6 @@ def writable(piece: torch.Tensor) -> Iterator[memoryview]:
     yield memoryview(on_host.numpy())
     if on_host is not piece:
         piece.copy_(on_host)
-
-
-def digests(tree: object) -> dict[str, bytes]:
-    """One for each leaf, by path. Equal values have equal digests, in any process."""
-    found = dict(skeleton.leaves(tree))
-    large = [
-        path
-        for path, leaf in found.items()
-        if isinstance(leaf, torch.Tensor) and leaf.numel() >= PIECE_BYTES // 16
-    ]
-    with ThreadPoolExecutor(HASHING_THREADS) as pool:  # which starts none until it has work
-        later = {path: pool.submit(_digest, found[path]) for path in large}
-        return {
-            path: later[path].result() if path in later else _digest(leaf)
-            for path, leaf in found.items()
-        }
-
-
-def combined(by_path: Mapping[str, bytes]) -> bytes:
-    return xxhash.xxh3_128_digest(msgspec.msgpack.encode(sorted(by_path.items())))
-
-
-def _digest(leaf: Any) -> bytes:
-    hasher = xxhash.xxh3_128()
-    if isinstance(leaf, torch.Tensor):
-        leaf = skeleton.local(leaf)
-        parts = [leaf._indices(), leaf._values()] if leaf.is_sparse else [leaf]
-        hasher.update(repr((leaf.dtype, tuple(leaf.shape))).encode())
-    elif isinstance(leaf, set | frozenset):  # whose order depends on the process
-        parts = []
-        hasher.update(b"".join(sorted(map(_digest, leaf))))
-    elif hasattr(leaf, "__dict__") and not callable(leaf):
-        parts = []
-        hasher.update(combined(digests(vars(leaf))))
-    else:
-        bones, parts = skeleton.split(leaf)
-        hasher.update(bones)
-    for piece in pieces(parts):
-        hasher.update(readable(piece))
-    return hasher.digest()
 
 
 def _order(tensor: torch.Tensor) -> tuple[int, ...]:

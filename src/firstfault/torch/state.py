@@ -1,164 +1,244 @@
-"""One shard's training state: what twins hold alike, and how a step changes it.
+"""The objects that a script tracks, and how their state is taken out and put back.
 
-The script may compute on any CUDA streams, and a donor reads the state from another thread, which
-has a stream of its own. So each method waits for the whole device before it reads or writes the
-state, and again after it has queued any work.
+The script may compute on any CUDA streams, so whoever reads or writes the state waits for the
+whole device first.
 """
 
-import threading
-from collections import defaultdict
+from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
-from typing import Any, NamedTuple
+from typing import Any, BinaryIO, Protocol
 
 import torch
 from torch.optim import Optimizer
 
-from firstfault.torch import codec
-from firstfault.torch.guards import Guards
+from firstfault.torch import digests, first_format, skeleton, snapshot
+from firstfault.torch.course import Course
+from firstfault.torch.own import Own
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.tracked import Stateful, Tracked
+from firstfault.torch.snapshot import Snapshot
 
-# Encoding and digesting run at 300 MB/s on an idle host. A busy one is allowed ten times as long.
-SLOWEST_COPY_BYTES_PER_S = 30e6
-# An optimizer makes its state at its first step, and Adam's is twice the size of the model.
-STATE_GROWTH = 3
+SMALL_BYTES = 1024  # a count or a rate, which a loop may change at any line
+
+# Parts of the tree that no tracked object holds.
+_LOOSE = "parameters in no module"
+_CARRIED = "gradients yet to be applied"
+_TRAINS = "requires_grad"
 
 
-class Update(NamedTuple):
-    """A prepared step. Applying it needs nothing else, so a follower can replay it."""
-
-    gradients: list[torch.Tensor]  # as `State.gradients` lays them out
-    batches: list[int]  # the numbers of those that went into them
+class Stateful(Protocol):
+    def state_dict(self) -> Any: ...
+    def load_state_dict(self, state: Any, /) -> Any: ...
 
 
 class State:
-    def __init__(self, objects: Sequence[Stateful]) -> None:
-        tracked = self.tracked = Tracked(objects)
-        self._averaged = dict.fromkeys(p for p in tracked.parameters() if p.requires_grad)
-        buckets = defaultdict(list)
-        for parameter in self._averaged:
-            buckets[parameter.dtype, parameter.device].append(parameter)
-        self._buckets: list[list[torch.Tensor]] = list(buckets.values())
-        self._buffers = [buffer for module in tracked.modules for buffer in _saved_buffers(module)]
-        self._marked: list[torch.Tensor] = []  # the buffers, as an open attempt found them
-        # Held to change the state or read it, since a donor reads it on another thread.
-        self.lock = threading.Lock()
-        self.batches = 0  # used by all the steps applied so far
-        self._skipped: list[int] = []  # unused, though a later batch has been used
-        self.guards = Guards(tracked)
-        # What cannot be sent must fail now, and not in a recovery.
-        self.load(data := self.dump())
-        if self.dump() != data:
-            raise RefusalError("a tracked load_state_dict does not bring back what state_dict gave")
-        self.copy_limit_s = STATE_GROWTH * len(data) / SLOWEST_COPY_BYTES_PER_S
-        self.guards.install()
+    def __init__(self, shared: Sequence[Stateful], own: Sequence[Any]) -> None:
+        self.objects = list({id(each): each for each in shared}.values())
+        self.modules = [each for each in self.objects if isinstance(each, torch.nn.Module)]
+        self.optimizers = [each for each in self.objects if isinstance(each, Optimizer)]
+        self.own = Own(own)
+        self._names = list(_names(self.objects))
+        # Parameters whose gradients have been averaged, and that no optimizer has stepped since.
+        # A loop that accumulates over several steps carries those, so they are state too.
+        self.unapplied: set[torch.Tensor] = set()
+        self._marked_buffers: list[torch.Tensor] = []
+        self._marked_gradients: dict[int, torch.Tensor] = {}
+        # What could not be sent must fail now, and not in a recovery.
+        self.check_plain()
 
-    def begin(self) -> None:
-        """Before each attempt at a step."""
-        self.guards.reduced = False
-        with self._settled():
-            for parameter in self.tracked.parameters():
-                parameter.grad = None
-            self._marked = [buffer.detach().clone() for buffer in self._buffers]
+    def parameters(self) -> list[torch.Tensor]:
+        """In the same order on all twins."""
+        return list(dict.fromkeys([*self._in_modules(), *self._in_optimizers()]))
 
-    def next_batches(self, count: int) -> list[int]:
-        """The lowest unused numbers."""
-        fresh = self.batches + len(self._skipped)
-        return [*self._skipped, *range(fresh, fresh + count)][:count]
+    def buffers(self) -> list[torch.Tensor]:
+        """This rank's part of each one that is in a `state_dict`."""
+        found = (
+            buffer
+            for root in self.modules
+            for module in root.modules()
+            for name, buffer in module._buffers.items()
+            if buffer is not None and name not in module._non_persistent_buffers_set
+        )
+        return [
+            part for part in map(skeleton.local, dict.fromkeys(found)) if skeleton.is_dense(part)
+        ]
+
+    def devices(self) -> set[torch.device]:
+        return {each.device for each in self.parameters() if each.is_cuda}
+
+    def settle(self) -> None:
+        for device in self.devices() if torch.cuda.is_initialized() else ():
+            torch.cuda.synchronize(device)
+
+    def tree(self) -> dict[str, Any]:
+        self.settle()
+        states = (each.state_dict() for each in self.objects)
+        return {**dict(zip(self._names, states, strict=True)), _LOOSE: self._loose()}
+
+    def check_plain(self) -> None:
+        for name, part in self.tree().items():
+            try:
+                Snapshot.of(part).tree(like=part)
+            except skeleton.NotPlainError as error:
+                raise RefusalError(f"the state of {name} cannot be copied: {error}") from None
+
+    def digest(self) -> bytes:
+        return digests.of_tree(self.tree())
+
+    # What the passes change: buffers and gradients.
+
+    def mark(self) -> None:
+        """At the top of each attempt."""
+        self._marked_buffers = [buffer.detach().clone() for buffer in self.buffers()]
+        self._marked_gradients = {index: each.clone() for index, each in self._carried().items()}
 
     def rewind(self) -> None:
-        """Undoes what an abandoned attempt did to buffers, such as batch statistics."""
-        with self._settled():
-            for buffer, marked in zip(self._buffers, self._marked, strict=False):
-                if not torch.equal(buffer, marked):
-                    buffer.detach().copy_(marked)
-        self._marked = []
+        self.settle()
+        for buffer, marked in zip(self.buffers(), self._marked_buffers, strict=False):
+            if buffer.shape == marked.shape:
+                buffer.detach().copy_(marked)
+        self._carry(self._marked_gradients)
 
-    def gradients(self) -> list[torch.Tensor]:
-        """A copy, as one flat tensor for each dtype and device, fit to be summed over replicas.
+    def without_buffers(self) -> dict[str, Any]:
+        """The tree, less what differs between twins until their gradients are averaged."""
+        tree, buffers = self.tree(), set(map(skeleton.identity, self.buffers()))
 
-        Each ends with a flag for each parameter, which stays 0 if no replica had a gradient for it.
+        def is_buffer(value: object) -> bool:
+            part = skeleton.local(value)
+            return skeleton.is_dense(part) and skeleton.identity(part) in buffers
+
+        for name, each in zip(self._names, self.objects, strict=True):
+            if isinstance(each, torch.nn.Module):
+                tree[name] = {
+                    key: value for key, value in tree[name].items() if not is_buffer(value)
+                }
+        return tree
+
+    # For a twin.
+
+    def snapshot(self, course: Course) -> Snapshot:
+        """It stays as it is through the script's passes, unless those change a large parameter.
+
+        It says which parameters are frozen, since a joiner has missed the lines that froze them.
         """
-        if any(p.grad is not None and p not in self._averaged for p in self.tracked.parameters()):
-            raise RefusalError(
-                "a parameter was unfrozen or added after track(), so its gradient would not be "
-                "averaged; call track() with all that will ever train, and freeze some afterwards"
-            )
-        with self._settled():
-            return [_flat_gradient(bucket) for bucket in self._buckets]
+        trains = [parameter.requires_grad for parameter in self.parameters()]
+        manifest, tensors = Snapshot.of(
+            {**self.tree(), _TRAINS: trains, _CARRIED: self._marked_gradients}, course.encode()
+        )
+        buffers = set(map(skeleton.identity, self.buffers()))
+        kept = [
+            each.clone()
+            if each.nbytes <= SMALL_BYTES or skeleton.identity(each) in buffers
+            else each
+            for each in tensors
+        ]
+        self.settle()
+        return Snapshot(manifest, kept)
 
-    def set_gradients(self, gradients: list[torch.Tensor]) -> None:
-        with self._settled():
-            for bucket, flat in zip(self._buckets, gradients, strict=True):
-                sizes = [*map(torch.numel, bucket), len(bucket)]
-                *pieces, flags = flat.to(bucket[0].device).split(sizes)
-                for parameter, piece, used in zip(bucket, pieces, flags.tolist(), strict=True):
-                    parameter.grad = piece.view(parameter.shape) if used else None
+    def reusable(self) -> dict[str, torch.Tensor]:
+        """The tensors that a load may write straight into. Others may be aliases of these."""
+        tree, kinds = self.tree(), torch.nn.Module | Optimizer
+        pairs = zip(self._names, self.objects, strict=True)
+        return snapshot.dense({name: tree[name] for name, each in pairs if isinstance(each, kinds)})
 
-    def apply(self, update: Update) -> None:
-        self.set_gradients(update.gradients)
-        with self._settled(), self.guards.applying():
-            for optimizer in self.tracked.optimizers:
-                optimizer.step()
-            self.guards.check_schedules()  # a hook may have stepped one
-            for scheduler in self.tracked.schedulers:
-                scheduler.step()
-        self._marked = []
-        last, used = max(update.batches), set(update.batches)
-        passed = range(self.batches + len(self._skipped), last)
-        self._skipped = [batch for batch in (*self._skipped, *passed) if batch not in used]
-        self.batches += len(used)
+    def load(self, copy: Snapshot, is_at_top: bool = True) -> None:
+        """In the middle of a step, the rank keeps its own gradients."""
+        tree = copy.tree(like=self.tree())
+        loose, carried, trains = (tree.pop(key, None) for key in (_LOOSE, _CARRIED, _TRAINS))
+        self._load_objects(list(tree.values()))
+        with torch.no_grad():
+            for parameter, value in zip(self._loose(), loose, strict=True):
+                parameter.copy_(value)
+        for parameter, flag in zip(self.parameters(), trains or (), strict=False):
+            parameter.requires_grad_(flag)
+        if is_at_top:
+            self._carry(carried)
+        self.settle()
 
-    def replay(self, update: bytes) -> None:
-        self.apply(Update(*codec.decode(update)))
+    # For a checkpoint.
 
-    def dump(self) -> bytes:
-        with self._settled():
-            states = [each.state_dict() for each in self.tracked.objects]
-        return codec.encode([self.batches, states, *self._skipped])
+    def write(self, file: BinaryIO, course: Course) -> None:
+        Snapshot.of({**self.tree(), _CARRIED: self._carried()}, course.encode()).write(file)
 
-    def load(self, data: bytes | memoryview) -> None:
-        self.batches, states, *self._skipped = codec.decode(data)
-        objects = self.tracked.objects
-        if len(states) != len(objects):
+    def read(self, file: BinaryIO) -> None:
+        if _is_first_format(file):
+            like = [each.state_dict() for each in self.objects]
+            self._load_objects(first_format.arranged(first_format.decode(file.read())[2], like))
+            for optimizer in self.optimizers:
+                first_format.restore_strides(optimizer)
+            return
+        manifest = snapshot.read_manifest(file)
+        snapshot.read_tensors(file, tensors := manifest.allocate(self.reusable()))
+        self.load(Snapshot(manifest, tensors))
+
+    def _load_objects(self, states: list[Any]) -> None:
+        if len(states) != len(self.objects):
             raise ValueError(
-                f"it holds {len(states)} objects, and track() was given {len(objects)}"
+                f"it holds {len(states)} objects, and track() was given {len(self.objects)}"
             )
-        with self._settled():
-            for each, state in zip(objects, states, strict=True):
-                each.load_state_dict(state)
-                if isinstance(each, Optimizer):
-                    _restore_dtypes(each, state)
-        self._marked = []
-        self.guards.note_schedules()
+        for each, state in zip(self.objects, states, strict=True):
+            each.load_state_dict(state)
+            if isinstance(each, Optimizer):
+                _undo_casts(each, state)
 
-    @contextmanager
-    def _settled(self) -> Iterator[None]:
-        tensors = (*(bucket[0] for bucket in self._buckets), *self._buffers)
-        devices = {tensor.device for tensor in tensors if tensor.is_cuda}
-        for device in devices:
-            torch.cuda.synchronize(device)
-        yield
-        for device in devices:
-            torch.cuda.synchronize(device)
+    def _carried(self) -> dict[int, torch.Tensor]:
+        parameters = enumerate(self.parameters() if self.unapplied else ())
+        return {i: p.grad for i, p in parameters if p in self.unapplied and p.grad is not None}
 
+    def _carry(self, gradients: dict[int, torch.Tensor]) -> None:
+        parameters = self.parameters()
+        for index, parameter in enumerate(parameters):
+            parameter.grad = gradients.get(index)
+        self.unapplied = {parameters[index] for index in gradients}
 
-def _flat_gradient(bucket: list[torch.Tensor]) -> torch.Tensor:
-    gradients = (p.new_zeros(p.numel()) if p.grad is None else p.grad.flatten() for p in bucket)
-    return torch.cat([*gradients, bucket[0].new_tensor([p.grad is not None for p in bucket])])
+    def _in_modules(self) -> Iterator[torch.Tensor]:
+        return (parameter for module in self.modules for parameter in module.parameters())
 
+    def _in_optimizers(self) -> Iterator[torch.Tensor]:
+        return (parameter for each in self.optimizers for parameter in parameters_of(each))
 
-def _saved_buffers(module: torch.nn.Module) -> list[torch.Tensor]:
-    saved = module.state_dict()
-    return [buffer for name, buffer in module.named_buffers() if name in saved]
+    def _loose(self) -> list[torch.Tensor]:
+        """Such as a learned temperature, or master weights of a finer type."""
+        held = set(self._in_modules())
+        return [each for each in dict.fromkeys(self._in_optimizers()) if each not in held]
 
 
-def _restore_dtypes(optimizer: Optimizer, saved: dict[str, Any]) -> None:
+def read_course(file: BinaryIO, step: int) -> Course:
+    if _is_first_format(file):
+        batches, skipped, _ = first_format.decode(file.read())
+        return Course(step, batches, skipped, total=step, ended=True)
+    return Course.decode(snapshot.read_manifest(file).header)
+
+
+def parameters_of(optimizer: Optimizer) -> Iterator[torch.Tensor]:
+    return (each for group in getattr(optimizer, "param_groups", ()) for each in group["params"])
+
+
+def _is_first_format(file: BinaryIO) -> bool:
+    start = file.tell()
+    first = file.read(1)
+    file.seek(start)
+    return first == bytes([first_format.FORMAT])
+
+
+def _names(objects: Sequence[object]) -> Iterator[str]:
+    """For people, and for finding a tensor to read into. Objects are matched by their order."""
+    seen: Counter[str] = Counter()
+    for each in objects:
+        seen[kind := type(each).__name__] += 1
+        yield kind if seen[kind] == 1 else f"{kind} {seen[kind]}"
+
+
+def _undo_casts(optimizer: Optimizer, saved: Any) -> None:
     """`load_state_dict` casts all state to its parameter's dtype, which rounds a finer one."""
-    for group, saved_group in zip(optimizer.param_groups, saved["param_groups"], strict=True):
-        for parameter, index in zip(group["params"], saved_group["params"], strict=True):
-            for name, value in saved["state"].get(index, {}).items():
-                loaded = optimizer.state[parameter][name]
-                if isinstance(value, torch.Tensor) and loaded.dtype != value.dtype:
-                    optimizer.state[parameter][name] = value.to(loaded.device)
+    if not (isinstance(saved, dict) and {"state", "param_groups"} <= saved.keys()):
+        return
+    indices = (index for group in saved["param_groups"] for index in group["params"])
+    for parameter, index in zip(parameters_of(optimizer), indices, strict=False):
+        for name, value in saved["state"].get(index, {}).items():
+            loaded = optimizer.state[parameter].get(name)
+            if (
+                isinstance(value, torch.Tensor)
+                and loaded is not None
+                and loaded.dtype != value.dtype
+            ):
+                optimizer.state[parameter][name] = value.to(loaded.device)

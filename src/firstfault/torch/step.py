@@ -3,40 +3,39 @@
 from collections.abc import Callable
 from types import TracebackType
 
-from firstfault.torch.runtime import Interrupted
+
+class Interrupted(Exception):
+    """This attempt has been dropped. `with step:` catches this; let it pass."""
+
+    __module__ = "firstfault.torch"
 
 
 class Step:
-    """If it is abandoned, the loop is given a new one."""
-
     def __init__(
         self,
         number: int,
         batches: dict[int, int],
         replica: int,
-        reduce: Callable[[], None],
-        conclude: Callable[["Step", BaseException | None], bool],
+        reduce: Callable[["Step"], None],
+        conclude: Callable[["Step", BaseException | None], None],
     ) -> None:
         self._reduce, self._conclude = reduce, conclude
         self.number = number  # steps applied before it
-        self.batches = batches  # the number of each member's batch
+        self.batches = batches  # each member's. Until `reduce` returns, those that were dealt
         self.batch = batches[replica]
-        self.reduced = False
-        self.own_gradient = True  # it depends on this replica's batch alone, not on who takes part
-        self.ended = False
-        self.committed = False
+        self.shared: dict[str, float] = {}  # after `reduce`, the mean of each shared metric
+        self.reduced = self.dropped = self.ended = self.committed = False
 
     @property
     def members(self) -> tuple[int, ...]:
-        """The replicas that take part. A block that reads this is redone if they change."""
-        self.own_gradient = False
         return tuple(self.batches)
 
     def reduce(self) -> None:
-        """Averages the gradients now, to clip them, say. Otherwise leaving the block does."""
-        if not self.reduced:
-            self._reduce()
-            self.reduced, self.own_gradient = True, False
+        """Averages the gradients over the replicas, and returns once the step is decided."""
+        if not (self.reduced or self.dropped):
+            self._reduce(self)
+        if self.dropped:
+            raise Interrupted
 
     def __enter__(self) -> "Step":
         return self
@@ -45,5 +44,5 @@ class Step:
         self, kind: type | None, error: BaseException | None, trace: TracebackType | None
     ) -> bool:
         self.ended = True
-        self.committed = self._conclude(self, error)
-        return error is None or isinstance(error, Interrupted)
+        self._conclude(self, error)
+        return isinstance(error, Interrupted)

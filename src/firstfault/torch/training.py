@@ -1,149 +1,334 @@
-"""The script's handle on the job."""
+"""The script's handle on the job.
 
+A rank publishes `finished` only once every rank has left the loop at the same step, and the last
+checkpoint is complete. A process that exits in any other state has failed, whatever its status.
+"""
+
+import atexit
 import os
-from collections.abc import Iterator
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Iterable, Iterator, Sized
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
+from typing import Any, BinaryIO, Literal, TypeVar
+
+import torch
 
 from firstfault import watch
 from firstfault.config import CONFIG_VARIABLE
 from firstfault.config.cluster import load_config
 from firstfault.job.spec import Job
-from firstfault.rank.client import RankClient
-from firstfault.rank.seat import Seat
-from firstfault.rank.transfer import digest
-from firstfault.torch import exits, guards
+from firstfault.rank.fence import outdated
+from firstfault.rank.watch.publisher import publisher
+from firstfault.torch import exits, files, guards
 from firstfault.torch.checkpoints import Checkpoints
-from firstfault.torch.groups import Group
-from firstfault.torch.lanes import Lanes
+from firstfault.torch.commit import CommitPoint
 from firstfault.torch.loop import Loop
 from firstfault.torch.refusal import RefusalError, refusal_behind
 from firstfault.torch.runtime import Runtime
-from firstfault.torch.state import State
+from firstfault.torch.sampler import Sampler
+from firstfault.torch.start import Start
+from firstfault.torch.state import State, Stateful
 from firstfault.torch.step import Step
-from firstfault.torch.tracked import Stateful
+from firstfault.torch.world import World
 
 START_UP_S = 300.0  # for building the model
+AFTERWARDS_S = 86_400.0  # for whatever the script does after a loop
+
+T = TypeVar("T")
 
 
 def join(
     checkpoints: str | os.PathLike[str],
     checkpoint_steps: int = 100,
     keep_checkpoints: int | None = 5,
+    cuda_backend: Literal["nccl", "gloo"] = "nccl",
 ) -> "Training":
     """Takes the place of `init_process_group`. Every host must be able to reach `checkpoints`."""
-    client = RankClient(Seat.from_environment())
-    runtime = Runtime(client, load_config(Path(os.environ[CONFIG_VARIABLE])))
-    if cause := _unfit(runtime.job, checkpoint_steps, keep_checkpoints):
-        runtime.report_refusal(refusal := RefusalError(cause))
-        raise refusal
-    runtime.advance("loading", START_UP_S)
-    root, report = Path(checkpoints).absolute(), runtime.report_checkpoint_trouble
-    folder = Checkpoints(root, keep_checkpoints, client, runtime.topology, report)
-    runtime.checkpoint_folder = folder.path_hash
-    runtime.on_view = lambda view: folder.show(view) if runtime.protocol.trained else None
-    runtime.start()
-    watch.send_sections_to(runtime.allowing)
-    return Training(runtime, folder, checkpoint_steps)
+    runtime = Runtime(publisher(), load_config(Path(os.environ[CONFIG_VARIABLE])), checkpoint_steps)
+    pause = ExitStack()
+    pause.enter_context(runtime.tracker.long_section(START_UP_S))
+    try:
+        _check(runtime.job, checkpoint_steps, keep_checkpoints, cuda_backend)
+        folder = Checkpoints(
+            Path(checkpoints).absolute(),
+            keep_checkpoints,
+            runtime.client,
+            runtime.topology,
+            lambda trouble: runtime.position.publish(checkpoint_trouble=trouble),
+            lambda: runtime.driver.writes_checkpoints,
+        )
+        runtime.position.publish(checkpoint_folder=folder.path_hash)
+        runtime.on_view = lambda view: folder.show(view) if runtime.driver.trained else None
+        runtime.start()
+        watch.send_sections_to(runtime.tracker.long_section)
+        return Training(runtime, World(runtime, cuda_backend), folder, checkpoint_steps, pause)
+    except RefusalError as refusal:
+        runtime.position.publish(refusal=str(refusal))
+        raise
 
 
-def _unfit(job: Job, checkpoint_steps: int, keep_checkpoints: int | None) -> str:
+def _check(job: Job, checkpoint_steps: int, keep_checkpoints: int | None, backend: str) -> None:
     if checkpoint_steps < 1:
-        return f"checkpoint_steps must be at least 1, not {checkpoint_steps}"
+        raise RefusalError(f"checkpoint_steps must be at least 1, not {checkpoint_steps}")
     if keep_checkpoints is not None and keep_checkpoints < 1:
-        return f"keep_checkpoints must be at least 1, or None, not {keep_checkpoints}"
+        raise RefusalError(f"keep_checkpoints must be at least 1, or None, not {keep_checkpoints}")
+    if backend not in ("nccl", "gloo"):
+        raise RefusalError(f"cuda_backend must be 'nccl' or 'gloo', not {backend!r}")
     if not job.elastic:
-        return "firstfault.torch needs an elastic job: use `firstfault run --elastic`"
+        raise RefusalError("firstfault.torch needs an elastic job: use `firstfault run --elastic`")
     if job.cp > 1 or job.ep > 1 or job.shard > 1 or job.groups:
-        return "firstfault.torch supports only tensor, pipeline and data parallelism"
-    return ""
+        raise RefusalError(
+            "firstfault.torch needs replicas that share nothing; give a replica's size as tp times "
+            "pp, and let the script divide it as it likes"
+        )
+
+
+class Steps:
+    """What `Training.steps` returns. Only a `for` holds its generator, so a `break` closes that."""
+
+    def __init__(self, run: Callable[[], Iterator[Step]]) -> None:
+        self._run = run
+        self._started: Iterator[Step] | None = None
+
+    def __iter__(self) -> Iterator[Step]:
+        return self._started or self._run()
+
+    def __next__(self) -> Step:
+        self._started = iter(self)
+        return next(self._started)
 
 
 class Training:
     """This rank's part in the job."""
 
-    def __init__(self, runtime: Runtime, checkpoints: Checkpoints, checkpoint_steps: int) -> None:
-        self._runtime, self._lanes = runtime, Lanes(runtime)
-        topology, self.rank = runtime.topology, runtime.sender.rank
-        self.replica, self.stage = topology.replica(self.rank), topology.stage(self.rank)
+    def __init__(
+        self,
+        runtime: Runtime,
+        world: World,
+        checkpoints: Checkpoints,
+        checkpoint_steps: int,
+        pause: ExitStack,
+    ) -> None:
+        self._runtime, self._checkpoints, self._pause = runtime, checkpoints, pause
+        self.rank, self.replica, self.replicas = (
+            runtime.sender.rank,
+            runtime.replica,
+            runtime.job.dp,
+        )
+        self.stage = runtime.topology.stage(self.rank)
         self.generation = runtime.sender.generation  # 0 unless this process replaced another
-        stages = range(topology.shard(self.rank) % topology.width, topology.shards, topology.width)
-        pipeline = [topology.rank(self.replica, shard) for shard in stages]
-        self.tensor_group = Group(runtime, self._lanes, "tp", topology.tensor_group(self.rank))
-        self.pipeline_group = Group(runtime, self._lanes, "pipeline", pipeline)
-        self._loop = Loop(runtime, self._lanes, checkpoints, checkpoint_steps, self._connect)
-        self._tracked: State | None = None
-        exits.at_exit(self._exit)
+        self.tensor_group, self.pipeline_group = world.tensor_group, world.pipeline_group
+        self._point = CommitPoint(runtime, world, checkpoint_steps)
+        self._start: Start | None = Start(runtime, self._point, checkpoints, world)
+        self._is_tracking = False
+        self._loop: Loop | None = None  # that the script is in, or that it left in no certain way
+        self._total = self._phase = 0
+        self._exits, self._replay = exits.Exits(), files.Replay(runtime.say)
+        self._refusal: RefusalError | None = None  # it stands, even if the script has caught it
+        self._unsaved = ""  # why the last loop ended with no checkpoint
+        atexit.register(self._exit, os.getpid())
 
     @property
     def step(self) -> int:
         """Steps applied."""
-        return self._loop.step
+        return self._start.step if self._start else self._point.course.step
 
     @property
     def batches(self) -> int:
-        """Batches used by those steps, over all replicas."""
-        return self._state.batches
+        """Batches used, over all replicas."""
+        return self._point.course.batches
 
-    def track(self, *state: Stateful) -> None:
-        """Names all that a step changes: the model, its optimizer, and any scheduler."""
-        if self._loop.has_begun:
-            raise RefusalError("call track() once, before steps(), with all that will ever train")
-        if self._tracked:
-            self._tracked.guards.remove()
-        try:
-            guards.check_default_group(self._runtime.topology.shards)
-            self._tracked, self._loop.refusal = State(state), None
-        except RefusalError as refusal:
-            self._loop.refusal = refusal  # it stands until the script tracks something sound
-            raise
-        self._runtime.moved()
+    @property
+    def leads(self) -> bool:
+        """Whether this is the one replica that is to log or export now."""
+        runtime, course = self._runtime, self._point.course
+        if self._replay.is_on or not (
+            self._point.holds_state or (self._start and runtime.driver.restores)
+        ):
+            return False
+        if course.ended and not self._start:
+            return runtime.driver.writes_checkpoints
+        return course.lead == self.replica
+
+    def track(self, *shared: Stateful, own: Iterable[Any] = ()) -> None:
+        """Names all that training changes: what is the same on all twins, and what is not."""
+        with self._refusing():
+            if not self._start:
+                raise RefusalError("call track() before steps(), with all that will ever train")
+            guards.check_kinds(shared, own := list(own))
+            self._point.state = State(shared, own)
+            if not self._point.state.parameters():
+                raise RefusalError("track() was given no parameters; give it the model")
+            self._is_tracking, self._refusal = True, None
+            self._start.load_early()
+
+    def steps(self, total: int, manual: bool = False) -> Steps:
+        """Attempts, until `total` steps are applied or an operator stops the job."""
+        return Steps(partial(self._steps, total, manual))
+
+    def phases(self, phases: Iterable[T]) -> Iterator[T]:
+        """Leaves out those that had ended when this process began."""
+        for phase in phases:
+            if self._point.is_stopped:
+                return
+            self._phase += 1
+            try:
+                if not (self._start and self._phase < self._point.course.phase):
+                    yield phase
+            finally:
+                self._phase += 1
+
+    def sampler(
+        self,
+        data: Sized | int,
+        batch_size: int,
+        shuffle: bool = True,
+        seed: int = 0,
+        drop_last: bool = False,
+    ) -> Sampler:
+        return Sampler(
+            data if isinstance(data, int) else len(data), batch_size, shuffle, seed, drop_last
+        )
+
+    def share(self, **metrics: Any) -> None:
+        """The next `reduce()` gives each one's mean over the twins that shared it."""
+        values = {
+            name: float(value.detach() if isinstance(value, torch.Tensor) else value)
+            for name, value in metrics.items()
+        }
+        (self._loop.share if self._loop else self._point.metrics.update)(values)
+
+    def write(self, path: str | os.PathLike[str], write: Callable[[BinaryIO], object]) -> bool:
+        """Writes a file in the replica that leads, unless it has been replaced meanwhile."""
+        return self.leads and files.write_whole(Path(path), write, self._is_current)
 
     def digest(self) -> str:
-        """A SHA-256 of the tracked state, equal for twins at the same step."""
-        with self._runtime.copying(self._state.copy_limit_s):
-            return digest(self._state.dump())
+        """A hash of the shared state, equal for twins at the same step."""
+        self._check_is_tracking()
+        with self._point.whole_state():
+            return self._point.state.digest().hex()
 
     def long_section(self, seconds: float) -> AbstractContextManager[None]:
         """Declares that this rank may stand still for so long without being stalled."""
-        return self._runtime.allowing(seconds)
+        return watch.long_section(seconds)
 
-    def steps(self, total: int) -> Iterator[Step]:
-        """Yields attempts until `total` steps are applied, or an operator stops the job."""
-        state, loop = self._state, self._loop
-        loop.enter(state)
+    def _steps(self, total: int, manual: bool) -> Iterator[Step]:
+        with self._refusing():
+            loop = self._enter(total, manual)
         try:
-            while step := loop.next_step(total):
+            while loop and (step := self._next_step(loop, total)):
                 yield step
-                if not step.ended:
-                    raise RefusalError("put the body of the training loop inside `with step:`")
         except GeneratorExit:
             # Otherwise the script's exit, or its next call of `steps`, shows what it meant.
-            if exits.loop_was_left_on_purpose():
-                loop.leave()
+            self._exits.is_exiting_well |= bool(loop and loop.is_exiting_well)
+            if loop is self._loop and self._exits.is_leaving_on_purpose():
+                with suppress(
+                    RefusalError
+                ):  # nothing could catch it here, so it waits for the exit
+                    self._leave()
             raise
-        finally:
-            state.guards.looping = False
+        self._leave()
 
-    @property
-    def _state(self) -> State:
-        if self._tracked is None:
-            raise RefusalError("call track(model, optimizer) first")
-        return self._tracked
+    def _enter(self, total: int, manual: bool) -> Loop | None:
+        point, start = self._point, self._start
+        self._check_is_tracking()
+        if self._refusal:
+            raise self._refusal
+        if self._loop and total == self._total:
+            return self._loop
+        self._leave()
+        if point.is_stopped or (start and start.is_past(total)):
+            self._replay.begin()
+            return None
+        self._replay.end()
+        has_ended = bool(start and start.has_ended(total))
+        if start:
+            start.begin(total, self._phase)
+            self._start = None
+        elif point.holds_state:
+            point.course.enter(total, self._phase)
+            point.show()
+        self._pause.close()
+        loop = self._loop = Loop(self._runtime, point, self._checkpoints, manual)
+        self._total, loop.is_over, point.save = total, has_ended, loop.save
+        loop.guards.begin()
+        self._exits.open_loop()
+        return loop
 
-    def _connect(self) -> None:
-        """Connecting the usual groups side by side is quicker than as the step comes to each."""
-        if self.tensor_group.size() > 1:
-            self.tensor_group.lane()
-        for neighbour in {self.stage - 1, self.stage + 1} & set(range(self.pipeline_group.size())):
-            self.pipeline_group.pair_lane(self.stage, neighbour)
-            self.pipeline_group.pair_lane(neighbour, self.stage)
+    def _next_step(self, loop: Loop, total: int) -> Step | None:
+        self._exits.is_exiting_well = False
+        with self._refusing():
+            if refusal := self._refusal or loop.refusal:
+                raise refusal
+            step = loop.next_step(total)
+        (self._replay.end if self._point.holds_state else self._replay.begin)()  # for a warm-up
+        return step
 
-    def _exit(self, succeeded: bool, uncaught: BaseException | None) -> None:
+    def _leave(self) -> None:
+        loop, self._loop = self._loop, None
+        if loop is None:
+            return
+        self._exits.close_loop()
+        with self._refusing():
+            try:
+                if loop.refusal:
+                    raise loop.refusal
+                if not loop.leave():
+                    return
+            finally:
+                loop.guards.end()
+        self._replay.end()
+        self._unsaved = ""
+        if not loop.is_saved():
+            why = self._checkpoints.trouble or f"step {self.step} was not saved by every writer"
+            self._unsaved = f"the job has no final checkpoint; mend its folder and rerun it ({why})"
+        self._pause.enter_context(self._runtime.tracker.long_section(AFTERWARDS_S))
+        self._runtime.position.move(
+            state="running" if self._unsaved else "finished", between_steps=True
+        )
+
+    def _check_is_tracking(self) -> None:
+        if not self._is_tracking:
+            raise self._refusal or RefusalError("call track(model, optimizer) first")
+
+    def _is_current(self) -> bool:
+        driver = self._runtime.driver
+        is_replaced = outdated(driver.latest, self.replica, self.generation)
+        return not (is_replaced or self._checkpoints.is_fenced(driver.view))
+
+    @contextmanager
+    def _refusing(self) -> Iterator[None]:
         try:
-            if succeeded:
-                self._loop.exit()
-            if refusal := self._loop.refusal or refusal_behind(uncaught):
-                self._runtime.report_refusal(refusal)
+            yield
+        except RefusalError as refusal:
+            self._refusal = refusal
+            raise
+
+    def _exit(self, pid: int) -> None:
+        if os.getpid() != pid:  # a child that the script forked
+            return
+        try:
+            with suppress(RefusalError), self._refusing():
+                if not (self._refusal or exits.uncaught()):
+                    self._finish()
+            in_loop = self._loop.refusal if self._loop else None
+            if refusal := self._refusal or in_loop or refusal_behind(exits.uncaught()):
+                self._runtime.position.publish(refusal=str(refusal))
         finally:
-            self._loop.end_threads()
+            self._runtime.stop()
+
+    def _finish(self) -> None:
+        """The script has ended with no error in sight. Its exit status may yet fail the job."""
+        runtime, point = self._runtime, self._point
+        if self._loop and not self._exits.has_ended_well():
+            return runtime.say("the script exited in its loop, and not with status 0 for certain")
+        self._leave()
+        if self._unsaved:
+            # Only now, once all are here, since it ends them all: one may be saving the model.
+            point.leave()
+            raise RefusalError(self._unsaved)
+        if self._start and runtime.driver.restores:  # there was nothing left to train
+            runtime.position.move(state="finished")
+        elif point.course.ended:
+            self._checkpoints.finish(runtime.driver.view)

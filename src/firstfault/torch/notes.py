@@ -1,0 +1,32 @@
+"""What PyTorch ranks say to each other beside the driver's messages."""
+
+from firstfault.rank.driver.messages import Signed
+
+
+class Meet(Signed, frozen=True):
+    """From a replica's first rank to its others: where the replica's store listens."""
+
+    port: int
+
+
+class Ask(Signed, frozen=True):
+    """From a new process to a twin, before it trains."""
+
+    host: str
+
+
+class Told(Signed, frozen=True):
+    """The twin's `Course`, with the own state of the asker's replica and of no other."""
+
+    course: bytes
+
+
+class Pull(Signed, frozen=True):
+    """From a joiner to its donors: where to send the state, and under which key."""
+
+    group: int
+    port: int
+    key: bytes
+
+
+Note = Meet | Ask | Told | Pull

@@ -1,0 +1,109 @@
+"""How a process finds its place in the job. It runs the script from the top, wherever the job is.
+
+A process of a new lineage loads a checkpoint. One that replaces another asks a twin how far the
+job has come, and copies the state only in its first `reduce()`. Either way, the state is set last
+in the call of `steps` that the job is in, so the lines before that cannot change it a second time.
+"""
+
+from contextlib import suppress
+from typing import BinaryIO
+
+from firstfault.rank.disk import Stream
+from firstfault.rank.driver import effects
+from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
+from firstfault.torch.commit import CommitPoint
+from firstfault.torch.course import Course
+from firstfault.torch.runtime import Runtime
+from firstfault.torch.state import read_course
+from firstfault.torch.world import World
+
+
+class Start:
+    def __init__(
+        self, runtime: Runtime, point: CommitPoint, checkpoints: Checkpoints, world: World
+    ) -> None:
+        self._runtime, self._driver = runtime, runtime.driver
+        self._point, self._checkpoints = point, checkpoints
+        self._loaded: bytes | None = None  # a digest of the state as the checkpoint gave it
+        self._has_checkpoint = self._has_passed_latest = False
+        if self._driver.restores:
+            with runtime.tracker.long_section(CHECKPOINT_S):
+                self._step = checkpoints.first_step(self._driver.view)
+                checkpoints.read(self._driver.view, self._read_course)
+            course = point.course
+            course.dealt, course.lead, course.differed = tuple(range(runtime.job.dp)), 0, {}
+        else:
+            told = runtime.ask_a_twin()
+            # A replica's ranks must skip the same phases, and warm up at the same step.
+            own, told.own = told.own, {}
+            point.course = Course.decode(world.agree("course", told.encode()))
+            point.course.own = own
+
+    @property
+    def step(self) -> int:
+        """Short of the total while the job waits for this process, which must not skip the loop."""
+        course = self._point.course
+        is_awaited = not (self._driver.restores or course.ended)
+        return max(min(course.step, course.total - 1), 0) if is_awaited else course.step
+
+    def load_early(self) -> None:
+        """At `track`. The script may yet add to its objects, so a misfit counts only later."""
+        self._loaded = None
+        with suppress(ValueError):
+            self._restore_own()
+        self._read(self._read_if_it_fits)
+
+    def is_past(self, total: int) -> bool:
+        course = self._point.course
+        if total == course.total and course.ended and not self._driver.restores:
+            was_passed, self._has_passed_latest = self._has_passed_latest, True
+            return not was_passed
+        return course.is_past(total)
+
+    def has_ended(self, total: int) -> bool:
+        """Whether this same job left this loop early. A later job goes on as if it had not."""
+        course, view = self._point.course, self._driver.view
+        is_own = view.restore is not None and view.restore.lineage >= view.first_epoch
+        return self._driver.restores and is_own and course.ended and total == course.total
+
+    def begin(self, total: int, phase: int) -> None:
+        """Returns once the script may run its first attempt."""
+        point, driver = self._point, self._driver
+        if self._has_checkpoint and self._loaded != self._digest():
+            self._read(point.state.read)
+        self._restore_own()
+        point.state.own.begin()
+        self._runtime.device = next(iter(point.state.devices()), None)
+        if driver.restores:
+            point.course.left_early = [each for each in point.course.left_early if each != total]
+            point.course.enter(total, phase)
+            point.holds_state = True
+            point.show()
+        step = point.course.step if driver.restores else None
+        begin = point.start(step, alike=self._has_checkpoint)
+        if isinstance(begin, effects.Begin) and begin.warm_up:
+            point.holds_state, point.metrics, self._runtime.shown = False, {}, None
+            while driver.is_overtaken:  # by the ends of loops that it has skipped
+                point.leave()
+
+    def _restore_own(self) -> None:
+        """A joiner warms up on its replica's last batch, which leaves even a generator in place."""
+        before, after = self._point.course.own.get(self._runtime.replica, (b"", b""))
+        self._point.state.own.restore(after if self._driver.restores else before)
+
+    def _read(self, read: Stream) -> None:
+        if self._has_checkpoint:
+            with self._runtime.tracker.long_section(CHECKPOINT_S):
+                self._checkpoints.read(self._driver.view, read)
+
+    def _read_course(self, file: BinaryIO) -> None:
+        self._point.course, self._has_checkpoint = read_course(file, self._step), True
+
+    def _read_if_it_fits(self, file: BinaryIO) -> None:
+        with suppress(RuntimeError, ValueError, KeyError, TypeError, IndexError):
+            self._point.state.read(file)
+            self._loaded = self._digest()
+
+    def _digest(self) -> bytes:
+        with self._point.whole_state():
+            return self._point.state.digest()

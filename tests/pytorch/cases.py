@@ -1,0 +1,312 @@
+"""Loops that once trained wrongly, lost files or were refused: cases.py CASE FOLDER [ARGUMENT...].
+
+Each rank ends by saying what it saw. Where it has seen every step, `off_by` is how far its state is
+from that of plain PyTorch on the same batches.
+"""
+
+import json
+import os
+import random
+import signal
+import sys
+import time
+from pathlib import Path
+
+import torch
+import torch.distributed as dist
+from torch import nn
+
+import firstfault.torch
+
+case, folder, arguments = sys.argv[1], Path(sys.argv[2]), sys.argv[3:]
+torch.set_num_threads(1)
+job = firstfault.torch.join(folder / "checkpoints")
+history = []
+
+
+def say(**facts):
+    ended = {"rank": job.rank, "step": job.step, "digest": job.digest(), **facts}
+    print("ended:", json.dumps(ended), flush=True)
+
+
+def die_at(step, replica=0):
+    if (job.replica, job.generation, job.step) == (replica, 0, step):
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+def note(step):
+    """Slows the job while a replica is away, so that it is back before the end."""
+    if step.committed:
+        history.append(list(step.batches.values()))
+        time.sleep(0.5 * (len(step.members) < job.replicas))
+
+
+def data(batch, *shape):
+    return torch.randn(shape, generator=torch.Generator().manual_seed(batch))
+
+
+def small_model(norm=nn.Identity):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(8, 8), norm(8), nn.Linear(8, 1))
+    return model, torch.optim.AdamW(model.parameters(), 1e-2)
+
+
+def small_loss(model, batch, size=8):
+    x = data(batch, size, 8)
+    return (model(x) - x.sum(1, keepdim=True)).square().mean()
+
+
+def gap(ones, others):
+    return max((one - other).abs().max().item() for one, other in zip(ones, others, strict=True))
+
+
+def exact_state():
+    """A fused optimizer on channels_last, an average that relies on its keys' order, a seed that
+    each process draws, and a scheduler that a hook steps and whose state never changes."""
+
+    class Average:
+        def __init__(self, model):
+            self.shadow = {name: p.detach().clone() for name, p in model.named_parameters()}
+
+        def state_dict(self):
+            return self.shadow
+
+        def load_state_dict(self, state):
+            self.shadow = state
+
+    class Schedule(firstfault.torch.Counts):
+        def step(self, count):
+            self.optimizer.param_groups[0]["lr"] = 0.01 / count
+
+        def state_dict(self):
+            return {}
+
+        def load_state_dict(self, state):
+            pass
+
+    def build():
+        torch.manual_seed(0)
+        model = nn.Sequential(*(nn.Conv2d(3, 3, 3, padding=1) for _ in range(11)))
+        model = model.to(torch.float64, memory_format=torch.channels_last)
+        optimizer = torch.optim.AdamW(model.parameters(), fused=True)
+        average, schedule = Average(model), Schedule(optimizer=optimizer)
+
+        @optimizer.register_step_post_hook
+        def after_update(*_):
+            schedule.step(int(optimizer.state[model[0].bias]["step"]))
+            for mean, p in zip(average.shadow.values(), model.parameters(), strict=True):
+                mean.lerp_(p.detach(), 0.1)
+
+        return model, optimizer, average, schedule
+
+    def loss_of(model, batch):
+        x = data(run.seed + batch, 2, 3, 4, 4).to(torch.float64, memory_format=torch.channels_last)
+        return (model(x) - x).square().mean()
+
+    model, optimizer, average, schedule = build()
+    run = firstfault.torch.Counts(seed=random.SystemRandom().randrange(2**31))
+    job.track(model, optimizer, average, schedule, run)
+    for step in job.steps(20):
+        with step:
+            loss_of(model, step.batch).backward()
+        note(step)
+    alone, its_optimizer, its_average, _ = build()
+    for batches in history:
+        its_optimizer.zero_grad()
+        (sum(loss_of(alone, batch) for batch in batches) / len(batches)).backward()
+        its_optimizer.step()
+    say(off_by=gap(average.shadow.values(), its_average.shadow.values()), seed=run.seed)
+
+
+def clips_early():
+    model, optimizer = small_model()
+    job.track(model, optimizer)
+    for step in job.steps(20):
+        with step:
+            small_loss(model, step.batch).backward()
+            nn.utils.clip_grad_norm_(model.parameters(), 0.1)
+
+
+def default_sampler():
+    torch.utils.data.DistributedSampler(range(100))
+
+
+def stops_early():
+    """The count is not tracked, so the replica that restarts loses it. The score depends on batch
+    statistics, so it must be the same on all twins."""
+    model, optimizer = small_model(nn.BatchNorm1d)
+    job.track(model, optimizer)
+    scores = []
+    for step in job.steps(1000):
+        with step:
+            small_loss(model, step.batch).backward()
+        note(step)
+        die_at(4)
+        if step.committed:
+            scores.append(small_loss(model.eval(), 10**6).item())
+            model.train()
+            if len(scores) >= 60:
+                break
+    say(score=scores[-1] if scores else None, scores=len(scores))
+
+
+def exports_each_epoch():
+    """It knows nothing of `job.phases`, and cuts its rate between two loops."""
+    model, optimizer = small_model()
+    job.track(model, optimizer)
+    for epoch in range(1, int(arguments[0]) + 1):
+        for step in job.steps(epoch * 5):
+            with step:
+                small_loss(model, step.batch).backward()
+            die_at(12)
+        if job.replica == 0:
+            torch.save({"step": job.step, "digest": job.digest()}, folder / f"epoch-{epoch}.pt")
+        optimizer.param_groups[0]["lr"] /= 2
+    say(rate=optimizer.param_groups[0]["lr"])
+
+
+def takes_turns():
+    """As a GAN does, it picks its optimizer before `reduce()`. Its data comes from a generator."""
+
+    class Stream(firstfault.torch.Counts):
+        def __iter__(self):
+            for at in range(self.at, 10**6):
+                self.at = at + 1
+                yield job.replica * 1000 + at
+
+    def build():
+        model, _ = small_model()
+        return model, [torch.optim.Adam(model[layer].parameters(), 1e-2) for layer in (0, 2)]
+
+    def update(model, optimizer):
+        nn.utils.clip_grad_norm_(model.parameters(), 1.0)
+        optimizer.step()
+        model.zero_grad()
+
+    (model, optimizers), stream, counts = build(), Stream(at=0), firstfault.torch.Counts(log=[])
+    job.track(model, *optimizers, counts, own=[stream])
+    batches = iter(stream)
+    for epoch in job.phases([1, 2, 3]):
+        for step in job.steps(epoch * 20, manual=True):
+            with step:
+                optimizer, batch = optimizers[step.number % 2], next(batches)
+                small_loss(model, batch).backward()
+                job.share(**{f"batch of {job.replica}": batch})
+                step.reduce()
+                update(model, optimizer)
+                counts.log.append(sorted(map(int, step.shared.values())))
+            note(step)
+            die_at(22, replica=1)
+        job.write(folder / f"epoch-{epoch}", lambda file: file.write(b"%d" % job.step))
+    alone, its_optimizers = build()
+    for number, logged in enumerate(counts.log):
+        (sum(small_loss(alone, batch) for batch in logged) / len(logged)).backward()
+        update(alone, its_optimizers[number % 2])
+    say(off_by=gap(model.parameters(), alone.parameters()), log=counts.log)
+
+
+def evaluates_alone():
+    model, optimizer = small_model()
+    job.track(model, optimizer)
+    for step in job.steps(40):
+        with step:
+            small_loss(model, step.batch).backward()
+            time.sleep(0.05)
+        note(step)
+        if step.committed and (job.step, job.replica) == (36, 0):
+            time.sleep(8)
+            (folder / "evaluated").touch()
+    if job.replica == 0:
+        torch.save(model.state_dict(), folder / "final.pt")
+    say(generation=job.generation)
+
+
+def flips_a_bit():
+    model, optimizer = small_model()
+    job.track(model, optimizer)
+    for step in job.steps(8):
+        with step:
+            small_loss(model, step.batch).backward()
+        if step.committed and (job.step, job.replica) == (1, 1):
+            model[0].bias.data[0] += 1
+    say()
+
+
+def hangs_in_a_pipeline():
+    from torch.distributed.pipelining import PipelineStage, Schedule1F1B
+
+    torch.manual_seed(0)
+    model, place = nn.Linear(8, 8), dist.get_rank()
+    stage = PipelineStage(model, place, 2, torch.device("cpu"))
+    schedule = Schedule1F1B(stage, 2, loss_fn=nn.functional.mse_loss)
+    job.track(model, torch.optim.AdamW(model.parameters()))
+    for step in job.steps(15):
+        with step:
+            if (job.rank, job.generation, step.number) == (3, 0, 10):
+                time.sleep(3600)
+            x = data(step.batch, 4, 8)
+            schedule.step(target=x) if place else schedule.step(x)
+    say()
+
+
+def shards():
+    """FSDP2 or tensor parallelism in each replica, with a scaler and clipping of the shards."""
+    from torch.distributed.fsdp import fully_shard
+    from torch.distributed.tensor import parallel
+
+    def build():
+        torch.manual_seed(0)
+        return nn.Sequential(nn.Linear(8, 6), nn.Tanh(), nn.Linear(6, 1, bias=False))
+
+    def update(model, optimizer, scaler):
+        scaler.unscale_(optimizer)
+        nn.utils.clip_grad_norm_(model.parameters(), 0.5)
+        scaler.step(optimizer)
+        scaler.update()
+        optimizer.zero_grad()
+
+    def tools(model):
+        return torch.optim.AdamW(model.parameters(), 1e-2), torch.amp.GradScaler("cpu", **scaling)
+
+    model, mesh = build(), dist.device_mesh.init_device_mesh("cpu", (2,))
+    scaling = {"growth_interval": 3}
+    if arguments == ["fsdp"]:
+        fully_shard(model[0], mesh=mesh)
+        fully_shard(model, mesh=mesh)
+    else:
+        plan = {"0": parallel.ColwiseParallel(), "2": parallel.RowwiseParallel()}
+        parallel.parallelize_module(model, mesh, plan)
+    (optimizer, scaler), counts = tools(model), firstfault.torch.Counts(log=[])
+    job.track(model, optimizer, scaler, counts)
+    for step in job.steps(12, manual=True):
+        with step:
+            scaler.scale(small_loss(model, step.batch)).backward()
+            step.reduce()
+            update(model, optimizer, scaler)
+            counts.log.append(list(step.batches.values()))
+        note(step)
+        if dist.get_rank() == 1:
+            die_at(3, replica=1)
+    its_optimizer, its_scaler = tools(alone := build())
+    for batches in counts.log:
+        its_scaler.scale(sum(small_loss(alone, b) for b in batches) / len(batches)).backward()
+        update(alone, its_optimizer, its_scaler)
+    say(off_by=gap((p.full_tensor() for p in model.parameters()), alone.parameters()))
+
+
+def names_job_wide_ranks():
+    """As loops did before a replica was the default world."""
+    model, optimizer = small_model()
+    job.track(model, optimizer)
+    for step in job.steps(3):
+        with step:
+            x = torch.tensor([float(job.rank)])
+            if job.stage == 0:
+                dist.send(x, job.rank + 1, group=job.pipeline_group)
+            else:
+                dist.recv(x, job.rank - 1, group=job.pipeline_group)
+            small_loss(model, step.batch).backward()
+    say(got=x.item(), world=[dist.get_rank(), dist.get_world_size()])
+
+
+globals()[case]()
