@@ -87,7 +87,7 @@ class Holds:
         """Whether the job can no longer get over it by itself."""
         timing = self._roster.timing
         left_s = timing.collective_timeout_s - timing.stall_limit_s - self._held_s(number, now_s)
-        expired = [claim.hosts for claim in case.claims if _has_expired(claim)] if case else []
+        expired = [claim for claim in case.claims if _has_expired(claim)] if case else []
 
         # With no timer set, a live script ends when PyTorch's own time-out makes a rank exit.
         untimed = not self._state.job.elastic and timing.collective_timeout_s >= NO_TIMER_S
@@ -102,7 +102,8 @@ class Holds:
             if is_away(finding):
                 out = hidden or _is_open(finding, case)
                 return out and (left_s <= 0 or bool(case and case.timed_out))
-            return not finding.may_resume or finding.hosts in expired or (hidden and left_s <= 0)
+            ran_out = any(_is_about(claim, finding) for claim in expired)
+            return not finding.may_resume or ran_out or (hidden and left_s <= 0)
 
         return any(map(is_over, verdict.findings))
 
@@ -170,6 +171,12 @@ def _shows_a_time_out(snapshot: Snapshot, timing: Timing) -> bool:
         at.still_s - at.allowed_s + timing.heartbeat_s >= (at.timeout_s or timeout_s)
         for at in snapshot.positions
     )
+
+
+def _is_about(claim: Claim, finding: Finding) -> bool:
+    """Ranks that stop together may be named by their hosts at one look, and not at the next."""
+    same_ranks = claim.trouble == finding.trouble and not set(claim.ranks).isdisjoint(finding.ranks)
+    return claim.hosts == finding.hosts or same_ranks
 
 
 def _has_expired(claim: Claim) -> bool:
