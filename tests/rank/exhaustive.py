@@ -1,6 +1,6 @@
 """An exhaustive model of the step protocol, driving the production `Driver` with its own messages.
 
-    python -m tests.rank.exhaustive REPLICAS STAGES STEPS CHANGES [scratch] [gather]
+    python -m tests.rank.exhaustive REPLICAS STAGES STEPS CHANGES [scratch] [gather] [walks=N]
 
 Views come from the production `JobState`. At any moment a coordinator may restart a replica, sit
 one out, admit one (ready or not, at once or at a boundary), regroup, or restart everything from a
@@ -19,6 +19,7 @@ a checkpoint called complete has every shard. Checked wherever no move is left: 
 finished, and every other replica is ready.
 """
 
+import random
 import sys
 from functools import cache
 from typing import NamedTuple
@@ -75,6 +76,34 @@ class Model:
                     seen.add(after)
                     stack.append(after)
         return len(seen)
+
+    def walk(self, seed):
+        """One schedule to its end, drawn at random, for sizes that are too large to explore."""
+        draw = random.Random(seed)
+        world = self._decide(World((), *[frozenset()] * 5), ("begin",))
+        eagerness, pace = draw.choice([0.03, 0.1, 0.3]), {}
+        while True:
+            changes = sorted(self._changes(world), key=repr)
+            partial = [change for change in changes if change[0] != "full"]
+            if changes and draw.random() < eagerness:
+                world = self._decide(
+                    world, draw.choice(partial if draw.random() < 0.9 else changes)
+                )
+                pace = {}
+                continue
+            # Some processes lag far behind the rest, which is where the rare schedules are.
+            processes = sorted(world.processes, key=lambda p: (p.rank, p.driver.sender.generation))
+            turns = {
+                p: draw.random() * pace.setdefault(p.rank, draw.choice([1, 1, 30]))
+                for p in processes
+            }
+            try:
+                each = (self._moves(world, p) for p in sorted(processes, key=turns.get))
+                if not (moves := next(filter(None, each), None)):
+                    return self._check_finished(world)
+            except Violation as violation:
+                raise Violation(f"{violation}, after {world.log}, with seed {seed}") from None
+            world = draw.choice(moves)
 
     # The coordinators.
 
@@ -220,12 +249,11 @@ class Model:
                 world = self._act(
                     world, donor, "served", *debt, serving=donor.shell.serving - {debt}
                 )
-            elif all(each.driver.view.regroup > process.driver.view.regroup for each in twins):
-                given.add(TORN)  # its last bytes were read after it had given the group up
             else:
                 return []
-        self.reached.add("took a torn copy" if TORN in given else "copied")
         weights = given.pop() if len(given) == 1 else TORN
+        weights = weights if len(weights) - 1 == max(asked.step, 0) else TORN
+        self.reached.add("took a torn copy" if weights == TORN else "copied")
         return [self._act(world, process, "fetched", asked.group, operation=None, weights=weights)]
 
     def _absorb(self, world, before, after, outward):
@@ -331,6 +359,13 @@ class Model:
 
 
 if __name__ == "__main__":
-    options = dict.fromkeys(sys.argv[5:], True)
-    model = Model(*map(int, sys.argv[1:5]), **options)
-    print(f"{model.explore():,} states, no violation; reached: {', '.join(sorted(model.reached))}")
+    options = dict.fromkeys([word for word in sys.argv[5:] if "=" not in word], True)
+    size, walks = [*map(int, sys.argv[1:5])], sys.argv[-1].partition("walks=")[2]
+    model, reached = Model(*size, **options), set()
+    for walked in range(int(walks or 0)):
+        if walked % 100 == 0:  # or its caches would grow for ever
+            model = Model(*size, **options)
+        model.walk(random.getrandbits(32))
+        reached |= model.reached
+    done = f"{int(walks):,} walks" if walks else f"{model.explore():,} states"
+    print(f"{done}, no violation; reached: {', '.join(sorted(reached | model.reached))}")

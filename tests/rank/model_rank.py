@@ -95,8 +95,8 @@ class Processes:
                 return replace(shell, twins=effect.ranks)
             case effects.Connect():
                 todo += driver.formed(effect.group)
-            case effects.Abort():
-                return replace(shell, operation=None, serving=frozenset(), twins=())
+            case effects.Abort():  # bytes of a copy may still get through
+                return replace(shell, operation=None, twins=())
             case effects.Serve() | effects.Save() if shell.doing == "applying" or (
                 len(shell.weights) - 1 != max(effect.step, 0)
             ):

@@ -45,6 +45,14 @@ def test_a_joiner_begins_the_step_again_if_it_is_the_last_replica_left():
     assert "began again" in explored(2, 1, 2, 3, only=[("restart", 1), "admit", "restart"])
 
 
+@pytest.mark.parametrize("size", [(2, 2, 4, 6), (3, 2, 3, 6)], ids=str)
+def test_random_schedules_of_larger_jobs(size):
+    model = Model(*size, scratch=True)
+    for seed in range(25):
+        model.walk(seed)
+    assert {"copied", "reduced a kept gradient again"} <= model.reached
+
+
 def caught(words, *size, **options):
     with pytest.raises(Violation, match=words):
         explored(*size, **options)

@@ -6,6 +6,7 @@ from firstfault.effects import Now
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records, returns
+from firstfault.recovery.comebacks import Comebacks
 from firstfault.recovery.ending import phases_of
 from firstfault.recovery.planner import Hold, Planner, begin
 from firstfault.recovery.records import Plan, Record
@@ -20,6 +21,7 @@ MAX_HEALING_RETRIES = 3
 class Upkeep:
     def __init__(self, state: JobState, roster: Roster, job: Job | None) -> None:
         self._state, self._roster, self._first_job = state, roster, job
+        self._comebacks = Comebacks(state, roster)
         self.volunteers: dict[str, None] = {}  # unknown hosts that ask to be spares
         self.checkpointed_at_s = -CHECKPOINT_EVERY_S
         self.waiting_for = ""
@@ -43,6 +45,7 @@ class Upkeep:
             return None
         return (
             self._healed(now_s)
+            or self._comebacks.next_record(suspected, now_s)
             or self._admit(suspected)
             or self._replan(suspected, now)
             or self._checkpoint(now_s)

@@ -254,9 +254,9 @@ class Driver:
 
     def state(self, own: RankState) -> RankState:
         """The rank's, given the shell's own."""
-        if own not in ("loading", "running"):
-            return own
         group, waits = self._stepping.group, self._script.waits
+        if own not in ("loading", "running") or (waits is None and self._state.fresh):
+            return own
         if group and group.failed and waits:
             return "failed"
         if self._is_ready:
