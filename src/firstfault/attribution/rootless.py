@@ -27,6 +27,10 @@ def no_root(case: Case) -> None:
     if stalled_s < (patience_s if answered else min(patience_s, MAX_WAIT_S)):
         return
     lost_a_rank = not facts.job.elastic and any(p and p.state in LOST for p in facts.unordered)
+    # New ranks would wait again for a host that gets no orders.
+    owing = facts.hosts(case.graph.unknown_ends(TRAINING))
+    is_starting = not facts.view.under_way and owing and facts.silences.keys() >= set(owing)
+    is_over = lost_a_rank or (case.timed_out and not is_starting)
     open_leads = "; ".join(
         f"{name_hosts(lead.hosts)}: {lead.because}" if lead.hosts else lead.because
         for lead in case.leads[:3]
@@ -39,7 +43,7 @@ def no_root(case: Case) -> None:
             trouble="stalled",
             proof=NOBODY,
             links=[Link("record", e.host, e.text, (e.id,)) for e in facts.faults[:1]],
-            may_resume=not (case.timed_out or lost_a_rank) and stalled_s < patience_s,
+            may_resume=not is_over and stalled_s < patience_s,
             check=f"Still open: {open_leads}."
             if open_leads
             else "No rank reports what it waits on.",

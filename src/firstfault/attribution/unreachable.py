@@ -25,7 +25,11 @@ def ports(case: Case) -> None:
     facts = case.facts
     for host, snapshot in facts.snapshots.items():
         down_s = snapshot.port_down_s
-        if down_s is None or host in case.blamed or not _is_needed(case, host):
+        if down_s is None or host in case.blamed or not facts.is_running(host):
+            continue
+        waits = (p.pending and p.still_s >= facts.timing.settle_s for p in facts.positions_on(host))
+        if not (_is_needed(case, host) or any(waits)):
+            case.want_ages.add(host)  # a host that only computes for long is not held up by a port
             continue
         # An agent that was down meanwhile times the port only from when it read the record.
         failed = case.reach.witnesses_against(host)
@@ -220,7 +224,8 @@ def _ask_for_probes(case: Case) -> None:
         hinted = len(hosts) > MAX_AMBIGUOUS_HOSTS and any(w.awaits for w in node.unordered)
         for waiter in node.waiters if hinted or len(hosts) <= MAX_ALL_PAIRS_HOSTS else ():
             awaited = facts.hosts(rank for rank in waiter.awaits if 0 <= rank < facts.job.ranks)
-            case.probe([facts.host(waiter.rank)], awaited if hinted else owing or hosts)
+            targets = awaited if hinted else (*awaited, *owing) if owing else hosts
+            case.probe([facts.host(waiter.rank)], targets)
     if (place := lone_donor(facts.topology, facts.view)) is not None:
         healing = (facts.host(facts.topology.rank(replica, 0)) for replica in facts.view.healing)
         case.probe(islice(healing, WITNESSES_NEEDED), [facts.view.holder(facts.job, place)])

@@ -52,7 +52,9 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
     if isinstance(hit.fault, faults.PathBlackhole):  # it may be idle until the gradient sum
         whole = (s for s in run.steps if s.at_s <= by_s and len(s.members) == run.job.dp)
         last_s = max((step.at_s for step in whole), default=hit.at_s)
-        return max(hit.at_s, last_s + run.scenario.timing.step_s)
+        # A step that is late, or uneven, gets there later.
+        due_s = max(hit.at_s, last_s + run.scenario.timing.step_s)
+        return min(max(due_s, _last_move_s(run, hit)), due_s + run.scenario.timing.step_s)
     return hit.at_s
 
 
