@@ -61,5 +61,8 @@ it tells a batch script a preemption from a failure.
 
 - `monitored_barrier(timeout=T)` applies T only on rank 0. The others wait for the group's time-out.
 - A process whose `Work.wait(T)` has timed out can hang as it exits, and torchrun then never ends.
+- A rank that exits straight after a Gloo operation can abort with "terminate called without an
+  active exception". It failed two rows under torchrun in about 300, so the rows now destroy their
+  group and pause before they exit.
 - On two nodes, torchrun's sound node runs on, or waits 300 s and exits 0. The table ends it, as a
   scheduler would, and compares the job's status.

@@ -87,6 +87,8 @@ class Ending:
             self._failed_at_s = None
             return None
         self._failed_at_s = now_s if self._failed_at_s is None else self._failed_at_s
+        # An elastic job's other scripts have ended by now, so they have nothing more to show.
+        inquiring &= not (state.job.elastic and self._has_exits)
         if now_s - self._failed_at_s < (INQUIRY_WAIT_S if inquiring else VERDICT_WAIT_S):
             return None
         plan = planner().for_failed_life(reason)
