@@ -512,3 +512,297 @@ def efa_names_an_instance():
 
     lines = [failed(0, 2), failed(1, 2), failed(3, 2), failed(2, 3)]
     return {"slurm-61.out": started() + steps() + lines + timed_out(*range(8))}, "dune-12"
+
+
+# ---- more of each kind
+
+
+def dump_signal(rank, n):
+    return f"[rank{rank}]:[E504 09:10:46.1 ProcessGroupNCCL.cpp:1746] [PG ID 0 PG GUID 0(default_pg) Rank {rank}] Received a dump signal due to a collective timeout from  rank 0 and we will try our best to dump the debug info. Last enqueued NCCL work: {n}, last completed NCCL work: 911."
+
+
+@incident
+def one_file_live_hung_rank():
+    lines = steps() + timed_out(0, 1, 2, 3, 4, 6, 7) + [dump_signal(5, 911)]
+    return {
+        "slurm-61.out": lines + [x for place in range(4) for x in torchrun(place, 0, -6)]
+    }, "dune-12"
+
+
+@incident
+def task_per_gpu_hung():
+    lines = (
+        steps()
+        + timed_out(0, 1, 2, 3, 4, 6, 7)
+        + [
+            "srun: error: dune-3: tasks 0-1: Aborted (core dumped)",
+            "srun: error: dune-8: tasks 2-3: Aborted (core dumped)",
+            "srun: error: dune-12: task 4: Aborted",
+            "srun: error: dune-40: tasks 6-7: Aborted",
+            cancelled(" DUE TO TIME LIMIT", "11:00:00"),
+            "srun: error: dune-12: task 5: Terminated",
+        ]
+    )
+    return {"slurm-61.out": lines}, "dune-12"
+
+
+@incident
+def hf_trainer_ecc_after_bar():
+    bars = [f" 4%|x  | {n}/1000 [00:1{n}<10:00,  1.0s/it]" for n in range(5)]
+    error = raised("RuntimeError: CUDA error: uncorrectable ECC error encountered", 6)
+    return {
+        "slurm-61.out": [
+            "\r".join(bars) + error[0],
+            *error[1:],
+            *torchrun(3, 0, 1, "09:00:50"),
+            *victims(0, 1, 2),
+        ]
+    }, "dune-40"
+
+
+@incident
+def watchdog_cuda_error():
+    message = "[PG ID 0 PG GUID 0(default_pg) Rank 3] Process group watchdog thread terminated with exception: CUDA error: an illegal memory access was encountered"
+    lines = [
+        f"[rank3]:[E504 09:00:45.1 ProcessGroupNCCL.cpp:1595] {message}",
+        "terminate called after throwing an instance of 'c10::DistBackendError'",
+        f"  what():  {message}",
+    ]
+    return {
+        "slurm-61.out": steps() + lines + torchrun(1, 1, -6, "09:00:50") + victims(0, 2, 3)
+    }, "dune-8"
+
+
+@incident
+def oom_on_all_hosts():
+    return {
+        "slurm-61.out": steps()
+        + [x for place in range(4) for x in torchrun(place, place % 2, -9, "09:00:50")]
+        + ["slurmstepd: error: Detected 1 oom_kill event in StepId=61.0."] * 4
+        + [f"srun: error: {host}: task {place}: Out Of Memory" for place, host in enumerate(HOSTS)]
+    }, None
+
+
+@incident
+def node_failure_ends_job():
+    return {
+        "slurm-61.out": [
+            *steps(),
+            "srun: error: Node failure on dune-12",
+            cancelled(" DUE TO NODE FAILURE, SEE SLURMCTLD LOG FOR DETAILS", what="JOB 61"),
+            "srun: error: dune-3: task 0: Killed",
+            *raised(
+                "torch.distributed.elastic.multiprocessing.api.SignalException: Process 6 got signal: 15"
+            ),
+        ]
+    }, "dune-12"
+
+
+@incident
+def requeued_then_killed_hf():
+    losses = [f"{{'loss': 1.{n}, 'epoch': 0.{n}}}" for n in range(6)]
+    return {
+        "slurm-61.out": losses
+        + raised("ValueError: x", 1)
+        + torchrun(0, 1, 1, "03:00:00")
+        + ["srun: error: dune-3: task 0: Exited with exit code 1"]
+        + losses
+        + torchrun(2, 0, -9, "09:00:50")
+        + victims(0, 1, 3)
+    }, "dune-12"
+
+
+@incident
+def requeued_after_node_failure_then_completes():
+    return {
+        "slurm-61.out": [
+            *steps(hour=3),
+            "srun: error: Node failure on dune-77",
+            cancelled(" DUE TO NODE FAILURE", "03:05:00", "JOB 61"),
+            *steps(),
+            "done",
+        ]
+    }, None
+
+
+@incident
+def host_folders_with_torchrun_logdir():
+    files = {}
+    for place, host in enumerate(HOSTS):
+        for gpu in (0, 1):
+            files[f"{host}/none_ab12/attempt_0/{gpu}/stderr.log"] = (
+                raised("KeyError: 1", 2 * place + gpu)
+                if (place, gpu) == (1, 1)
+                else timed_out(2 * place + gpu)
+            )
+    return files, "dune-8"
+
+
+@incident
+def fqdn_files():
+    return {
+        f"{host}.hpc.example.out": steps()
+        + (
+            raised("KeyError: 1", 2 * place) + torchrun(place, 0, 1, "09:00:50")
+            if place == 2
+            else victims(place, srun=False)
+        )
+        for place, host in enumerate(HOSTS)
+    }, "dune-12"
+
+
+@incident
+def journal_per_host_amd():
+    files = {
+        f"kernel/{host}.journal": [f"May 04 08:00:00 {host} kernel: perf: interrupt took too long"]
+        for host in HOSTS
+    }
+    files["kernel/dune-8.journal"] += [
+        "May 04 09:00:44 dune-8 kernel: amdgpu 0000:c6:00.0: amdgpu: GPU reset begin!"
+    ]
+    return files | {"slurm-61.out": steps() + victims(0, 1, 2, 3)}, "dune-8"
+
+
+@incident
+def deepspeed_same_error_everywhere():
+    exited = "[2026-05-04 09:00:50,1] [ERROR] [launch.py:325:sigkill_handler] ['python'] exits with return code = 1"
+    return {
+        "o.log": [
+            f"{host}: {lines}"
+            for host in HOSTS
+            for lines in [*raised("TypeError: f() got an unexpected keyword argument 'x'"), exited]
+        ]
+    }, None
+
+
+@incident
+def kubectl_hung_pod():
+    lines = []
+    for place in range(4):
+        lines += under(
+            f"[pod/j-worker-{place}/main] ",
+            steps() + ([] if place == 1 else timed_out(2 * place, 2 * place + 1)),
+        )
+    return {"pods.log": lines}, "j-worker-1"
+
+
+@incident
+def ray_oom():
+    lines = [
+        "ray.exceptions.OutOfMemoryError: Task was killed due to the node running low on memory.",
+        "Memory on the node (IP: 10.9.0.2, ID: ab) where the task (actor ID: 1, name=W, pid=9, memory used=9GB) was running was 61GB / 62GB",
+    ]
+    return {
+        "driver.log": under("(W pid=9, ip=10.9.0.1) ", steps()) + raised(lines[0]) + lines[1:]
+    }, "10.9.0.2"
+
+
+@incident
+def ray_worker_ecc():
+    return {
+        "driver.log": under("(W pid=9, ip=10.9.0.1) ", steps())
+        + under(
+            "(W pid=10, ip=10.9.0.3) ",
+            raised("RuntimeError: CUDA error: uncorrectable ECC error encountered"),
+        )
+        + raised(
+            "ray.exceptions.RayActorError: The actor died unexpectedly before finishing this task."
+        )
+    }, "10.9.0.3"
+
+
+@incident
+def mpirun_tagged_raise():
+    lines = (
+        [f"[1,{n // 2}]<stdout>:{x}" for n, x in enumerate(started())]
+        + under("[1,0]<stdout>:", steps())
+        + under("[1,5]<stderr>:", raised("ValueError: bad"))
+    )
+    lines += under(
+        "[1,0]<stderr>:",
+        raised(
+            "horovod.common.exceptions.HorovodInternalError: Horovod has been shut down. This was caused by an exception on one of the ranks"
+        ),
+    )
+    return {"o": [*lines, "  Process name: [[1,1],0]", "  Exit code:    1"]}, "dune-12"
+
+
+@incident
+def pals_unlabelled_raise():
+    return {
+        "j.o6100": steps()
+        + raised("ValueError: bad")
+        + ["dune-8: rank 3 exited with code 1", "dune-3: rank 0 died from signal 15"]
+    }, "dune-8"
+
+
+@incident
+def jax_leader_lost():
+    fatal = "F0504 09:02:30.1 9 client.h:77] Terminating process because the JAX distributed service detected fatal errors. absl::Status: UNAVAILABLE: Failed to send RPC to coordination service. Either the leader task was preempted/died/restarted unexpectedly"
+    return {
+        "slurm-61.out": under("0: ", steps())
+        + ["srun: error: dune-3: task 0: Killed"]
+        + [f"{task}: {fatal}" for task in (1, 2, 3)]
+        + [f"srun: error: {HOSTS[task]}: task {task}: Aborted" for task in (1, 2, 3)]
+    }, "dune-3"
+
+
+@incident
+def gloo_victims_then_sigkill_of_stragglers():
+    lines = (
+        raised("ValueError: bad", 2)
+        + torchrun(1, 0, 1, "09:00:50")
+        + [
+            "W0504 09:01:20.1 6 api.py:1] Sending process 7201 closing signal SIGTERM",
+            "W0504 09:01:50.1 6 api.py:1] Unable to shutdown process 7201 via Signals.SIGTERM, forcefully exiting via Signals.SIGKILL",
+        ]
+        + reset(4)
+        + torchrun(2, 0, 1)
+        + [
+            "  host      : dune-12",
+            "  rank      : 5 (local_rank: 1)",
+            "  exitcode  : -9 (pid: 7201)",
+        ]
+    )
+    return {"slurm-61.out": steps() + lines}, "dune-8"
+
+
+@incident
+def shm_small_everywhere():
+    return {
+        "o": started()
+        + [
+            nccl(
+                place,
+                0,
+                f"misc/shmutils.cc:72 NCCL WARN Error: failed to extend /dev/shm/nccl-{place}a to 96 bytes",
+            )
+            for place in range(4)
+        ]
+    }, None
+
+
+@incident
+def checkpoint_race_different_errors():
+    own = (
+        raised("FileNotFoundError: [Errno 2] No such file or directory: '/ckpt/tmp-500'", 2)
+        + torchrun(1, 0, 1, "09:00:50")
+        + raised(
+            "FileNotFoundError: [Errno 2] No such file or directory: '/ckpt/tmp-500' -> '/ckpt/500'",
+            6,
+        )
+        + torchrun(3, 0, 1, "09:00:50")
+    )
+    return {"slurm-61.out": steps() + own + victims(0, 2)}, None
+
+
+@incident
+def dataloader_killed():
+    own = [
+        *raised("RuntimeError: DataLoader worker (pid 88) is killed by signal: Killed. ", 4),
+        "The above exception was the direct cause of the following exception:",
+        *raised("RuntimeError: DataLoader worker (pid(s) 88) exited unexpectedly", 4),
+    ]
+    return {
+        "slurm-61.out": steps() + own + torchrun(2, 0, 1, "09:00:50") + victims(0, 1, 3)
+    }, "dune-12"

@@ -1,4 +1,6 @@
 import json
+import random
+import re
 
 import pytest
 from click.testing import CliRunner
@@ -142,3 +144,18 @@ def test_on_one_host_an_error_needs_a_rank_that_was_spared(tmp_path, raisers, ho
 def test_a_rotated_log_that_begins_with_a_caught_error(tmp_path):
     lines = under("[default0]:", ["OSError: a read that it retried", *steps()])
     assert run(saved(tmp_path, {"rank0.log": lines, "rank1.log": steps()}))["ranks"] == []
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_scrambled_incidents_still_get_a_verdict(tmp_path, seed):
+    rng = random.Random(seed)
+    made = [make()[0] for make in rng.sample(list(INCIDENTS.values()), 4)]
+    pool = [line for files in made for lines in files.values() for line in lines]
+    odd = ("", "0", "1", "7", "-1", "99999", "9" * 30)
+
+    def damaged(line):
+        return re.sub(r"\d+", lambda n: rng.choice(odd) if rng.random() < 0.05 else n[0], line)
+
+    names = sorted({name for files in made for name in files} - {"job.json"})
+    saved(tmp_path, {name: list(map(damaged, rng.choices(pool, k=40))) for name in names})
+    assert run(tmp_path)["outcome"] in ("attributed", "ambiguous", "unattributed")

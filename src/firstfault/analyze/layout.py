@@ -152,4 +152,5 @@ def _block_size(ties: Ties, order: dict[str, int]) -> int | None:
     if order and ties.ranks:
         likely.append(-(-ties.ranks // (max(order.values()) + 1)))
         likely = [size for size in likely if ties.ranks <= size * (max(order.values()) + 1)]
-    return next(filter(fits, (*likely, *range(1, MAX_RANKS_PER_HOST + 1))), None)
+    possible = range(1, MAX_RANKS_PER_HOST + 1)
+    return next(filter(fits, (*filter(possible.__contains__, likely), *possible)), None)

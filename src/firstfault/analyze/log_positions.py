@@ -34,6 +34,11 @@ class Endings:
             for lines in (*stories.launcher.values(), *(s.lines for s in stories.all.values()))
             for line in lines
         )
+        self._first_to_exit = {
+            story.who.host: rank
+            for rank, story in sorted(self._told.items(), reverse=True)
+            if not story.first(TIMED_OUT) and (story.own_error or story.blocked)
+        }
         self._ops = {} if self.cancelled else waits.pending(stories)
 
     def positions(self) -> dict[int, Position]:
@@ -75,9 +80,7 @@ class Endings:
 
     def _stopped_for(self, rank: int) -> Op | None:
         """A launcher ends all of a host's ranks when one exits, before they can time out."""
-        layout = self._stories.layout
-        for sibling in layout.ranks_on(layout.host(rank)):
-            story = self._told.get(sibling)
-            if story and (story.own_error or story.blocked) and not story.first(TIMED_OUT):
-                return Op(pair_channel("launcher", sibling, rank), 1, "shutdown")
-        return None
+        sibling = self._first_to_exit.get(self._stories.layout.host(rank))
+        return (
+            None if sibling is None else Op(pair_channel("launcher", sibling, rank), 1, "shutdown")
+        )

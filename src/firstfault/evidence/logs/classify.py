@@ -21,6 +21,7 @@ from firstfault.evidence.logs.prefixes import message_start, strip_colour
 MAX_LINE_CHARS = 4096  # of a longer line, only the two ends are read
 MAX_CACHED_SELECTIONS = 1024
 MAX_SIGNATURE_CHARS = 200
+MAX_DIGITS = 18  # a longer number fits no integer on the wire, and stays text
 
 # Kinds of line that show why a host ended a process. A bare "killed" may also be teardown.
 KILLS = frozenset(("oom_kill", "segfault"))
@@ -113,7 +114,7 @@ class Classifier:
                     continue
                 if plain:
                     fields[name] = text
-                elif text.isdecimal() and name != "missing_ranks":
+                elif text.isdecimal() and name != "missing_ranks" and len(text) <= MAX_DIGITS:
                     fields[name] = int(text)
                 else:
                     fields.update(_converted(name, text))
@@ -150,6 +151,8 @@ def _converted(name: str, text: str) -> Fields:
     """A numeric field that is more than digits."""
     if name == "missing_ranks":
         return {name: [int(rank) for rank in _LISTED_NUMBER.findall(text)]}
+    if len(text) > MAX_DIGITS:
+        return {name: _SIGNALS.get(text, text)}
     try:
         number = int(text)
     except ValueError:
