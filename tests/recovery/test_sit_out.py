@@ -138,6 +138,18 @@ def test_an_unheard_host_needs_silent_probes_and_a_rank_that_is_late_for_it(
     assert site.after() == out
 
 
+def test_replicas_that_lose_all_their_hosts_together_sit_out_as_each_is_probed():
+    site = Site(dp=6)
+    for host in ("h0", "h1", "h2", "h3"):
+        del site.beats[host]
+    assert site.after(1.0) == ()
+    site.probes("h0", "silent")
+    assert site.after() == (0,)
+    site.record(records.SitOut((0,), "a test"))
+    site.probes("h2", "silent")
+    assert site.after() == (1,)
+
+
 def test_a_silent_host_that_the_job_has_stepped_with_has_only_a_stalled_agent():
     site = Site()
     del site.beats["h2"]

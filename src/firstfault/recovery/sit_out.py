@@ -117,8 +117,10 @@ class SitOuts:
                 causes[replica] = cause
         if cut_off and self._all_wait_for(cut_off, troubles):
             causes = cut_off | causes
-        elif reach.is_outage:  # no rank is left in these to be late, so do not wait for one
-            causes = {r: c for r, c in cut_off.items() if not any(self._heard.parts_of(r))} | causes
+        for replica, cause in cut_off.items():
+            # No rank is left in it to be late, so do not wait for one.
+            if cause.host in reach.in_outage and not any(self._heard.parts_of(replica)):
+                causes.setdefault(replica, cause)
         is_explained = bool(causes or cut_off or reach.in_doubt)
         return causes | self._left_behind({} if is_explained else troubles)
 

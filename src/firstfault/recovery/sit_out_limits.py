@@ -7,7 +7,7 @@ journal/late-is-not-stopped.md.
 from firstfault.job.spec import STOPPED_FACTOR, Timing
 
 LATE_FACTOR = 1.5  # an agent samples its ranks, so it can overstate a short stillness so much
-MAX_FLOOR_S = 2.0  # a garbage collection or a busy disk can hold any process up for a second
+MAX_FLOOR_S = 1.8  # a garbage collection or a busy disk can hold any process up for a second
 
 
 class Limits:

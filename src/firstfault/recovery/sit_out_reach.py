@@ -11,6 +11,7 @@ A stalled agent is silent on both networks too. So an unheard host is no longer 
 once the job has taken steps that needed its ranks.
 """
 
+from bisect import bisect_left, bisect_right
 from collections import Counter, OrderedDict
 from collections.abc import Iterable, Iterator
 from itertools import islice
@@ -37,6 +38,7 @@ class Reach:
         self._state, self._roster = state, roster
         self._heard_at_s: OrderedDict[str, float] = OrderedDict()  # longest silent first
         self._unheard: dict[str, int] = {}  # host -> the job's step when it last gave any sign
+        self._last_heard_s: dict[str, float] = {}  # of those; earliest first
         self._unplugged: dict[str, None] = {}
         self._probes: dict[str, tuple[Probe, ...]] = {}  # by prober
         self._asked_at_s: dict[str, float] = {}  # by target
@@ -44,7 +46,7 @@ class Reach:
         self.away: list[str] = []  # those of them that are silent or unplugged, and no path's end
         self.reached: set[str] = set()  # hosts that respond to a probe
         self.in_doubt = False  # a host is being probed, and may turn out to be cut off
-        self.is_outage = False  # several hosts have gone silent together
+        self.in_outage: set[str] = set()  # cut off, and went silent together with several others
 
     @property
     def wake_at(self) -> float:
@@ -68,6 +70,7 @@ class Reach:
         self._heard_at_s.move_to_end(host)
         if self._unheard:
             self._unheard.pop(host, None)
+            self._last_heard_s.pop(host, None)
         if beat.unplugged:
             self._unplugged[host] = None
         elif self._unplugged:
@@ -85,13 +88,13 @@ class Reach:
     def look(self, now_s: float) -> list[Send]:
         """Brings `cut_off` up to date, and returns the asks for the probes that it needs."""
         while self.wake_at <= now_s:
-            host, _ = self._heard_at_s.popitem(last=False)
-            self._unheard[host] = self._roster.step
+            host, heard_at_s = self._heard_at_s.popitem(last=False)
+            self._unheard[host], self._last_heard_s[host] = self._roster.step, heard_at_s
             self._probes.pop(host, None)
             self._unplugged.pop(host, None)
         if self.is_quiet:
             self.reached = set()
-            self.in_doubt = self.is_outage = False
+            self.in_doubt = False
             return []
         failed, reached = self._results()
         self.reached, step, trains = reached, self._roster.step, self._trains
@@ -111,10 +114,19 @@ class Reach:
         paths = list(self._dead_paths(failed, reached, cut))
         self.away, self.cut_off = list(cut), cut | self._ends_of(paths)
         open_ends = [host for ends, _ in paths for host in ends]
-        missing = set(unheard) - reached - served
-        self.in_doubt, self.is_outage = bool(paths or missing), len(missing) >= OUTAGE_HOSTS
+        self.in_doubt = bool(paths or set(unheard) - reached - served)
+        self.in_outage = self._silent_together(cut, reached)
         first = self._one_of_each_replica(unheard, reached)
         return self._ask(list(dict.fromkeys([*first, *open_ends, *unheard])), now_s)
+
+    def _silent_together(self, cut: Iterable[str], reached: set[str]) -> set[str]:
+        last_s, within_s = self._last_heard_s, OVERDUE_BEATS * self._roster.timing.heartbeat_s
+        times_s = [at_s for host, at_s in last_s.items() if host not in reached]
+
+        def company(at_s: float) -> int:
+            return bisect_right(times_s, at_s + within_s) - bisect_left(times_s, at_s - within_s)
+
+        return {host for host in cut if host in last_s and company(last_s[host]) >= OUTAGE_HOSTS}
 
     def _trains(self, host: str) -> bool:
         state = self._state

@@ -2,10 +2,11 @@
 
 The agent knows its ranks' own history (see `rhythm`), and nothing of their twins. So it says how
 far each rank has got, which ranks are late by their own history, and where any had to pause. A
-heartbeat goes at once when a rank that waits on no other replica has been late for so long that
-only its twins could excuse it. firstfault.recovery.sit_out decides.
+heartbeat goes at once when a rank that waits on no other replica passes a limit, since its replica
+may then have to sit out. firstfault.recovery.sit_out decides.
 """
 
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Sequence
 from functools import lru_cache
@@ -35,7 +36,7 @@ class _Rank:
         self.since_s = at.moved_at_s  # since when it has been at this point, doing this
         self.own_s: dict[str, float] = {}  # what it has lately needed, but for waits across
         self.passes_s: deque[float] = deque(maxlen=PASSES_KEPT)  # computed between its moves
-        self.has_stopped = False
+        self.crossed = 0  # limits, in this stillness
 
 
 class Vitals:
@@ -116,9 +117,9 @@ class Vitals:
                     self._note(replica, Lull(before.step, _point(before), over_s))
             if not before.suspended:
                 rank.rhythm.moved(before, at, still_s)
-            rank.since_s, rank.has_stopped = at.moved_at_s, False
+            rank.since_s, rank.crossed = at.moved_at_s, 0
         elif self._doing(at) != self._doing(before):  # its wait ended, or it was stopped or woken
-            rank.since_s, rank.has_stopped = now_s, False
+            rank.since_s, rank.crossed = now_s, 0
 
     def _late(self, number: int, rank: _Rank, doing: Doing, now_s: float) -> Late | None:
         at, limits = rank.at, self._limits
@@ -128,13 +129,16 @@ class Vitals:
         allowed_s = 0.0 if at.state == "loading" and doing == "across" else at.allowed_s
         for_s = self._pauses.awake_s(rank.since_s, now_s) - allowed_s
         needed_s = rank.rhythm.needed_s(at)
-        if doing != "across" and not rank.has_stopped:
-            limit_s = limits.suspended_s if at.suspended else limits.stopped_s(needed_s or 0.0)
-            if for_s >= limit_s:
-                rank.has_stopped = self.has_news = True
-            else:
-                self.wake_at = min(self.wake_at, now_s + limit_s - for_s + PAST_S)
-        is_late = at.suspended or for_s >= limits.late_s(needed_s or 0.0)
+        late_s = limits.late_s(needed_s or 0.0)
+        if doing != "across":
+            stopped_s = limits.suspended_s if at.suspended else limits.stopped_s(needed_s or 0.0)
+            # A wait may be on a host that has gone silent, so being late in one is news too.
+            limits_s = (late_s, stopped_s) if doing == "inside" else (stopped_s,)
+            before, rank.crossed = rank.crossed, bisect_right(limits_s, for_s)
+            self.has_news |= rank.crossed > before
+            if rank.crossed < len(limits_s):
+                self.wake_at = min(self.wake_at, now_s + limits_s[rank.crossed] - for_s + PAST_S)
+        is_late = at.suspended or for_s >= late_s
         channel = at.pending[0].channel if doing == "inside" else ""
         return Late(number, doing, for_s, needed_s, channel) if is_late else None
 
