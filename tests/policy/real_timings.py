@@ -45,7 +45,7 @@ def play(*faults, duration_s, timing=None, **tables):
     scenario = scene(*faults, duration_s=duration_s, timing=TIMING | (timing or {}), **tables)
     history = run(scenario)
     outcome, judged = conclude(scenario, history), Run(scenario, history)
-    assert outcome.violations == []
+    assert outcome.violations == [], outcome.violations
     made = (each.record for each in judged.decisions)
     return Played(
         outcome, judged.state, [r.replicas for r in made if isinstance(r, records.SitOut)]

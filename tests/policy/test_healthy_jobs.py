@@ -44,14 +44,15 @@ def test_a_long_shared_pause_gets_a_verdict_that_closes_as_resumed():
 
 def test_a_replica_that_rejoins_is_not_dropped_again():
     job = play(fault("rank_crash", "h5", at_s=22), timing={"step_s": 18.0}, duration_s=160)
-    assert (job.plans, job.sit_outs, job.outcome.final.replicas) == ([("partial", 2)], [], 4)
+    assert (job.plans, job.outcome.final.replicas) == ([("partial", 2)], 4)
+    assert job.sit_outs == [(2,)]  # as it died, a moment before its plan
 
 
 def test_a_port_that_keeps_flapping_never_makes_the_others_wait_it_out():
     flaps = [fault("nic_down", "h4", id=f"f{n}", at_s=21 + 70 * n, for_s=35) for n in range(6)]
     job = play(*flaps, timing={"step_s": 5.0}, duration_s=450)
-    assert job.sit_outs == [(2,)] * 6
-    assert job.longest_step_s() < 20
+    assert (job.sit_outs, job.answers) == ([(2,)] * 4, [("attributed", "h4")])
+    assert job.longest_step_s() < 8
 
 
 def test_one_of_two_replicas_sits_out_for_the_other():

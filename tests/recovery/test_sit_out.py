@@ -46,7 +46,7 @@ class Site:
 
     def probes(self, target, result, by=("h4", "h6")):
         for host in by:
-            self.says(host, probes=(*self.beats[host].probes, Probe(target, result, 1.0)))
+            self.says(host, probes=(*self.beats[host].probes, Probe(target, result, 2.0)))
 
     def after(self, seconds=0.5):
         """Who should sit out, once these heartbeats have come for so long."""

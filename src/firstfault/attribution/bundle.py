@@ -8,6 +8,7 @@ from msgspec import Struct
 from firstfault.attribution.verdict import Failure, Outcome
 from firstfault.evidence.batch import pack, unpack
 from firstfault.evidence.events import Event
+from firstfault.evidence.laggards import Slowness, Upsets
 from firstfault.job.spec import MAX_RANKS, Job
 from firstfault.job.view import View
 
@@ -71,6 +72,7 @@ class Bundle(Struct, frozen=True, kw_only=True):
     # sent, so every stall counts as past its limit.
     final: bool = False
     refines: int | None = None  # the incident whose ambiguous verdict this evidence sharpens
+    laggard: Slowness | Upsets | None = None  # if set, the verdict is about this alone
 
     def contents(self) -> dict[str, Event]:
         """Every event that a verdict on this bundle could cite, by id."""

@@ -9,6 +9,7 @@ from firstfault.attribution import (
     chain,
     disagreements,
     elimination,
+    laggards,
     postmortem,
     records,
     recurrence,
@@ -47,6 +48,9 @@ _STRENGTH = ("attributed", "ambiguous", "unattributed")
 
 def attribute(bundle: Bundle) -> Verdict | None:
     """None if the evidence convicts nobody yet, and may."""
+    if bundle.laggard:
+        found = laggards.verdict(bundle, bundle.laggard)
+        return None if found is None or any(verifier.objections(found, bundle)) else found
     return conclude(examine(bundle))
 
 
@@ -73,7 +77,7 @@ def _eliminate(case: Case) -> None:
 def conclude(case: Case) -> Verdict | None:
     """A verdict holds the strongest of the new claims. Any others get the next one."""
     bundle = case.facts.bundle
-    fresh = [claim for claim in case.claims if not _already_ruled(claim, bundle)]
+    fresh = [claim for claim in case.claims if not _already_ruled(claim, case)]
     for weakness in sorted(set(map(_weakness, fresh))):
         claims = [claim for claim in fresh if _weakness(claim) == weakness]
         if proved := _verified(case, claims):
@@ -114,8 +118,14 @@ def _weakness(claim: Claim) -> tuple[bool, int]:
     return claim.may_resume, _STRENGTH.index(claim.outcome)
 
 
-def _already_ruled(claim: Claim, bundle: Bundle) -> bool:
+def _already_ruled(claim: Claim, case: Case) -> bool:
     """A held verdict stands for its claim, unless harder evidence has come since."""
+    bundle = case.facts.bundle
+    if claim.may_resume and claim.ranks and not claim.hosts:
+        # Ranks that were named one by one look alike again whenever their control is out of sight.
+        named = {host for ruled in bundle.ruled for host in ruled.hosts}
+        if named.issuperset(case.facts.hosts(claim.ranks)):
+            return True
     earlier = [
         ruled
         for ruled in bundle.ruled

@@ -17,6 +17,7 @@ Shape = Literal[
     "unreachable",  # a host is off the training network
     "path",  # the path between two hosts is dead
     "disagreement",  # ranks entered operations that can never all finish
+    "laggard",  # a host's compute times beside its twins', or the times that it dropped out
     "nobody",  # no host is named
 ]
 
@@ -34,6 +35,8 @@ Trouble = Literal[
     "raised",  # an error that may be the job's own
     "recurring",  # an error that has followed the job from one host to another
     "healing",  # a replica does not get its state
+    "slow",  # a host stays slower than its twins
+    "flaky",  # a host keeps freezing, or its port keeps flapping
     "passed",  # ranks gave up, and whatever delayed them is over
 ]
 
@@ -59,8 +62,9 @@ class Link(Struct, frozen=True, omit_defaults=True):
 
     # record: the root's own event. absence: what it did not do. probe: what others found.
     # twin: a rank that got past the same point. waits: `rank` is blocked in `op`, which
-    # `on_rank` has not reached or not finished. symptoms: the totals.
-    kind: Literal["record", "absence", "probe", "twin", "waits", "symptoms"]
+    # `on_rank` has not reached or not finished. symptoms: the totals. measure: a figure from
+    # heartbeats or the ledger, which the bundle holds in place of events.
+    kind: Literal["record", "absence", "probe", "twin", "waits", "symptoms", "measure"]
     host: str
     text: str
     events: tuple[str, ...] = ()  # ids of the events that show it

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterator
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.verdict import Finding, Proof, Verdict, Witness
 from firstfault.evidence.events import Event
+from firstfault.evidence.laggards import Upsets
 from firstfault.evidence.positions import Op, Position, Probe, Snapshot
 from firstfault.job import channels
 from firstfault.job.spec import MAX_STALL_LIMIT_S
@@ -239,6 +240,18 @@ def _disagreement(finding: Finding, proof: Proof, evidence: Evidence) -> None:
         require(differs or in_a_cycle or len(named) > 1, f"rank {position.rank} agrees with all")
 
 
+def _laggard(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    seen = evidence.bundle.laggard
+    require(seen and finding.hosts == (seen.host,), "its evidence is of another host")
+    if isinstance(seen, Upsets):
+        require(len(set(seen.slots)) >= 4, "it has dropped out fewer than four times")
+    elif seen:
+        ratios = [sample.own_s / sample.twins_s for sample in seen.samples if sample.twins_s > 0]
+        windows = (sorted(ratios[-count:]) for count in range(5, len(ratios) + 1))
+        stays = any(window[len(window) // 2] >= 1.4 for window in windows)
+        require(stays or (len(ratios) >= 2 and min(ratios[-2:]) >= 4), "it has not stayed slow")
+
+
 def _nobody(finding: Finding, proof: Proof, evidence: Evidence) -> None:
     require(finding.outcome == "unattributed", "it names nobody")
 
@@ -307,5 +320,6 @@ _SHAPES: dict[str, Callable[[Finding, Proof, Evidence], None]] = {
     "unreachable": _unreachable,
     "path": _path,
     "disagreement": _disagreement,
+    "laggard": _laggard,
     "nobody": _nobody,
 }

@@ -20,7 +20,9 @@ class Sample(Struct, frozen=True, array_like=True, gc=False):
         return self.ratio / self.peers_ratio
 
 
-class Slowness(Struct, frozen=True):
+class Slowness(Struct, frozen=True, tag="slowness"):
+    """A host's compute time beside its twins'."""
+
     host: str
     samples: tuple[Sample, ...]  # oldest first
     # How much the logarithms of a host's `ratio` and `own_ratio` vary between steps in this job.
@@ -33,10 +35,11 @@ class Slowness(Struct, frozen=True):
     of_passes: bool = False
 
 
-class Upsets(Struct, frozen=True):
+class Upsets(Struct, frozen=True, tag="upsets"):
     """The times that a host alone froze or lost its port, so that its replica had to sit out."""
 
     host: str
     slots: tuple[int, ...]  # of those records in the ledger
     reasons: tuple[str, ...]
     within_s: float
+    out_s: float  # until its replica had trained again, summed over those that are over

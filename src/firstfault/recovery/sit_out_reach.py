@@ -149,14 +149,17 @@ class Reach:
     ) -> Iterator[tuple[tuple[str, str], bool]]:
         """Their ends, and whether others reach both, so that neither host is itself to blame."""
         alone = len(self._state.known) <= WITNESSES_NEEDED
+        # If a host has just died, other probes of it take this long to fail as well.
+        settled_s = 2 * self._roster.timing.probe_timeout_s
         for host, probers in failed.items():
             if host in cut or not self._trains(host):
                 continue
             if host not in reached and not self.is_heard(host):
                 continue
-            for prober in probers:
+            for prober, for_s in probers.items():
                 if prober not in cut and self._trains(prober) and self._talk(host, prober):
-                    yield (prober, host), alone or (host in reached and prober in reached)
+                    others_reach = alone or (host in reached and prober in reached)
+                    yield (prober, host), others_reach and for_s >= settled_s
 
     def _talk(self, *hosts: str) -> bool:
         topology = self._state.topology

@@ -20,6 +20,7 @@ from firstfault.rank.progress import Progress
 ROUNDS = 7
 MAX_KINDS = 64  # a script may make groups without end
 NOTABLE_FACTOR = 1.5  # an agent samples its ranks, so it can overstate a short stillness so much
+MAX_GUESS_SHARE = 0.9  # of the stall limit
 MAX_PAUSES = 3
 PAUSE_KEPT_S = 120.0  # by then, a twin that is still there has had its verdict
 
@@ -30,7 +31,7 @@ class Rhythm:
         self._rounds: deque[dict[str, float]] = deque(maxlen=ROUNDS)
         self._longest_s: dict[str, float] = {}  # in the round that is open
         self._round_began_s = now_s
-        self._saw_its_start = at.state != "running"  # an agent may take a rank over in mid-step
+        self._is_whole = at.state != "running"  # an agent may take a rank over in mid-step
         self._usual_s: dict[str, float] = {}
         self._needed_s: dict[str, float] = {}
         self._pauses: deque[tuple[float, Pause]] = deque(maxlen=MAX_PAUSES)  # with their ends
@@ -39,7 +40,10 @@ class Rhythm:
         """Until a round has been seen, any stillness may last a whole step."""
         if at.state != "running":
             return 0.0
-        return self._usual_s.get(kind_of(at), 0.0) if self._rounds else self._timing.step_s
+        if self._rounds:
+            return self._usual_s.get(kind_of(at), 0.0)
+        # That step is the site's guess, which must not put off a verdict.
+        return min(self._timing.step_s, MAX_GUESS_SHARE * self._timing.stall_limit_s)
 
     def needed_s(self, at: Progress) -> float | None:
         """The longest such stillness in its latest rounds, pauses aside. None before a round."""
@@ -74,10 +78,12 @@ class Rhythm:
                         Pause(self.step(before), before.enqueued, still_s, bool(kind)),
                     )
                 )
+        if before.joining or before.state == "ready":  # it ran none of this step's passes
+            self._is_whole = False
         if self._longest_s and self._ends_round(before, after):
-            if self._saw_its_start:
+            if self._is_whole:
                 self._rounds.append(self._longest_s)
-            self._longest_s, self._round_began_s, self._saw_its_start = {}, after.moved_at_s, True
+            self._longest_s, self._round_began_s, self._is_whole = {}, after.moved_at_s, True
             self._usual_s = {
                 kind: median_low([each.get(kind, 0.0) for each in self._rounds])
                 for kind in set[str]().union(*self._rounds)

@@ -33,6 +33,7 @@ from firstfault.recovery import records, returns
 from firstfault.recovery.ending import Ending
 from firstfault.recovery.fatal_records import FatalRecords
 from firstfault.recovery.incidents import Incidents
+from firstfault.recovery.laggards import Laggards
 from firstfault.recovery.records import Entry, Record, Request
 from firstfault.recovery.requests import Refused, resolve
 from firstfault.recovery.roster import Roster
@@ -69,6 +70,7 @@ class Decider:
         self._fatal_records = FatalRecords(self.state)
         self._ending = Ending(self.state, self._roster)
         self._sit_outs = SitOuts(self.state, self._roster)
+        self._laggards = Laggards(self.state, self._roster)
         self._upkeep = Upkeep(self.state, self._roster, job)
         self._dispatcher = Dispatcher(self.state, coordinators.index(name) / len(coordinators))
         self._stopwatch = Stopwatch()
@@ -148,6 +150,7 @@ class Decider:
         before = state.view
         state.apply(entry)
         self._bookkeeper.apply(entry)
+        self._laggards.apply(entry)
         self._requests.pop(entry.request_id, None)
         if state.view.lineage != before.lineage or isinstance(entry.record, records.Begin):
             roster.begin_lineage(state.job.timing)
@@ -238,6 +241,7 @@ class Decider:
             blocked=self._incidents.blocked if self.state.held() else None,
             checkpoint_trouble=next((troubles[h] for h in troubles if h in self.state.places), ""),
             ready_spares=tuple(roster.supply(self.state, now).spares),
+            slow=self._laggards.slow,
             phases=dict(roster.phases),
             refused=self._docket.refused + roster.refused,
             spent_s=self._stopwatch.spent_s,
@@ -276,6 +280,7 @@ class Decider:
         if unheard_s and now_s - self._told_peers_at_s >= roster.timing.heartbeat_s / 2:
             effects.append(Broadcast(self._peers, Unheard(unheard_s)))
             self._told_peers_at_s = now_s
+        self._laggards.look(now_s)
         informed = roster.has_heard_enough(state.known, now_s)
         self._draft = self._next_entry(case, now) if self.active and informed else None
         self._draft_since_s = min(self._draft_since_s, now_s) if self._draft else inf
@@ -365,7 +370,7 @@ class Decider:
         claimed = {host for claim in case.claims for host in claim.hosts} if case else set()
         record = record or self._fatal_records.next_note()
         record = record or self._upkeep.next_record(self._suspected | claimed, now)
-        record = record or self._bookkeeper.next_record(now)
+        record = record or self._laggards.next_record(now) or self._bookkeeper.next_record(now)
         if record is None:
             return None
         return Entry(record=self._with_closings(record, now), by=self.name, wall_ns=0)

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from firstfault.recovery.laggards import SlowHost
 from firstfault.recovery.pace import StepTime
 from firstfault.recovery.planner import Hold
 from firstfault.recovery.records import Pace
@@ -30,5 +31,6 @@ class Live(Struct, frozen=True, kw_only=True):
     refused: int  # acts of fenced ranks refused by ranks, agents and this coordinator
     # incident -> seconds spent in "commit", "deliver" and "regroup", as measured here
     spent_s: dict[int, dict[str, float]]
+    slow: tuple[SlowHost, ...] = ()  # slower than their twins beyond doubt; the costliest first
     pace: Pace | None = None
     step_times: tuple[StepTime, ...] = ()  # the latest, oldest first

@@ -37,7 +37,9 @@ def _lie(run: Run, spell: list[Reported]) -> str:
     condition = spell[0].condition
     if condition in SAYS_TRAINING:
         worst = max(spell, key=lambda report: report.still_s)
-        if worst.still_s > USUAL_STEPS * run.scenario.timing.step_s + NEWS_S:
+        # Until it has seen steps, the system has only the figure that it was told.
+        step_s = max(run.scenario.timing.step_s, run.job.timing.step_s)
+        if worst.still_s > USUAL_STEPS * step_s + NEWS_S:
             when = f"at {worst.at_s - run.zero_s:.1f} s"
             return f"said {condition!r} {when}, when no rank had moved for {worst.still_s:.0f} s"
     elif condition in ("stalled", "starting"):

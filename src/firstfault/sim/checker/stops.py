@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 from firstfault.recovery import records
 from firstfault.sim import faults
+from firstfault.sim.checker.laggards import laggards
 from firstfault.sim.checker.run import Decision, Injected, Run
 from firstfault.sim.checker.verdicts import (
     BLOCKS,
@@ -59,12 +60,15 @@ def only_the_stopped_are_dropped(run: Run) -> Iterator[str]:
             if not stopped:
                 yield f"the job was restarted at {made.at_s:.1f} s, though no replica had stopped"
             continue
+        lagging = tuple(set[str]().union(*laggards(run, made.at_s).values()))
+        stopped |= run.topology.closure(served(run, made.before, lagging))
         for replica in sorted(set(plan.replicas) - stopped - set(made.before.parked)):
             yield f"replica {replica} was restarted at {made.at_s:.1f} s, though it had not stopped"
 
 
 def no_sound_host_stays_aside(run: Run) -> Iterator[str]:
     excused = {host for outside in run.history.of(Disturbed) for host in outside.hosts}
+    excused.update(*laggards(run, run.end_s).values())
     for judged in run.judgements:
         for paused in run.pauses_at(judged.at_s):
             if paused.pause.replica is not None:  # it cannot be told from a hang

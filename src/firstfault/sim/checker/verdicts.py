@@ -13,6 +13,7 @@ from firstfault.attribution.verdict import Finding, to_json
 from firstfault.evidence.events import Event
 from firstfault.job.view import View
 from firstfault.sim import faults
+from firstfault.sim.checker.laggards import laggards
 from firstfault.sim.checker.run import Injected, Judgement, Run
 from firstfault.sim.history import Disturbed, Noticed
 from firstfault.sim.scenario import LONGEST_DEFAULT_PASS_S, Pause, Scenario
@@ -94,7 +95,8 @@ def served(run: Run, view: View, hosts: tuple[str, ...]) -> set[int]:
 
 def no_innocent_host(run: Run) -> Iterator[str]:
     for judged in run.judgements:
-        if not (causes(run, judged.at_s) or long_pauses(run, judged) or run.history.of(Disturbed)):
+        has_cause = causes(run, judged.at_s) or long_pauses(run, judged) or judged.bundle.laggard
+        if not (has_cause or run.history.of(Disturbed)):
             yield f"verdict {judged.number} came with no fault that the job could not ride out"
         for finding, innocent in wrongly_named(run, judged):
             verb = "blames" if finding.outcome == "attributed" else "suspects only"
@@ -110,7 +112,8 @@ def wrongly_named(run: Run, judged: Judgement) -> Iterator[tuple[Finding, list[s
         if pause.replica is not None:  # it cannot be told from a hang
             guilty |= run.hosts_of(pause.replica, judged.before)
     for finding in judged.verdict.findings:
-        innocent = [host for host in finding.hosts if host not in guilty]
+        earned = laggards(run, judged.at_s).get(finding.trouble or "", guilty)
+        innocent = [host for host in finding.hosts if host not in earned]
         only_innocent = finding.outcome == "ambiguous" and guilty.isdisjoint(finding.hosts)
         if only_innocent or (finding.outcome == "attributed" and innocent):
             yield finding, innocent

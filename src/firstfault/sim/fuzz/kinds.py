@@ -7,6 +7,7 @@ from firstfault.sim.fuzz.draft import Draft
 from firstfault.sim.fuzz.pace import WITHIN, Tables
 
 ALL_TO_ALL = 8  # members of a larger group talk only to their neighbours in a tree
+BRIEFLY_SLOW_STEPS = 2  # a host that stays slow for longer may be named
 LONGEST_FLOOD_S = 20.0  # each line costs as much as a rank's pass
 LONGEST_OUTAGE_S = 200.0  # a longer one shows nothing more, and costs more
 
@@ -141,11 +142,12 @@ def decoy(draft: Draft, host: str) -> Tables:
     codes = ("xid45", "xid63", "ecc_corrected", "ib_retry_exceeded")
     late = {"lag_s": draft.seconds(0.05, draft.limit_s), "duplicate": 0.3, "reorder": True}
     factor = round(min(rng.choice((1.5, 2.0)), WITHIN * draft.limit_s / draft.longest_pass_s), 3)
+    slow_s = round(BRIEFLY_SLOW_STEPS * factor * draft.step_s, 3)
     options: tuple[Tables, ...] = (
         {"kind": "benign_error", "code": rng.choice(codes), "count": rng.choice((1, 40))},
         {"kind": "log_flood", "per_s": 50.0, "for_s": min(for_s, LONGEST_FLOOD_S)},
         {"kind": "clock_step", "by_ms": rng.choice((-60_000.0, -400.0, 400.0, 60_000.0))},
-        {"kind": "straggler", "factor": factor, "for_s": for_s},
+        {"kind": "straggler", "factor": factor, "for_s": min(for_s, slow_s)},
         {"kind": "telemetry_lag", "for_s": for_s, **late},
         {"kind": "reporter_crash", "for_s": for_s},
         {"kind": "mgmt_partition", "for_s": for_s},

@@ -1,0 +1,255 @@
+"""What to record about a host that stays slow, or that flaps or freezes again and again.
+
+| The host | Gets |
+|---|---|
+| Is slower than its twins beyond doubt | A note in `status` |
+| Stays 1.4 times slower, or has made its replica sit out a fourth time | A verdict, with its cost |
+| Has such a verdict, a spare is ready, and the swap costs less than keeping it | A partial plan |
+| Has such a verdict with no plan, and is up to speed again | Its verdict closes as resumed |
+
+If the host that takes over a slow one's place is slow too, the work is the cause. Then the first
+is released, and that place gets only notes.
+"""
+
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import chain
+from math import inf
+from statistics import median
+
+from msgspec import Struct
+
+from firstfault.attribution import bundle as bundles
+from firstfault.attribution.rules import attribute
+from firstfault.attribution.slow import MAX_UPSETS, NAMED_RATIO, slowdown
+from firstfault.attribution.verdict import Verdict
+from firstfault.effects import Now
+from firstfault.evidence.laggards import Sample, Slowness, Upsets
+from firstfault.recovery import records
+from firstfault.recovery.planner import Planner
+from firstfault.recovery.records import Entry, Plan, Record
+from firstfault.recovery.roster import Roster
+from firstfault.recovery.speeds import Speeds, Timed
+from firstfault.recovery.state import Incident, JobState
+from firstfault.wire.messages import Duty
+
+ROUND_EVERY_S = 1.5  # at most; of quicker steps, only some are looked at
+BEATS_TO_HEAR_ALL = 1.5
+UPSETS_WITHIN_NS = 6 * 3600 * 10**9
+# A host that has been slow for a while is taken to stay so for this long, if it is kept.
+HORIZON_S = 600.0
+REJOIN_STEPS = 2  # that a restarted replica misses, beyond its resync
+MIN_NAMED_SHARE = 0.02  # of a step; a smaller excess of computing is the timer's own noise
+
+
+class SlowHost(Struct, frozen=True):
+    host: str
+    ratio: float  # of its compute time to its twins'
+    steps: int  # over which that has held
+    delay_s: float  # what it adds to each of the job's steps
+
+
+@dataclass
+class _Upset:
+    slot: int
+    record: records.SitOut
+    wall_ns: int
+    out_ns: int = 0  # until its replica had trained again
+
+
+class Laggards:
+    def __init__(self, state: JobState, roster: Roster) -> None:
+        self._state, self._roster = state, roster
+        self._speeds = Speeds()
+        self._round = (0, -inf)  # the step of the latest, and when it was taken
+        self._next: tuple[int, float] | None = None  # a later step, and when it was first seen
+        self._upsets: dict[str, deque[_Upset]] = {}
+
+    @property
+    def slow(self) -> tuple[SlowHost, ...]:
+        found = ((seen, slowdown(seen)) for seen in self._speeds.slow.values())
+        hosts = (SlowHost(seen.host, *each, seen.delay_s) for seen, each in found if each)
+        return tuple(sorted(hosts, key=lambda host: (-host.delay_s, -host.ratio)))
+
+    def apply(self, entry: Entry) -> None:
+        state, record = self._state, entry.record
+        if isinstance(record, records.SitOut) and record.upset:
+            upsets = self._upsets.setdefault(record.upset, deque(maxlen=MAX_UPSETS + 1))
+            upsets.append(_Upset(state.slot - 1, record, entry.wall_ns))
+        elif isinstance(record, records.Healed):
+            for upset in (each[-1] for each in self._upsets.values() if not each[-1].out_ns):
+                if upset.record.replicas[0] in record.replicas:
+                    upset.out_ns = entry.wall_ns - upset.wall_ns
+        elif isinstance(record, records.Release):
+            self._upsets = {h: each for h, each in self._upsets.items() if h not in record.hosts}
+        elif isinstance(record, records.Begin):
+            self._speeds, self._round = Speeds(), (0, -inf)
+        elif plan := records.plan_of(record):
+            self._speeds.keep_only(state.places)
+            if plan.scope == "full":
+                self._round, self._next = (0, -inf), None
+
+    def look(self, now_s: float) -> None:
+        """Takes a round once every host has had time to tell of a new step."""
+        roster, timing = self._roster, self._roster.timing
+        if self._next is None and roster.step > self._round[0]:
+            self._next = roster.step, now_s
+        if self._next is None or now_s - self._round[1] < ROUND_EVERY_S * timing.slack:
+            return
+        if now_s - self._next[1] >= BEATS_TO_HEAR_ALL * timing.heartbeat_s:
+            step, self._next = self._next[0], None
+            self._speeds.take_round(self._times(step), roster.motion.step_s(timing))
+            self._round = step, now_s
+
+    def next_record(self, now: Now) -> Record | None:
+        state = self._state
+        if not state.running or state.view.stopping:
+            return None
+        found: dict[str, Slowness | Upsets] = {
+            **{seen.host: seen for seen in self._speeds.slow.values()},
+            **{seen.host: seen for seen in self._flaky(now)},
+            **{seen.host: seen for seen in self._crawling() if slowdown(seen)},
+        }
+        unswapped = [each for each in self._incidents("slow", "flaky") if not each.closing]
+        named = {host for each in (*unswapped, *state.held()) for host in each.verdict.hosts}
+        due = chain(
+            (self._follow_up(each, found.get(each.verdict.hosts[0]), now) for each in unswapped),
+            (self._name(seen, now) for host, seen in found.items() if host not in named),
+        )
+        return next(filter(None, due), None)
+
+    def _follow_up(
+        self, incident: Incident, seen: Slowness | Upsets | None, now: Now
+    ) -> Record | None:
+        state, (host,) = self._state, incident.verdict.hosts
+        if seen is None:
+            is_over = host not in state.places or self._is_up_to_speed(host)
+            return records.Dismiss((incident.number,)) if is_over else None
+        plan = self._plan(incident.number, incident.verdict, seen, now)
+        return records.Replan(plan) if plan and not state.job.policy.observe_only else None
+
+    def _name(self, seen: Slowness | Upsets, now: Now) -> Record | None:
+        if isinstance(seen, Upsets):
+            return self._rule(seen, now)
+        if not _is_worth_naming(seen):
+            return None
+        if (earlier := self._predecessor(seen.host)) is None:
+            return self._rule(seen, now)
+        (host,) = earlier.verdict.hosts
+        against = {reason.incident for reason in self._state.standings.reasons.get(host, ())}
+        return records.Release((host,)) if against == {earlier.number} else None
+
+    def _rule(self, seen: Slowness | Upsets, now: Now) -> Record | None:
+        state = self._state
+        bundle = bundles.Bundle(
+            job=state.job,
+            views=(state.view,),
+            events=(),
+            laggard=seen,
+        )
+        if (verdict := attribute(bundle)) is None:
+            return None
+        plan = self._plan(len(state.incidents) + 1, verdict, seen, now)
+        if state.job.policy.observe_only:
+            return records.Ruling(verdict, bundles.encode(bundle), would_plan=plan)
+        return records.Ruling(verdict, bundles.encode(bundle), plan)
+
+    def _plan(
+        self, number: int, verdict: Verdict, seen: Slowness | Upsets, now: Now
+    ) -> Plan | None:
+        """One that only swaps, and that costs less than keeping the host."""
+        state, timing = self._state, self._roster.timing
+        if state.paused:
+            return None
+        plan = Planner(state, self._roster.supply(state, now), {number: verdict}).for_failure()
+        if not isinstance(plan, Plan) or plan.scope == "full" or plan.parked:
+            return None
+        if state.places[seen.host] not in plan.moves:
+            return None
+        step_s = self._roster.motion.step_s(timing)
+        swap_s = len(plan.replicas) * (timing.resync_s + REJOIN_STEPS * step_s)
+        return plan if swap_s < self._keeping_s(seen, step_s) else None
+
+    def _keeping_s(self, seen: Slowness | Upsets, step_s: float) -> float:
+        """In seconds of one replica's training, like the cost of a swap."""
+        if isinstance(seen, Upsets):  # as many more are to be expected, and each one a risk
+            return inf
+        if seen.of_passes:  # it will train no more
+            return inf
+        members = len(self._state.view.members(self._state.job))
+        return members * HORIZON_S * seen.delay_s / max(step_s, seen.samples[-1].own_s)
+
+    def _times(self, step: int) -> Iterator[Timed]:
+        state, shard = self._state, self._state.topology.shard
+        out = {*state.view.healing, *state.view.parked, *state.unproven}
+        for host, beat in self._roster.beats.items():
+            for duty in beat.duties if host in state.places else ():
+                is_timed = duty.computed_s > 0 and duty.step >= step and duty.replica not in out
+                if is_timed and duty.generation == state.view.generation(duty.replica):
+                    yield Timed(host, duty.replica, shard(duty.first_rank), duty.computed_s)
+
+    def _crawling(self) -> Iterator[Slowness]:
+        state, topology = self._state, self._state.topology
+        step_s = self._roster.motion.step_s(self._roster.timing) if state.sitting else 0.0
+        for replica in state.sitting:
+            for place in topology.places_of(replica):
+                host, duty = self._duty(replica, place)
+                if duty is None or not duty.long_passes_s:
+                    continue
+                shard, members = topology.shard(duty.first_rank), state.view.members(state.job)
+                twins = (self._duty(r, topology.place(topology.rank(r, shard)))[1] for r in members)
+                longest_s = [_longest_pass_s(twin) for twin in twins if twin and twin.usual_s]
+                if longest_s:
+                    samples = tuple(Sample(each, median(longest_s)) for each in duty.long_passes_s)
+                    yield Slowness(host, samples, 0.0, 0.0, 0.0, step_s, of_passes=True)
+
+    def _duty(self, replica: int, place: int) -> tuple[str, Duty | None]:
+        view = self._state.view
+        host = view.holder(self._state.job, place)
+        duties = self._roster.beats[host].duties if host in self._roster.beats else ()
+        ours = (
+            d for d in duties if (d.replica, d.generation) == (replica, view.generation(replica))
+        )
+        return host, next(ours, None)
+
+    def _flaky(self, now: Now) -> Iterator[Upsets]:
+        for host, upsets in self._upsets.items():
+            is_recent = now.wall_ns - upsets[0].wall_ns < UPSETS_WITHIN_NS
+            if len(upsets) > MAX_UPSETS and is_recent and host in self._state.places:
+                yield Upsets(
+                    host,
+                    tuple(each.slot for each in upsets),
+                    tuple(each.record.reason for each in upsets),
+                    within_s=(upsets[-1].wall_ns - upsets[0].wall_ns) / 1e9,
+                    out_s=sum(each.out_ns for each in upsets) / 1e9,
+                )
+
+    def _incidents(self, *troubles: str) -> Iterator[Incident]:
+        for incident in reversed(self._state.incidents):
+            if incident.slot < self._state.begun:
+                return
+            if incident.verdict.findings[0].trouble in troubles:
+                yield incident
+
+    def _predecessor(self, host: str) -> Incident | None:
+        """The incident in which this place lost an earlier holder for being slow."""
+        place = self._state.places[host]
+        ranks = self._state.topology.ranks_at(place)
+        swapped = (each for each in self._incidents("slow") if each.plan)
+        return next((each for each in swapped if ranks[0] in each.verdict.ranks), None)
+
+    def _is_up_to_speed(self, host: str) -> bool:
+        """A coordinator that has just started has seen nothing against it yet."""
+        replica = min(self._state.replicas_on([host]))
+        return replica not in self._state.unproven and self._speeds.has_kept_up(host, replica)
+
+
+def _is_worth_naming(seen: Slowness) -> bool:
+    found = slowdown(seen)
+    is_material = seen.samples[-1].own_s - seen.samples[-1].twins_s >= MIN_NAMED_SHARE * seen.step_s
+    return found is not None and found.ratio >= NAMED_RATIO and is_material
+
+
+def _longest_pass_s(duty: Duty) -> float:
+    return max([duty.usual_s, *(lull.lasted_s for lull in duty.lulls)])
