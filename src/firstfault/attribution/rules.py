@@ -76,7 +76,6 @@ def _eliminate(case: Case) -> None:
 
 def conclude(case: Case) -> Verdict | None:
     """A verdict holds the strongest of the new claims. Any others get the next one."""
-    bundle = case.facts.bundle
     fresh = [claim for claim in case.claims if not _already_ruled(claim, case)]
     for weakness in sorted(set(map(_weakness, fresh))):
         claims = [claim for claim in fresh if _weakness(claim) == weakness]

@@ -20,7 +20,7 @@ from firstfault.rank.progress import Progress
 ROUNDS = 7
 MAX_KINDS = 64  # a script may make groups without end
 NOTABLE_FACTOR = 1.5  # an agent samples its ranks, so it can overstate a short stillness so much
-MAX_GUESS_SHARE = 0.9  # of the stall limit
+MAX_GUESS_S = 45.0  # the longest step whose stall still gets its verdict within a minute
 MAX_PAUSES = 3
 PAUSE_KEPT_S = 120.0  # by then, a twin that is still there has had its verdict
 
@@ -43,7 +43,7 @@ class Rhythm:
         if self._rounds:
             return self._usual_s.get(kind_of(at), 0.0)
         # That step is the site's guess, which must not put off a verdict.
-        return min(self._timing.step_s, MAX_GUESS_SHARE * self._timing.stall_limit_s)
+        return min(self._timing.step_s, MAX_GUESS_S)
 
     def needed_s(self, at: Progress) -> float | None:
         """The longest such stillness in its latest rounds, pauses aside. None before a round."""
