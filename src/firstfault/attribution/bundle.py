@@ -14,6 +14,7 @@ from firstfault.job.view import View
 
 FORMAT = 1
 RULES_VERSION = 3
+FIRST_CERTIFIED_RULES = 3
 MAX_BUNDLE_BYTES = 1 << 30
 FILE_NAME = "bundle.msgpack.zst"  # in an exported folder, beside verdict.json
 

@@ -60,6 +60,8 @@ class Controls:
     def twin_may_move(self, rank: int) -> bool:
         """Whether a twin that can be asked has yet to stop, and so may still get past this rank."""
         facts = self._facts
+        if facts.is_older:
+            return False
         moving = (twin for twin in self.twins(rank) if not self._graph.is_known_still(twin))
         return any(facts.positions[t] or facts.host(t) not in facts.silences for t in moving)
 

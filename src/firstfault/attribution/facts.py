@@ -12,7 +12,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from firstfault.attribution.bundle import Bundle
+from firstfault.attribution.bundle import FIRST_CERTIFIED_RULES, Bundle
 from firstfault.attribution.verdict import Witness
 from firstfault.evidence.events import SYMPTOM_ROLES, Event
 from firstfault.evidence.positions import Position
@@ -81,6 +81,8 @@ class Facts:
         self.timing = bundle.job.timing
         self.topology = Topology(bundle.job)
         self.view = bundle.views[-1]
+        # Earlier releases asked fewer questions, and judged as soon as their own limits passed.
+        self.is_older = bundle.rules_version < FIRST_CERTIFIED_RULES
         self.places = self.view.places(self.job)
         self.events = _distinct(bundle.events)
         self.silences = {silence.host: silence for silence in sorted(bundle.silences)}
@@ -133,10 +135,10 @@ class Facts:
             self.unordered += positions[first:end]
 
     def _end_allowances(self) -> None:
-        """No start-up or declared section excuses a rank once a peer's time-out has run out."""
+        """No start-up, section or usual stillness excuses a rank once a peer has timed out."""
         reported = [position for position in self.unordered if position]
         if any(p.state == "failed" and p.still_s >= self.timeout_s(p) for p in reported):
-            self.unordered = [replace(position, allowed_s=0.0) for position in reported]
+            self.unordered = [replace(each, allowed_s=0.0, usual_s=0.0) for each in reported]
             for position in filter(None, self.unordered):
                 self.positions[position.rank] = position
 

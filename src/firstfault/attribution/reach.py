@@ -45,7 +45,8 @@ class Reach:
 
     def steady_witnesses(self, host: str) -> list[str]:
         """The probers that it has responded to for long enough that every result is up to date."""
-        least_s, results = 2 * self._facts.timing.ping_s, self.probes.get(host, {})
+        least_s = 0.0 if self._facts.is_older else 2 * self._facts.timing.ping_s
+        results = self.probes.get(host, {})
         return [by for by, p in results.items() if p.result != "silent" and p.for_s >= least_s]
 
     def is_mute(self, host: str) -> bool:

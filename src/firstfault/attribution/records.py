@@ -131,6 +131,7 @@ def _survivor(case: Case, dead: Position) -> Position | None:
         # Nothing of firstfault's makes an unchanged script's ranks catch up with each other.
         blocked = graph.node_of[theirs.rank] or (theirs.state == "loading" and not theirs.done)
         goes_on = not (facts.job.elastic or blocked)
+        goes_on |= facts.is_older and theirs.view > dead.view  # a view then took a live script
         if waits_for_it or as_far or goes_on or theirs.state == "ready":
             return theirs
     return None

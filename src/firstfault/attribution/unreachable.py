@@ -171,13 +171,15 @@ def _cut_s(case: Case, prober: str, probe: Probe) -> float:
     """How long the way from the prober to its target has been shut, by the prober's own clock."""
     facts, timing = case.facts, case.facts.timing
     stuck = set(_stuck_between(case, prober, probe.host))
+    waiters = [p for p in facts.positions_on(prober) if case.graph.node_of[p.rank] in stuck]
+    if facts.is_older:  # its agents sent a last ping at the limit, and its rules took any wait
+        return max([probe.for_s, *(waiter.still_s for waiter in waiters)])
     window_s = probe.for_s
-    for waiter in facts.positions_on(prober):
+    for waiter in waiters:
         unprobed_s = timing.settled_after_s(waiter.usual_s) + 2 * timing.settle_s
-        if case.graph.node_of[waiter.rank] in stuck and waiter.still_s <= probe.for_s + unprobed_s:
+        if waiter.still_s <= probe.for_s + unprobed_s:
             window_s = max(window_s, waiter.still_s - min(waiter.usual_s, MAX_SETTLING_S))
-    # It may have opened since the last ping. Older agents sent one just before the limit.
-    return window_s - (timing.ping_s if facts.bundle.rules_version >= 3 else 0.0)
+    return window_s - timing.ping_s  # it may have opened since the last ping
 
 
 def _stuck_between(case: Case, *hosts: str) -> list[Node]:
