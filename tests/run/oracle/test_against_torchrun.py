@@ -125,12 +125,12 @@ class Job:
 
 
 @pytest.fixture
-def jobs(row, tmp_path):
+def jobs(row, tmp_path, request):
     theirs = Job(TORCHRUN, row, tmp_path / "torchrun")
+    request.addfinalizer(theirs.end)
     ours = Job((*FIRSTFAULT, *row.own_flags), row, tmp_path / "firstfault")
-    yield theirs, ours
-    theirs.end()
-    ours.end()
+    request.addfinalizer(ours.end)
+    return theirs, ours
 
 
 @pytest.mark.parametrize("row", ROWS, ids=lambda row: row.name)
