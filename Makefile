@@ -5,7 +5,7 @@ BIN := $(VENV)/bin
 # A small real job keeps about four cores busy while its ranks import torch.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: demo test lint
+.PHONY: demo test test-slurm lint
 
 demo: $(VENV)/.installed
 	$(BIN)/firstfault demo
@@ -16,6 +16,10 @@ test: $(VENV)/.installed-test
 	$(BIN)/pytest -q -n auto --maxprocesses 16 -m "not processes and not job"
 	$(BIN)/pytest -q -n $(JOBS) --dist worksteal -m "job and not processes"
 	$(BIN)/pytest -q -m processes
+
+# It needs root, and Debian's slurm-wlm.
+test-slurm: $(VENV)/.installed-test
+	FIRSTFAULT_TEST_SLURM=1 $(BIN)/pytest -q tests/slurm
 
 lint: $(VENV)/.installed-test
 	$(BIN)/ruff check .

@@ -14,6 +14,7 @@ from tests.operator.staged import run, until
 SCRIPT = Path(__file__).parents[2] / "deploy/slurm/train.sbatch"
 PROGRAMS = {
     "scontrol": "seq -f gpu%02g 34",
+    "squeue": "echo 7",
     "srun": "exec /bin/sleep 60",
     "sleep": "echo >>waiting; exec /bin/sleep 0.1",
     "firstfault": 'case $1 in status) cat status.json ;; *) echo "$@" >>calls ;; esac',

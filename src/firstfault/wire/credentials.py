@@ -19,7 +19,7 @@ from firstfault.job.hostlist import is_host_name
 from firstfault.wire import tls
 from firstfault.wire.peers import Peer, is_ip_address
 
-TOKEN_ROLES = ("operator", "monitor", "reader")  # for the HTTP API
+TOKEN_ROLES = ("operator", "monitor", "job", "reader")  # for the HTTP API
 VALID_FOR = timedelta(days=5 * 365)
 BACKDATED_BY = timedelta(days=1)  # hosts' clocks disagree
 _PEM = serialization.Encoding.PEM

@@ -1,8 +1,8 @@
 """Who may ask for what. Every request passes here first.
 
 With credentials, the API speaks TLS and each request carries a bearer token. A reader may only
-read, a monitor may also post events, and an operator may act. A host's certificate is none of
-these. No cookie is used, so a browser never lends its rights to another site.
+read, a monitor may also post events, a job may start and stop, and an operator may do anything.
+A host's certificate is none of these. No cookie is used, so a browser never lends its rights to another site.
 
 Without credentials the API listens on loopback alone, and trusts local programs. It still turns
 away what a web page elsewhere can make a browser send: a request to another host name (DNS
@@ -16,7 +16,7 @@ from starlette.datastructures import Headers, MutableHeaders
 from starlette.responses import JSONResponse
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from firstfault.coordinator.api.tokens import ROLES
+from firstfault.coordinator.api.tokens import ROLES, may_post
 from firstfault.wire.peers import is_loopback
 
 _OPEN = ("/", "/healthz", "/openapi.json")  # these, and the page's files, hold no job's data
@@ -57,11 +57,11 @@ class Guard:
             return 415, "send the header Content-Type: application/json"
         if self._tokens is None or (reads and (path in _OPEN or path.startswith("/page/"))):
             return None
-        needed = "reader" if reads else "monitor" if path == "/v1/events" else "operator"
         role = _role(self._tokens, headers.get("authorization", ""))
         if role is None:
             return 401, "send a valid token, as the header Authorization: Bearer TOKEN"
-        if ROLES.index(role) < ROLES.index(needed):
+        if not reads and not may_post(role, path):
+            needed = next(each for each in ROLES if may_post(each, path))
             return 403, f"this needs the {needed} token, and yours is the {role} token"
         return None
 

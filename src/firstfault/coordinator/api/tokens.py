@@ -3,7 +3,17 @@
 from contextlib import suppress
 from pathlib import Path
 
-ROLES = ("reader", "monitor", "operator")  # each may do all that those before it may
+# Each role, weakest first, with the paths that it may post to. Every role may read.
+ROLES: dict[str, tuple[str, ...]] = {
+    "reader": (),
+    "monitor": ("/v1/events",),
+    "job": ("/v1/actions/start", "/v1/actions/stop"),
+    "operator": ("/",),
+}
+
+
+def may_post(role: str, path: str) -> bool:
+    return "/" in ROLES[role] or path in ROLES[role]
 
 
 def read_tokens(credentials: Path) -> dict[str, str]:
