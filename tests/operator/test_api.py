@@ -83,6 +83,7 @@ def test_each_token_does_only_its_part(tmp_path, ledger):
         "none": [200, 401, 401, 401],
         "reader": [200, 200, 403, 403],
         "monitor": [200, 200, 200, 403],
+        "job": [200, 200, 403, 403],
         "operator": [200, 200, 200, 200],
     }
     assert len(ledger.records(records.Pause)) == 1
