@@ -2,7 +2,8 @@
 
 With credentials, the API speaks TLS and each request carries a bearer token. A reader may only
 read, a monitor may also post events, a job may start and stop, and an operator may do anything.
-A host's certificate is none of these. No cookie is used, so a browser never lends its rights to another site.
+A host's certificate is none of these. No cookie is used, so a browser never lends its rights to
+another site.
 
 Without credentials the API listens on loopback alone, and trusts local programs. It still turns
 away what a web page elsewhere can make a browser send: a request to another host name (DNS
