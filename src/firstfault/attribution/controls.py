@@ -57,13 +57,12 @@ class Controls:
         moving = [rank for rank in ranks if not self._graph.is_known_still(rank)]
         self.wanted.update(self._facts.hosts(moving[:: max(1, len(moving) // TWINS_ASKED)]))
 
-    def twin_may_move(self, rank: int) -> bool:
-        """Whether a twin that can be asked has yet to stop, and so may still get past this rank."""
+    def may_move(self, ranks: Iterable[int]) -> bool:
+        """Whether one of these, which can be asked, has yet to stop, and so may get further."""
         facts = self._facts
-        if facts.is_older:
-            return False
-        moving = (twin for twin in self.twins(rank) if not self._graph.is_known_still(twin))
-        return any(facts.positions[t] or facts.host(t) not in facts.silences for t in moving)
+        moving = (rank for rank in ranks if not self._graph.is_known_still(rank))
+        in_touch = (facts.positions[r] or facts.host(r) not in facts.silences for r in moving)
+        return not facts.is_older and any(in_touch)
 
     def waiter(self, rank: int, as_control: bool = False) -> Position | None:
         """A rank in the smallest operation that this one owes. A control is in a collective."""
@@ -101,7 +100,9 @@ class Controls:
         twins = topology.data_group(at.rank)
         controls = twins if len(twins) > 1 else range(self._facts.job.ranks)
         paused_s = self._pauses_s(controls).get((at.step, at.enqueued, bool(at.pending)), 0.0)
-        uneven_s = min(UNEVEN_FACTOR * at.usual_s, UNEVEN_SHARE * self._facts.timing.stall_limit_s)
+        timing = self._facts.timing
+        uneven_s = max(UNEVEN_FACTOR * at.usual_s, timing.step_s)
+        uneven_s = min(uneven_s, UNEVEN_SHARE * timing.stall_limit_s)
         return max(0.0, paused_s - uneven_s)
 
     def _find_training(self, shard: int) -> list[int]:

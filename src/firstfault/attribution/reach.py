@@ -9,7 +9,7 @@ come back, since a result stands until the next ping.
 from collections.abc import Iterator
 
 from firstfault.attribution.facts import Facts
-from firstfault.evidence.positions import Probe
+from firstfault.evidence.positions import REFUSAL_GAP_S, Probe
 
 WITNESSES_NEEDED = 2  # one failed probe may be one dead path
 
@@ -43,11 +43,13 @@ class Reach:
         results = {probe.result for probe in self.probes.get(host, {}).values()}
         return host in self._facts.silences and "answered" not in results and self.is_up(host)
 
-    def steady_witnesses(self, host: str) -> list[str]:
-        """The probers that it has responded to for long enough that every result is up to date."""
-        least_s = 0.0 if self._facts.is_older else 2 * self._facts.timing.ping_s
-        results = self.probes.get(host, {})
-        return [by for by, p in results.items() if p.result != "silent" and p.for_s >= least_s]
+    def answers_others(self, host: str, during_s: float) -> bool:
+        """Whether it has responded to someone within this long, and is not only just back."""
+        timing, results = self._facts.timing, self.probes.get(host, {}).values()
+        if self._facts.is_older:
+            return self.responds(host)
+        recent = ["answered", *(["refused"] if during_s > REFUSAL_GAP_S + timing.ping_s else [])]
+        return any(each.result in recent and each.for_s >= 2 * timing.ping_s for each in results)
 
     def is_mute(self, host: str) -> bool:
         """Whether its agent is stalled, so that a failed probe says nothing of the path to it."""

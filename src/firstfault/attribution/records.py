@@ -143,11 +143,9 @@ def _control_may_come(case: Case, dead: Position, known_s: float) -> bool:
     others = [each for each in case.leads if not facts.faulted.keys() & set(each.hosts)]
     if not facts.job.elastic:
         return bool(others)
-    has_twins = bool(case.controls.twins(dead.rank))
-    is_early = not facts.past_limit(known_s)
-    return has_twins and bool(
-        is_early or others or case.claims or case.controls.twin_may_move(dead.rank)
-    )
+    controls = _controls_of(case, dead.rank)
+    is_open = others or case.claims or not facts.past_limit(known_s)
+    return case.controls.may_move(controls) or bool(is_open and case.controls.twins(dead.rank))
 
 
 def record_claim(

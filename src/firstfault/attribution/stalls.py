@@ -71,7 +71,11 @@ def _control(case: Case, at: Position) -> Position | None:
         return member
     if at.state == "loading":
         return controls.waiter(at.rank) or _has_loaded(case, at)
-    if at.between_steps or controls.hosts_stopped_with(at) or controls.twin_may_move(at.rank):
+    if (
+        at.between_steps
+        or controls.hosts_stopped_with(at)
+        or controls.may_move(controls.twins(at.rank))
+    ):
         return None
     return controls.waiter(at.rank)  # it runs other code, but no rank in sight runs the same
 
@@ -91,7 +95,7 @@ def _may_be_alone(case: Case, at: Position) -> bool:
     controls = case.controls
     in_company = controls.is_crowded(at) or controls.hosts_stopped_with(at) > 1
     dropped = case.facts.heals(at.rank) and at.state != "loading"  # its twins go on without it
-    return not in_company and (dropped or controls.twin_may_move(at.rank))
+    return not in_company and (dropped or controls.may_move(controls.twins(at.rank)))
 
 
 def _judge(case: Case, at: Position, idle: list[Position], control: Position) -> None:

@@ -140,11 +140,12 @@ def _judge_path(case: Case, ends: tuple[str, ...]) -> None:
     case.probe(ends, ends)  # either end may lose its agent before the limit
     timed = ((_cut_s(case, by, probe), by, probe) for by, probe in reach.between(*ends))
     window_s, prober, probe = max(timed, key=lambda each: each[:2])
-    both_are_sound = all(map(reach.steady_witnesses, ends)) or reach.heard <= WITNESSES_NEEDED
+    doubtful = [end for end in ends if not reach.answers_others(end, probe.for_s)]
+    both_are_sound = not doubtful or reach.heard <= WITNESSES_NEEDED
     sinks = _stuck_between(case, *ends)
     if not (both_are_sound and facts.past_limit(window_s)):
         case.want_ages.update(by for by, _ in reach.between(*ends))
-        for host in (end for end in ends if not reach.steady_witnesses(end)):
+        for host in doubtful:
             case.want_ages.update(islice(reach.probes.get(host, ()), WITNESSES_NEEDED + 1))
         # A path that only a healing host needs holds up nobody at its other end.
         held_up = ends if any(n.in_view for n in sinks) else tuple(filter(facts.is_healing, ends))

@@ -9,6 +9,9 @@ from typing import Literal
 
 from msgspec import Struct
 
+# Linux refuses one probe a second. A refusal stands this long, so that two in a row may be lost.
+REFUSAL_GAP_S = 3.5
+
 RankState = Literal[
     "loading",  # starting up, loading a checkpoint, or copying state from a donor
     "ready",  # a healing rank that has caught up, and waits to be admitted

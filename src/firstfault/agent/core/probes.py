@@ -20,11 +20,10 @@ from typing import Literal
 from firstfault.agent.core.contract import Datagram, Effect, Ping, Pong
 from firstfault.agent.core.stillness import PAST_S, Pauses
 from firstfault.evidence.events import Event
-from firstfault.evidence.positions import Probe
+from firstfault.evidence.positions import REFUSAL_GAP_S, Probe
 from firstfault.job.spec import Timing
 
 MAX_TARGETS = 128  # with all that they relay, a report still fits in one batch
-REFUSAL_GAP_S = 3.5  # so that two refusals in a row may be lost
 MAX_BACK_OFF_S = 120.0  # Linux's TCP_RTO_MAX
 
 Result = Literal["answered", "refused", "silent"]
