@@ -22,6 +22,13 @@ def healthy():
     return run(HEALTHY)
 
 
+@pytest.fixture(scope="module")
+def normal_s(healthy):
+    """A step takes `step_s`, and the time of the messages that end it."""
+    steps_s = outcome.conclude(HEALTHY, healthy).steps_at_s
+    return steps_s[-1] / (len(steps_s) - 1)
+
+
 def delayed(history, delay_s, mode="virtual"):
     """The same run, had each step come `delay_s(step)` later."""
     return seen.History(
@@ -41,13 +48,13 @@ def test_a_healthy_run_loses_nothing(healthy):
     assert (result.cost.replica_steps_dropped, result.cost.needless_sit_outs) == (0, 0)
 
 
-def test_every_delay_counts_and_slow_first_steps_are_not_taken_for_normal(healthy):
+def test_every_delay_counts_and_slow_first_steps_are_not_taken_for_normal(healthy, normal_s):
     def delay_s(step):
         return 2.0 * min(step - 1, 3) + 1.0 * (step > 20) + 0.5 * (step > 30)
 
     cost = outcome.conclude(HEALTHY, delayed(healthy, delay_s)).cost
     assert cost.lost_s == pytest.approx(7.5, abs=0.01)
-    assert cost.normal_step_s == pytest.approx(0.5, abs=0.001)
+    assert cost.normal_step_s == pytest.approx(normal_s, abs=0.001)
 
 
 def test_the_steady_overhead_of_real_processes_is_not_lost_time(healthy):
@@ -64,21 +71,21 @@ def test_steps_that_load_slowed_do_not_make_the_quick_ones_a_gain(healthy):
     assert cost.lost_s == pytest.approx(58.0, abs=0.05)
 
 
-def test_work_that_a_rollback_discards_is_lost():
+def test_work_that_a_rollback_discards_is_lost(normal_s):
     result = outcome_of(scene(fault("common_cause", "all", at_s=7.8), duration_s=20))
     assert [plan.scope for plan in result.plans] == ["full"]
     # The ranks raise after step 17, and go back to the checkpoint of step 10.
     last_s, redone = result.steps_at_s[-1], 17 - 10
     assert result.cost.lost_s == pytest.approx(
-        last_s - 0.5 * (len(result.steps_at_s) - 1 - redone), abs=0.01
+        last_s - normal_s * (len(result.steps_at_s) - 1 - redone), abs=0.01
     )
     assert result.verdicts[0].lost_s == pytest.approx(result.cost.lost_s, abs=0.01)
 
 
-def test_incidents_add_up_to_the_whole_run():
+def test_incidents_add_up_to_the_whole_run(normal_s):
     faults = fault("gpu_fatal", "h3", at_s=1.3), fault("gpu_hang", "h5", at_s=8.2)
     result = outcome_of(scene(*faults, job={"spares": 4}, duration_s=20))
-    behind_s = result.steps_at_s[-1] - 0.5 * (len(result.steps_at_s) - 1)
+    behind_s = result.steps_at_s[-1] - normal_s * (len(result.steps_at_s) - 1)
     assert result.cost.lost_s == pytest.approx(behind_s, abs=0.01)
     assert sum(each.lost_s for each in result.verdicts) == pytest.approx(behind_s, abs=0.01)
     dropped = [each.replica_steps_dropped for each in result.verdicts]

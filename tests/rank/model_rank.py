@@ -35,6 +35,7 @@ class Shell:
     twins: tuple = ()  # of its group
     operation: object = None  # the Align, Reduce or Fetch that it is in
     serving: frozenset = frozenset()
+    has_left: bool = False
     total: tuple | None = None  # the latest finished sum
 
 
@@ -75,10 +76,9 @@ class Processes:
             if todo:
                 shell = self._carry_out(todo.pop(0), driver, shell, todo, outward)
             else:
-                todo, shell = (
-                    driver.leave(True, None, self._gathers),
-                    replace(shell, doing="waiting"),
-                )
+                gathers = self._gathers and not shell.has_left
+                todo = driver.leave(save=not gathers, gather=gathers)
+                shell = replace(shell, doing="waiting")
         key = _key(driver), shell
         return self._interned.setdefault(key, Process(driver, shell)), tuple(outward)
 
@@ -127,8 +127,9 @@ class Processes:
             case effects.Overtaken():
                 self.reached.add("overtaken")
                 return replace(shell, doing="leaving", answers=(*shell.answers, "overtaken"))
-            case effects.Left():
-                return replace(shell, doing="ended")
+            case effects.Left():  # a script that gathers then leaves once more, to save
+                is_last = shell.has_left or not self._gathers
+                return replace(shell, doing="ended" if is_last else "leaving", has_left=True)
             case effects.Alone() | effects.Differs():
                 raise Violation(f"{effect} in a sound job")
         return shell

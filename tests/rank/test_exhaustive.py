@@ -86,6 +86,13 @@ def test_it_forks_when_a_rank_that_missed_its_own_sitting_out_has_a_say(monkeypa
     caught("fork", 3, 1, 1, 3, only=[("sit out", 2), ("admit", 2), ("restart", 0)])
 
 
+def test_it_forks_when_a_rank_that_missed_its_own_sitting_out_says_that_it_trains(monkeypatch):
+    changes = [("sit out", 0), ("admit at once", 0), ("restart", 1)]
+    explored(2, 1, 1, 3, only=changes)
+    monkeypatch.setattr(core.Driver, "trained", property(lambda self: self._state.trained))
+    caught("fork", 2, 1, 2, 3, only=changes)
+
+
 def test_it_gets_stuck_when_a_skipped_view_is_not_rebuilt(monkeypatch):
     monkeypatch.setattr(core, "opening", lambda view: view)
     caught("stuck", 2, 1, 1, 2, only=["sit out", "admit"])

@@ -54,14 +54,11 @@ def address(topology: Topology, view: View, rank: int) -> Address:
     return view.holder(topology.job, topology.place(rank)), rank
 
 
-def donor_for(topology: Topology, view: View, rank: int, attempt: int) -> Address | None:
+def twin_for(topology: Topology, view: View, rank: int, attempt: int) -> Address | None:
     """A twin that trains. Each stage of a replica starts at another, to spread the load."""
     twins = [twin for twin in topology.twins(rank) if view.trains(topology.replica(twin))]
     turn = topology.stage(rank) + attempt
     return address(topology, view, twins[turn % len(twins)]) if twins else None
-
-
-twin_for = donor_for
 
 
 def informs_store(topology: Topology, view: View, rank: int) -> bool:
@@ -154,8 +151,9 @@ class Routes:
         return replace(self.vote, channel=group_channel("regroup", range(self._topology.job.ranks)))
 
     @property
-    def copied(self) -> Route:
-        return self._within_replica("copied")
+    def holding(self) -> Route:
+        """Over which a replica that has come back finds that all its ranks hold the state."""
+        return self._within_replica("holding")
 
     @cached_property
     def previous(self) -> tuple[Route | None, Route | None]:

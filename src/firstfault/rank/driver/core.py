@@ -87,6 +87,7 @@ class Driver:
         self._absence: Absence | None = None
         self._word: Word | None = None
         self._early: list[Message] = []
+        self._may_have_sat_out = False  # in a view that it skipped, until a regroup tells
 
     @property
     def routes(self) -> Routes:
@@ -108,7 +109,8 @@ class Driver:
 
     @property
     def trained(self) -> bool:
-        return self._state.trained
+        """Whether the coordinators may count on its replica to hold the state."""
+        return self._state.trained and not self._may_have_sat_out
 
     @property
     def checkpoint(self) -> Checkpoint | None:
@@ -295,6 +297,7 @@ class Driver:
     def _learn(self, view: View, told_host: str = "") -> None:
         if view.number <= self.latest.number:
             return
+        self._may_have_sat_out |= view.regroup > self.latest.number + 1
         self.latest, out = view, self._exchange.effects
         self.fence.learn(view)
         out.append(effects.Learned(view))
@@ -395,7 +398,7 @@ class Driver:
         settlement: Settlement | None = self._claims.advance(self._exchange, settle)
         if settlement is None:
             return
-        self._claims = None
+        self._claims, self._may_have_sat_out = None, False
         self._script.follow(settlement, self.replica)
         if self._absence:
             self.phase, self._absence.settled, self._state.trained = "out", True, False

@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Collection
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from firstfault.job.view import Checkpoint
 
@@ -38,6 +39,7 @@ class Claim(Struct, frozen=True, array_like=True):
     at: Mark  # decided
     held: int  # the view in which it prepared the next step
     fresh: bool  # its passes run on this state, and not on one that a copy has overwritten
+    began_again: bool  # it was told to, after a copy, and has decided no step since
     since: int  # the step from which its script has run every one
     stop: bool  # its last step's vote said so
     laps: int  # how often it knows the job to have left a loop
@@ -64,6 +66,8 @@ class Settlement(Struct, frozen=True, array_like=True, omit_defaults=True, tag=T
     idle: dict[int, Mark] = {}  # replica with no gradient for the next step -> where its script is
     stale: tuple[int, ...] = ()  # those of them that must copy the state first
     eldest: int = NOTHING  # the least `since` among the rest
+    again: tuple[int, ...] = ()  # replicas that begin the step again, from the state they copied
+    back: tuple[int, ...] = ()  # replicas that have the state, but were not all known to hold it
     stop: bool = False
     laps: int = 0
     trained_laps: int = 0
@@ -89,37 +93,40 @@ def settle(claims: Claims) -> Settlement:
     everyone, mark = claims.each, decide(claims.each)
     replicas: dict[int, list[Claim]] = defaultdict(list)
     for claim in everyone:
-        replicas[claim.replica].append(claim)
-    there = {r for r, own in replicas.items() if mark != NOWHERE and _all_at(own, mark)}
-    working = {r for r, own in replicas.items() if mark != NOWHERE and _works_from(own, mark)}
+        is_aligned = claim.prepared == mark and mark.step == 0  # which its script never sees
+        replicas[claim.replica].append(replace(claim, at=mark) if is_aligned else claim)
+    again = {r for r, own in replicas.items() if any(claim.began_again for claim in own)}
+    working = {r for r, own in replicas.items() if _works_from(own, mark)}
+    copied = {r for r, own in replicas.items() if _has_copied(own, mark)}
     # If every replica with a gradient is lost, those that have just copied the state begin again.
-    working = working or there
+    resuming = (copied & again) if working else copied
+    working |= resuming
+    unproven = {claim.replica for claim in everyone.difference(with_a_say(everyone))}
     return Settlement(
-        mark,
-        {r: _script_at(own) for r, own in sorted(replicas.items()) if r not in working},
-        tuple(sorted(replicas.keys() - working - there)),
-        min((claim.since for claim in everyone if claim.replica in working), default=NOTHING),
-        any(claim.stop and claim.at == mark for claim in everyone),
-        max(claim.laps for claim in everyone),
-        max(claim.trained_laps for claim in everyone),
-        max(claim.heard_step for claim in everyone),
-        max((claim.checkpoint for claim in everyone if claim.checkpoint), default=None),
+        mark=mark,
+        idle={r: _script_at(own) for r, own in sorted(replicas.items()) if r not in working},
+        stale=tuple(sorted(replicas.keys() - working - copied)),
+        eldest=min((c.since for c in everyone if c.replica in working), default=NOTHING),
+        again=tuple(sorted(again | resuming)),
+        back=tuple(sorted(copied | (working & unproven))),
+        stop=any(claim.stop and claim.at == mark for claim in everyone),
+        laps=max(claim.laps for claim in everyone),
+        trained_laps=max(claim.trained_laps for claim in everyone),
+        heard_step=max(claim.heard_step for claim in everyone),
+        checkpoint=max((c.checkpoint for c in everyone if c.checkpoint), default=None),
     )
-
-
-def _all_at(own: list[Claim], mark: Mark) -> bool:
-    return all(claim.at == mark for claim in own)
 
 
 def _works_from(own: list[Claim], mark: Mark) -> bool:
     """Whether this replica's next gradient is, or will be, one of the state at `mark`."""
-    if _all_at(own, mark):
-        return any(claim.fresh for claim in own)
-    ends_the_attempt = mark.step > 0  # aligning does not, so it makes no stale gradient good
-    return all(
-        (claim.fresh and claim.at == mark)
-        or (claim.prepared == mark and (claim.fresh or ends_the_attempt))
-        for claim in own
+    return mark != NOWHERE and all(
+        claim.fresh if claim.at == mark else claim.prepared == mark for claim in own
+    )
+
+
+def _has_copied(own: list[Claim], mark: Mark) -> bool:
+    return mark != NOWHERE and all(
+        claim.at == mark and (claim.began_again or not claim.fresh) for claim in own
     )
 
 

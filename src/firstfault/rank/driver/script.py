@@ -72,6 +72,7 @@ class Script:
             at=state.decided,
             held=state.held.view if state.held else NOTHING,
             fresh=state.fresh,
+            began_again=state.began_again,
             since=state.since,
             stop=state.stop,
             laps=self.passed_laps,
@@ -83,10 +84,12 @@ class Script:
     def follow(self, settlement: Settlement, replica: int) -> None:
         """Goes where the rest of its replica goes."""
         state, goal = self.state, settlement.idle.get(replica, settlement.mark)
-        if state.held and state.prepared == goal:
+        is_aligned = state.prepared == settlement.mark and settlement.mark.step == 0
+        if state.held and (state.prepared == goal or is_aligned):
             self.decide(state.held, settlement.stop)
         state.held = None
-        self._begins_again = not state.fresh and state.decided == goal != NOWHERE
+        is_there = state.decided == goal != NOWHERE
+        self._begins_again = replica in settlement.again and is_there and not state.fresh
         self.saves.learn(settlement.checkpoint)
         if self.waits == "start" and replica in settlement.idle:
             state.void()
@@ -100,7 +103,7 @@ class Script:
         if (step := state.decided.step) == 0:  # the twins are aligned, with nothing to apply
             state.applied = 0
             return
-        state.fresh = state.trained = True
+        state.fresh, state.trained, state.began_again = True, True, False
         state.had_joiner = len(held.members) < len(held.present)
         self.answer(effects.Decided(step, held.view, held.members, held.present, stop))
 
@@ -112,7 +115,7 @@ class Script:
         """Lets it go on if it waits for something that is past."""
         state = self.state
         if self._begins_again and self.is_parked and state.decided.step > UNALIGNED:
-            self._begins_again, state.fresh = False, True
+            self._begins_again, state.fresh, state.began_again = False, True, True
             if self.waits == "offer" and not self.is_overtaken:
                 self.answer(effects.Again(state.decided.step))
         if self.waits == "leave" and self.is_overtaken:

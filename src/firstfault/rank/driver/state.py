@@ -19,6 +19,7 @@ class State:
         self.applied = NOWHERE.step  # one behind `decided` while the script steps its optimizer
         self.held: Sum | None = None
         self.fresh = False  # the script's passes run on this state, so its gradient can count
+        self.began_again = False  # that is so only because it dropped an attempt after a copy
         self.since = NOTHING  # the step at which it last took its state from twins
         self.trained = False  # its whole replica holds the state, and has been in the job with it
         self.stop = False  # the last step's vote said so
@@ -35,5 +36,5 @@ class State:
 
     def void(self) -> None:
         self.decided, self.applied, self.held = NOWHERE, NOWHERE.step, None
-        self.fresh = self.trained = self.stop = self.had_joiner = False
+        self.fresh = self.began_again = self.trained = self.stop = self.had_joiner = False
         self.regroups = ()

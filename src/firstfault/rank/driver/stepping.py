@@ -40,7 +40,7 @@ class Stepping:
         # Reductions under way.
         self._vote: Reduction | None = None
         self._leave_vote: Reduction | None = None
-        self._copied: Reduction | None = None  # within a replica, once each rank has the state
+        self._holding: Reduction | None = None  # within a replica, once each rank holds the state
         self._has_said_leaving = self.leave_is_put_off = False
 
     @property
@@ -69,8 +69,9 @@ class Stepping:
         if self._replica in self._stale:
             state.regroups, state.trained = (), False
         else:
-            state.trained |= not (state.regroups and state.fresh)  # it has come back
             state.regroups = (self.routes.view.regroup,)
+        if self._replica in settlement.back:
+            state.trained, self._holding = False, self._reduction(self.routes.holding, EMPTY)
         if self.group is None:
             self.form()
 
@@ -78,7 +79,7 @@ class Stepping:
         group.fetched()
         self._state.load(self._mark, self.routes.view.regroup)
         self._state.since = self._mark.step
-        self._copied = self._reduction(self.routes.copied, EMPTY)
+        self._holding = self._reduction(self.routes.holding, EMPTY)
 
     def prepare(self, group: Group, digest: int | None, latest: View) -> None:
         group.reducing, group.lacking = False, ()
@@ -99,6 +100,8 @@ class Stepping:
         script, state, group = self._script, self._state, self.group
         if script.waits == "start" and state.decided.step > UNALIGNED:
             script.answer(effects.Begin(state.decided.step, warm_up=False))
+        if self._holding and self._holding.advance(self._exchange):
+            self._holding, state.trained = None, True
         if state.applied != state.decided.step or not self.working or group is None:
             return None
         if self._stale and not self._copy(group):
@@ -125,6 +128,8 @@ class Stepping:
     def pending(self) -> tuple[Op, ...]:
         if reduction := self._awaited():
             return (reduction.op,)
+        if self.leave_is_put_off:
+            return (Op(self.routes.leave.channel, self._votes + 1, "all_reduce"),)
         if self.group and self.group.reducing:
             return (Op(self.routes.data.channel, self._sum_seq, "all_reduce"),)
         return self.group.pending() if self.group else ()
@@ -167,8 +172,6 @@ class Stepping:
             if group.formed and self._replica in self.working:
                 group.serve(step, self._stale, self.working)
             return True
-        if self._copied and self._copied.advance(self._exchange):
-            self._copied, self._state.trained = None, True
         if not self._state.regroups and not group.fetching:
             script.release()
             if group.formed and script.is_parked:
@@ -268,8 +271,8 @@ class Stepping:
             self._eldest = _EVERYONE if result.odd else self._eldest
             if self._replica in stale:
                 self._script.lose_state()
-        if self._copied:  # its replica has voted, so all its ranks have the state
-            self._copied, self._state.trained = None, self._replica not in stale
+        if self._holding:  # its replica has voted, so all its ranks have the state
+            self._holding, self._state.trained = None, self._replica not in stale
         admitted: list[int] = []
         if result.view:
             before = self.routes.members

@@ -39,7 +39,9 @@ def acts(
     messages: list[Message] = []
     effects: list[Effect] = []
     if "join" in actions:
-        claim = Claim(replica, (view.regroup,), far_ahead, NOTHING, True, 0, False, 0, 0, 0, None)
+        claim = Claim(
+            replica, (view.regroup,), far_ahead, NOTHING, True, False, 0, False, 0, 0, 0, None
+        )
         claims = Claims(frozenset([claim]))
         messages += [
             Part(sender, view.number, routes.regroup.channel, 1, claims),
