@@ -1,6 +1,7 @@
 """The step driver passes its exhaustive model, and the model catches each planted bug."""
 
 import pytest
+from msgspec.structs import replace
 
 from firstfault.rank.driver import core, regroup
 from firstfault.rank.driver.regroup import NOWHERE
@@ -137,7 +138,7 @@ def test_a_survivor_repeats_its_passes_when_a_regroup_drops_its_gradient(monkeyp
 
     def forgetful(self, settlement, replica):
         self.state.fresh &= self.waits != "offer" or self.state.held is not None
-        follow(self, settlement, replica)
+        follow(self, replace(settlement, again=(replica,)), replica)
 
     monkeypatch.setattr(Script, "follow", forgetful)
     caught("repeat its passes", 2, 1, 2, 1)
