@@ -80,7 +80,10 @@ def select(
     weighed = _without_rivals(weighed, signs)
     # Those that their own hosts bear out come first, since they leave the others less to explain.
     signs.suspects.update([r.host for r in weighed if r.grade == "timely" and signs.shows(r)])
-    faults = [record for record in weighed if signs.bear_out(record)] or _lone_exit(stories)
+    faults = [record for record in weighed if signs.bear_out(record)]
+    faults = faults or [
+        record for record in _lone_exit(stories) if signs.is_on_every_path(record.host)
+    ]
     faults += _alike_in_teardown(stories, faults)
     return faults, [] if faults or signs.suspects else list(filter(signs.leave_open, weighed))
 
@@ -225,7 +228,7 @@ class _Signs:
     def bear_out(self, record: Record) -> bool:
         host, hardware = record.host, record.line.role == "hardware"
         if record.line.role == "link":  # it can only choose between the ends of failed paths
-            ends = {h for h in self._readdressed if all(h in path for path in self._paths)}
+            ends = set(filter(self.is_on_every_path, self._readdressed))
             alone = 2 * len(self._readdressed) <= len(self._heard)
             return bool(self._paths) and ends == {host} and alone and not self.suspects
         if record.grade == "firm" or host in self.suspects:
@@ -253,6 +256,10 @@ class _Signs:
             return record.grade == "timely"
         elsewhere = self._quiet and record.host not in self._quiet
         return not (elsewhere or record.ended or self._ran_out)
+
+    def is_on_every_path(self, host: str) -> bool:
+        """Of those that failed, if any did."""
+        return all(host in path for path in self._paths)
 
     def _is_an_end(self, host: str) -> bool:
         """Of a failed path, unless every such path leads to one other host."""

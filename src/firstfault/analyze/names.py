@@ -6,6 +6,7 @@ may go by several: a short and a long one, a pod's or a container's, and a file'
 """
 
 import re
+import string
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
@@ -33,10 +34,11 @@ class Names:
         for name in sorted(mentioned):  # a launcher may reach one host by several networks
             self._add([name])
         self._merge_labels(collected.logs)
-        files = [*speakers, *(dump.path for dump in collected.dumps.values())]
+        dumps = {_without_rank(dump.path) for dump in collected.dumps.values()}
+        files = [*speakers, *sorted(dumps)]
         files += [each.path for each in collected.skipped if each.why == EMPTY]
         ranked = {log.path for log in collected.logs if "rank" in log.named}
-        self._add_from_paths(files, ranked.union(dump.path for dump in collected.dumps.values()))
+        self._add_from_paths(files, ranked | dumps)
         self._of_file = {path: self._in_path(path) for path in files}
         self._match_files_with_speakers(collected.logs, speakers)
 
@@ -63,6 +65,9 @@ class Names:
     def of_file(self, path: str) -> str:
         """The one host that a file is from, or ""."""
         return self.exactly(self._of_file[path])
+
+    def of_dump(self, path: str) -> str:
+        return self.of_file(_without_rank(path))
 
     def _add(self, names: Iterable[str]) -> None:
         """A long name is the short one's, unless two that are given together differ only there."""
@@ -187,6 +192,11 @@ def expand(hosts: str) -> list[str]:
         return hostlist.expand(hosts)
     except hostlist.HostlistError:
         return []
+
+
+def _without_rank(dump: str) -> str:
+    """Thousands of dumps then have one path to look at."""
+    return dump.rstrip(string.digits)
 
 
 def _short(name: str) -> str:

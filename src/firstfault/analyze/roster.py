@@ -53,7 +53,7 @@ class Roster:
         self._processes: dict[tuple[str, int], Who] = {}  # by host and pid
         ties = Ties(ranks=max((dump.world_size for dump in collected.dumps.values()), default=0))
         for rank, dump in collected.dumps.items():
-            if host := self.names.of_file(dump.path):
+            if host := self.names.of_dump(dump.path):
                 ties.hosts[rank] = host
         ranked_files = [log.who.rank for log in collected.logs]
         ties.ranks = max([ties.ranks, *(rank + 1 for rank in ranked_files if rank is not None)])
