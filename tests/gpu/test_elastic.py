@@ -1,10 +1,11 @@
-"""`firstfault.torch` with its model on a GPU that runs behind the CPU."""
+"""`firstfault.torch` with its model on a GPU that runs behind the CPU, and on real NCCL."""
 
 import pytest
 
 torch = pytest.importorskip("torch")
 
 from tests.pytorch.test_loops import ENDLESS, assert_trained_rightly, loop, spans  # noqa: E402, F401
+from tests.pytorch.test_transformer import FAULTS, MORE_FAULTS, train  # noqa: E402
 from tests.run.conftest import run  # noqa: E402, F401
 
 pytestmark = [
@@ -33,3 +34,23 @@ def test_a_pipeline_sends_tensors_from_a_side_stream(loop):  # noqa: F811
     job = loop(10, "cuda", "own stream", flags=["--local-hosts=4", "--pp=2"])
     assert job.blamed == []
     assert_trained_rightly(job, ranks=4)
+
+
+def test_gradients_can_cross_replicas_over_gloo(loop):  # noqa: F811
+    job = loop(
+        ENDLESS, "cuda", "gloo", "kill", "until whole", flags=["--local-hosts=2", "--spares=1"]
+    )
+    assert_trained_rightly(job)
+
+
+ALL_FAULTS = {"none": [], **FAULTS, **MORE_FAULTS, "a stalled stream": ["stall:passes:3:0:3"]}
+
+
+@pytest.mark.parametrize("faults", ALL_FAULTS)
+def test_a_pipeline_of_fsdp_stages_recovers_on_nccl(run, tmp_path, faults):  # noqa: F811
+    ends = train(run, tmp_path / "checkpoints", ALL_FAULTS[faults])
+    assert {end["backend"] for end in ends} == {"Nccl"}
+
+
+def test_sharded_stages_recover_on_nccl(run, tmp_path):  # noqa: F811
+    train(run, tmp_path / "checkpoints", ["kill:passes:5:0:3"], shards=2)

@@ -83,15 +83,19 @@ def test_only_break_return_and_exit_0_are_known_to_be_on_purpose(leave, on_purpo
 
 # Rank 1 never joins the call, and closes its connections only as the interpreter shuts down.
 ABANDONED_CALL = """
-import sys, threading, time, torch, torch.distributed as dist
+import queue, sys, threading, time, torch
+from functools import partial
 from types import SimpleNamespace as Stub
 from firstfault.torch.backends import Gloo
 from firstfault.torch.groups import Group, end_threads
 
-store, formed = dist.HashStore(), threading.Event()
-listener = Stub(introduce=lambda *_: 0, formed=lambda _: formed.set())
-group = Group(1, [0, 1], 0, lambda *_: Gloo("127.0.0.1", store, 0, 2), listener)
-group.connect({})
+cards, formed = queue.Queue(), threading.Event()
+listener = Stub(introduce=lambda _, card: cards.put(card), formed=lambda _: formed.set())
+group = Group(1, [0, 1], 0, partial(Gloo, "127.0.0.1"), listener)
+
+def exchange(card):
+    group.connect({1: card})
+    return [cards.get()]
 
 class Peer:
     def __del__(self, sleep=time.sleep):
@@ -99,12 +103,12 @@ class Peer:
         sleep(0.5)
 
 peer = Peer()
-peer.group = Gloo("127.0.0.1", store, 1, 2)
+peer.group = Gloo("127.0.0.1", exchange, 1, 2)
 sys.modules["peer"] = peer
 del peer
 formed.wait()
 for _ in range(5):
-    group.follow(group.backend.reduce(torch.ones(4)))
+    group.reduce(torch.ones(4))
 group.abort()
 end_threads([group])
 assert not group.thread.is_alive()

@@ -25,7 +25,7 @@ docs/pytorch.md is the manual. In reading order:
                              how it reaches a joiner, and the folder
     runtime, mesh, notes     the shell of `firstfault.rank.driver`, and its messages
     position                 what the rank tells its agent
-    groups, backends         the group across replicas
+    groups, backends, nccl   the group across replicas
 """
 
 from firstfault.torch.counts import Counts

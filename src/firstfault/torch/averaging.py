@@ -131,7 +131,7 @@ class Averager:
                 while sent < filled and (filled - sent >= length or filled == len(flat)):
                     piece, sent = flat[sent : sent + length], sent + length
                     real = torch.view_as_real(piece) if piece.is_complex() else piece
-                    calls.append(group.follow(group.backend.reduce(real)))
+                    calls.append(group.reduce(real))
         return means, calls
 
     def _bucket(self, dtype: torch.dtype, device: torch.device, length: int) -> torch.Tensor:
@@ -206,7 +206,7 @@ def _lowest_buffers(twins: Twins, buffers: Sequence[torch.Tensor]) -> list[torch
     home = group.backend.home(buffers[0].device)
     ordered = [buffer.contiguous() for buffer in buffers]
     flat = torch.cat([piece.to(home) for piece in snapshot.pieces(ordered)])
-    twins.wait_for(group.follow(group.backend.broadcast(flat, 0)))
+    twins.wait_for(group.broadcast(flat, 0))
     pieces = flat.split([buffer.nbytes for buffer in buffers]) if group.index else ()
     return [
         piece.clone().view(buffer.dtype).view(buffer.shape)  # a clone is aligned for any type

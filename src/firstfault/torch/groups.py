@@ -11,21 +11,38 @@ before it exits, a rank breaks the connections of its abandoned calls and waits 
 import queue
 import threading
 import time
-from collections.abc import Callable, Mapping, Sequence
-from datetime import timedelta
-from typing import Protocol
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import NamedTuple, Protocol
 
-import msgspec
-import torch.distributed as dist
+import torch
 
-from firstfault.torch.backends import Backend
+from firstfault.torch.backends import Backend, Exchange, Gloo, Wait
 from firstfault.torch.copying import Sockets
+from firstfault.torch.nccl import Nccl
 
 EXIT_WAIT_S = 2.0  # a thread that takes longer is connecting to a peer that will never answer
 
 
 class Aborted(Exception):
     """The group has been given up, or has failed. The driver says what comes next."""
+
+
+class Needs(NamedTuple):
+    """What a rank's gradients ask of its groups."""
+
+    size_bytes: int = 0
+    gpu: torch.device | None = None  # that holds them, if they are to go over NCCL
+
+    def form(self, host: str, exchange: Exchange, index: int, size: int) -> Backend:
+        gloo = Gloo(host, exchange, index, size)
+        if size == 1:
+            return gloo
+        # Twins that differ in these will be refused, and must get that far.
+        alike = len(set(gloo.exchange(repr((self.size_bytes, not self.gpu)).encode()))) == 1
+        if alike and self.gpu:
+            return Nccl(gloo, self.gpu)
+        gloo.widen(self.size_bytes if alike else 0)
+        return gloo
 
 
 class Listener(Protocol):
@@ -42,13 +59,13 @@ class Group:
         number: int,
         ranks: Sequence[int],
         rank: int,
-        form: Callable[[dist.Store, int, int], Backend],
+        form: Callable[[Exchange, int, int], Backend],
         listener: Listener,
     ) -> None:
         self.number, self.ranks, self.index = number, ranks, ranks.index(rank)
         self._listener = listener
         self._backend: Backend | None = None
-        self._waits: queue.SimpleQueue[Callable[[], object] | None] = queue.SimpleQueue()
+        self._waits: queue.SimpleQueue[Wait | None] = queue.SimpleQueue()
         self._changed = threading.Condition()
         self._begun = self._ended = 0
         self._cards: Mapping[int, bytes] | None = None
@@ -68,8 +85,23 @@ class Group:
             self._cards = cards
             self._changed.notify_all()
 
-    def follow(self, wait: Callable[[], object]) -> int:
-        """Takes what an operation of `backend` returned, and gives a number for `wait_for`."""
+    # Each operation returns a number for `wait_for`.
+
+    def reduce(self, tensor: torch.Tensor) -> int:
+        return self._begin(lambda backend: backend.reduce(tensor))
+
+    def gather(self, whole: torch.Tensor, part: torch.Tensor) -> int:
+        return self._begin(lambda backend: backend.gather(whole, part))
+
+    def broadcast(self, tensor: torch.Tensor, root: int) -> int:
+        return self._begin(lambda backend: backend.broadcast(tensor, root))
+
+    def _begin(self, operation: Callable[[Backend], Wait]) -> int:
+        try:
+            wait = operation(self.backend)
+        except RuntimeError as error:
+            self._fail(error)
+            raise Aborted from None
         self._begun += 1
         self._waits.put(wait)
         return self._begun
@@ -89,11 +121,9 @@ class Group:
         if backend := self._backend:
             backend.abort()
 
-    def _serve(self, form: Callable[[dist.Store, int, int], Backend]) -> None:
-        store = _Cards(self._exchange)  # PyTorch does not keep the Python half of it alive
+    def _serve(self, form: Callable[[Exchange, int, int], Backend]) -> None:
         try:
-            self._backend = form(store, self.index, len(self.ranks))
-            store.exchange()  # the driver awaits a card even from a rank that needs none
+            self._backend = form(self._exchange, self.index, len(self.ranks))
             self._listener.formed(self.number)
             while wait := self._waits.get():
                 wait()
@@ -101,21 +131,24 @@ class Group:
                 with self._changed:
                     self._ended += 1
                     self._changed.notify_all()
-        except (RuntimeError, Aborted) as error:
-            if not self.is_over:
-                self._listener.failed(self.number, error.with_traceback(None))
+        except RuntimeError as error:
+            self._fail(error)
         self.abort()
-        if self._ended < self._begun:  # or the backend would wait for them as it is destroyed
-            self.break_calls()
+        self.break_calls()  # or the backend would wait for them as it is destroyed
         self._backend = None
 
-    def _exchange(self, card: bytes) -> Mapping[int, bytes]:
+    def _fail(self, error: RuntimeError) -> None:
+        if not self.is_over:
+            self._listener.failed(self.number, error.with_traceback(None))
+        self.abort()
+
+    def _exchange(self, card: bytes) -> Iterable[bytes]:
         self._listener.introduce(self.number, card)
         with self._changed:
             self._changed.wait_for(lambda: self.is_over or self._cards is not None)
             if self._cards is None:
                 raise RuntimeError("the group was given up while it formed")
-            return self._cards
+            return self._cards.values()
 
     def break_calls(self) -> None:
         if backend := self._backend:
@@ -129,32 +162,3 @@ def end_threads(groups: Sequence[Group]) -> None:
     give_up_s = time.monotonic() + EXIT_WAIT_S
     for group in groups:
         group.thread.join(max(give_up_s - time.monotonic(), 0.0))
-
-
-class _Cards(dist.Store):  # type: ignore[misc]
-    """The store that a backend forms through. What it sets before it first reads is its card."""
-
-    def __init__(self, exchange: Callable[[bytes], Mapping[int, bytes]]) -> None:
-        super().__init__()
-        self._exchange = exchange
-        self._values: dict[str, bytes] = {}
-        self._is_exchanged = False
-
-    def exchange(self) -> None:
-        if not self._is_exchanged:
-            self._is_exchanged = True
-            for card in self._exchange(msgspec.msgpack.encode(self._values)).values():
-                self._values |= msgspec.msgpack.decode(card, type=dict[str, bytes])
-
-    def set(self, key: str, value: bytes) -> None:
-        self._values[key] = value
-
-    def get(self, key: str) -> bytes:
-        self.wait([key])
-        return self._values[key]
-
-    def wait(self, keys: list[str], timeout: timedelta | None = None) -> None:
-        if not self._values.keys() >= set(keys):
-            self.exchange()
-        if missing := set(keys) - self._values.keys():
-            raise RuntimeError(f"no twin's card has {missing}")

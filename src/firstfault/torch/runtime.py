@@ -23,7 +23,7 @@ from firstfault.rank.driver.effects import Effect
 from firstfault.rank.fence import Sender
 from firstfault.rank.routes import Address, address, twin_for
 from firstfault.rank.watch.publisher import Publisher
-from firstfault.torch import backends, groups
+from firstfault.torch import groups
 from firstfault.torch.course import Course
 from firstfault.torch.groups import Group
 from firstfault.torch.mesh import Mesh, Message
@@ -46,7 +46,7 @@ class Runtime:
         self.mesh = Mesh(config, (seat.host, seat.rank), self.job.ranks_per_host, self._receive)
         self.on_view: Callable[[View], None] = lambda _: None
         self.on_serve: Callable[[effects.Serve, Group], None] = lambda *_: None
-        self.device: Any = None  # the GPU that holds the gradients, if they are on one
+        self.needs = groups.Needs()
         self.shown: Course | None = None  # to a new process that asks; never changed in place
         self._changed = threading.Condition()
         self._orders: deque[Order] = deque()
@@ -154,7 +154,7 @@ class Runtime:
                 self.mesh.keep_only(lambda peer: peer == self.address(peer[1]))
                 self.on_view(effect.view)
             case effects.Form():
-                form = partial(backends.form, self.mesh.address.host, self.device)
+                form = partial(self.needs.form, self.mesh.address.host)
                 group = Group(effect.group, effect.ranks, self.sender.rank, form, self)
                 self._groups = [*(old for old in self._groups if old.thread.is_alive()), group]
             case effects.Connect():

@@ -10,9 +10,11 @@ from typing import BinaryIO
 
 from firstfault.rank.disk import Stream
 from firstfault.rank.driver import effects
+from firstfault.torch import skeleton
 from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
 from firstfault.torch.commit import CommitPoint
 from firstfault.torch.course import Course
+from firstfault.torch.groups import Needs
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.state import read_course
 from firstfault.torch.world import World
@@ -23,7 +25,7 @@ class Start:
         self, runtime: Runtime, point: CommitPoint, checkpoints: Checkpoints, world: World
     ) -> None:
         self._runtime, self._driver = runtime, runtime.driver
-        self._point, self._checkpoints = point, checkpoints
+        self._point, self._checkpoints, self._world = point, checkpoints, world
         self._loaded: bytes | None = None  # a digest of the state as the checkpoint gave it
         self._has_checkpoint = self._has_passed_latest = False
         if self._driver.restores:
@@ -73,7 +75,9 @@ class Start:
             self._read(point.state.read)
         self._restore_own()
         point.state.own.begin()
-        self._runtime.device = next(iter(point.state.devices()), None)
+        size = sum(skeleton.local(each).nbytes for each in point.state.parameters())
+        gpus = sorted(point.state.devices(), key=str) if self._world.has_nccl else []
+        self._runtime.needs = Needs(size, gpus[0] if gpus else None)
         if driver.restores:
             point.course.left_early = [each for each in point.course.left_early if each != total]
             point.course.enter(total, phase)

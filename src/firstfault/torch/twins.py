@@ -33,7 +33,7 @@ class Twins:
             padded = bytearray((_LENGTH.pack(len(data)) + data)[: self._width].ljust(self._width))
             whole = torch.empty(len(group.ranks), self._width, dtype=torch.uint8)
             part = torch.frombuffer(padded, dtype=torch.uint8)
-            group.wait_for(group.follow(group.backend.gather(whole, part)))
+            group.wait_for(group.gather(whole, part))
             rows = list(whole.numpy())
             ends = [_LENGTH.size + _LENGTH.unpack_from(row)[0] for row in rows]
             fitted, self._width = max(ends) <= self._width, max(ends) * 9 // 8 + FIRST_WIDTH
@@ -52,6 +52,6 @@ class Twins:
         group = self.group
         for piece in snapshot.pieces(tensors):
             copy = piece.to("cpu", copy=True)
-            self.wait_for(group.follow(group.backend.broadcast(copy, root)))
+            self.wait_for(group.broadcast(copy, root))
             if group.index != root:
                 piece.copy_(copy)

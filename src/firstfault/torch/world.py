@@ -12,7 +12,6 @@ from functools import wraps
 from typing import Any
 
 import psutil
-import torch
 import torch.distributed as dist
 from torch.utils.data import DistributedSampler
 
@@ -20,6 +19,7 @@ from firstfault.job.channels import group_channel
 from firstfault.rank.watch import intercept
 from firstfault.rank.watch.cpu import blocked
 from firstfault.rank.watch.tracker import Part
+from firstfault.torch import nccl
 from firstfault.torch.backends import TIMEOUT
 from firstfault.torch.notes import Meet
 from firstfault.torch.refusal import RefusalError
@@ -42,8 +42,11 @@ class World:
         self._ranks = topology.ranks_of(runtime.replica)
         if dist.is_initialized() and dist.get_world_size() != topology.shards:
             raise RefusalError(_ONE_WORLD)
+        self.has_nccl = cuda_backend == "nccl" and nccl.is_available()
+        if self.has_nccl:
+            nccl.set_variables(runtime.job, runtime.sender.rank, runtime.mesh.address.host)
         part = Part(group_channel("join", self._ranks), "init_process_group")
-        blocked(runtime.tracker, runtime.tracker.begin((part,)), lambda: self._form(cuda_backend))
+        blocked(runtime.tracker, runtime.tracker.begin((part,)), self._form)
         intercept.install()
         _refuse_a_second_world(topology.shards)
         if runtime.job.dp > 1:
@@ -64,14 +67,13 @@ class World:
             time.sleep(POLL_S)
         return bool(self._store.compare_set(key, "", "some") == b"all")
 
-    def _form(self, cuda_backend: str) -> None:
+    def _form(self) -> None:
         runtime, size = self._runtime, len(self._ranks)
         self._store = self._meet() if size > 1 else dist.HashStore()
         if interface := _interface_with(runtime.mesh.address.host):
             os.environ.setdefault("GLOO_SOCKET_IFNAME", interface)
         if not dist.is_initialized():
-            has_nccl = dist.is_nccl_available() and torch.cuda.device_count()
-            backend = "cpu:gloo,cuda:nccl" if has_nccl and cuda_backend == "nccl" else "gloo"
+            backend = "cpu:gloo,cuda:nccl" if self.has_nccl else "gloo"
             dist.init_process_group(
                 backend, store=self._store, rank=runtime.shard, world_size=size, timeout=TIMEOUT
             )
