@@ -1,25 +1,36 @@
 """Do no harm: a run is held against its twin under `observe_only`, with the same faults.
 
 If nothing stopped a replica, the two train the same steps, with the same members, at the same
-times. Otherwise the run trains no less, give or take one recovery for each incident. Training is
-counted in replica-steps that no rollback has discarded.
+times. Otherwise two things must hold, each give or take one recovery for each plan.
+
+- The job reaches every step no later than its twin does. A sit-out earns no recovery. All that it
+  may add is the forming of a group, as the replica leaves and as it returns.
+- It trains no fewer replica-steps, less those that a stopped replica itself misses.
 """
 
 import math
 from collections.abc import Iterator
 
+from firstfault.recovery import records
 from firstfault.sim import faults
-from firstfault.sim.checker.run import Run
+from firstfault.sim.checker.laggards import laggards
+from firstfault.sim.checker.run import Run, Step
 from firstfault.sim.checker.stops import stops_its_hosts
 from firstfault.sim.checker.verdicts import BLOCKS, KILLS
 from firstfault.sim.rank.process import CHECKPOINT_STEPS
+from firstfault.sim.rank.workload import Workload
 from firstfault.sim.virtual.run import play
 from firstfault.sim.virtual.world import World
 
 SAME_TIME_S = 0.05  # the twin draws other network delays, of a few milliseconds each
-# What going on without a replica, and taking it back, may cost the whole job: the step in hand,
-# the replica's catching up and the step of its admission, and the decisions between them.
-REGROUP_STEPS, REGROUP_S = 3, 3.0
+DRIFT_SHARE = 0.002  # of the time so far, since those add up
+# A recovery's part in the whole job's time: the step in hand, the step of the admission, and the
+# decisions between them.
+RECOVERY_STEPS, RECOVERY_S = 2, 3.0
+# A replica that is back ends the step that it was in, waits for a boundary, and copies the state.
+RETURN_STEPS = 3
+
+Plans = list[tuple[float, records.Plan]]  # each with its time
 
 
 def harm_done(run: Run) -> Iterator[str]:
@@ -28,14 +39,20 @@ def harm_done(run: Run) -> Iterator[str]:
     twin = Run(scenario, play(scenario, over=_is_dead).observer.history)
     incidents = sum(stops_its_hosts(run, hit) for hit in run.faults.values())
     incidents += sum(paused.pause.replica is not None for paused in run.pauses)
+    incidents += sum(map(len, laggards(run, run.end_s).values()))
     if not incidents:
         yield from _differences(run, twin)
         return
-    ours, theirs = _trained(run, run.end_s), _trained(twin, run.end_s)
-    if ours < theirs - (allowed := _recoveries(run, incidents)):
+    # A plan beyond one for each incident earns nothing.
+    plans = [(made.at_s, plan) for made, plan in run.plans if plan.trigger != "refill"][:incidents]
+    yield from _delays(run, twin, plans)
+    ours, theirs = (
+        sum(len(step.members) for step in _kept(each, run.end_s)) for each in (run, twin)
+    )
+    if ours < theirs - (allowed := _excused_steps(run, plans)):
         yield (
             f"the job trained {ours} replica-steps, and {theirs} under observe_only; "
-            f"its recoveries account for only {allowed}"
+            f"its stops and recoveries account for only {allowed}"
         )
 
 
@@ -50,26 +67,49 @@ def _differences(run: Run, twin: Run) -> Iterator[str]:
             return
 
 
-def _trained(run: Run, by_s: float) -> int:
+def _kept(run: Run, by_s: float) -> list[Step]:
+    """The steps that no rollback has discarded."""
     steps = [step for step in run.steps if step.at_s <= by_s]
-    kept = {step.step: len(step.members) for step in steps if step.step <= steps[-1].step}
-    return sum(kept.values())
+    return list({step.step: step for step in steps if step.step <= steps[-1].step}.values())
 
 
-def _recoveries(run: Run, incidents: int) -> int:
-    """The replica-steps that they may cost. A plan beyond one for each incident earns nothing."""
-    timing, replicas = run.job.timing, run.job.dp
-    allowed = incidents * replicas * (REGROUP_STEPS + REGROUP_S / timing.step_s)
-    resync_steps = timing.resync_s / timing.step_s
-    for _, plan in [each for each in run.plans if each[1].trigger != "refill"][:incidents]:
-        allowed += len(plan.replicas) * resync_steps
-        if plan.scope == "full":
-            pauses_s = sum(
-                pause.for_s * math.ceil(CHECKPOINT_STEPS / pause.every_steps)
-                for pause in run.scenario.pauses
+def _delays(run: Run, twin: Run, plans: Plans) -> Iterator[str]:
+    reached_s = {step.step: step.at_s for step in _kept(run, math.inf)}
+    for theirs in _kept(twin, run.end_s):
+        at_s = reached_s.get(theirs.step, run.end_s)
+        allowed_s = SAME_TIME_S + DRIFT_SHARE * abs(at_s) + _excused_s(run, plans, at_s)
+        if at_s > theirs.at_s + allowed_s:
+            yield (
+                f"step {theirs.step} came {at_s - theirs.at_s:.1f} s later than under "
+                f"observe_only; its recoveries account for only {allowed_s:.1f} s"
             )
-            allowed += replicas * (CHECKPOINT_STEPS + pauses_s / timing.step_s)
-    return math.ceil(allowed)
+            return
+
+
+def _excused_s(run: Run, plans: Plans, by_s: float) -> float:
+    timing = run.scenario.timing
+    form_s = Workload(run.scenario).costs.form_s
+    sit_outs = sum(isinstance(d.record, records.SitOut) for d in run.decisions if d.at_s <= by_s)
+    excused_s = sit_outs * (2 * form_s + run.job.timing.heartbeat_s)
+    for plan in (plan for at_s, plan in plans if at_s <= by_s):
+        excused_s += RECOVERY_STEPS * timing.step_s + RECOVERY_S
+        if plan.scope == "full":
+            excused_s += timing.resync_s + CHECKPOINT_STEPS * timing.step_s
+            for pause in run.scenario.pauses:
+                excused_s += pause.for_s * math.ceil(CHECKPOINT_STEPS / pause.every_steps)
+    return excused_s
+
+
+def _excused_steps(run: Run, plans: Plans) -> int:
+    """In replica-steps. Those missed during a stop are repaid, as the twin stood still then."""
+    timing = run.scenario.timing
+    excused = run.job.dp * (_excused_s(run, plans, run.end_s) / timing.step_s + 1)
+    for made in run.decisions:
+        if isinstance(made.record, records.SitOut):
+            excused += len(made.record.replicas) * RETURN_STEPS
+    for _, plan in plans:
+        excused += len(plan.replicas) * (timing.resync_s / timing.step_s + RETURN_STEPS)
+    return math.ceil(excused)
 
 
 def _is_dead(world: World) -> bool:
