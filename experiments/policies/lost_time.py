@@ -7,6 +7,7 @@ Each run has one fault, and lasts until its replica is back. See journal/late-is
 
 import argparse
 import json
+import multiprocessing
 import random
 import statistics
 from concurrent.futures import ProcessPoolExecutor
@@ -28,6 +29,7 @@ CLASSES: dict[str, dict[str, Any]] = {
     "hang": {"kind": "gpu_hang"},
     "a third die": {"kind": "host_crash"},
     "4 s freeze": {"kind": "host_freeze", "for_s": 4.0},
+    "15 s freeze": {"kind": "host_freeze", "for_s": 15.0},
     "late record": {"kind": "gpu_fatal", "report_delay_s": 6.0},
 }
 
@@ -84,7 +86,8 @@ def parser() -> argparse.ArgumentParser:
 
 def main(options: argparse.Namespace) -> None:
     print("| Fault | Lost: mean, p99, worst | Until dropped | Replica-steps | Needless | Failed |")
-    with ProcessPoolExecutor(options.workers) as pool:
+    # Forked, so that a variant's patch holds in the workers.
+    with ProcessPoolExecutor(options.workers, multiprocessing.get_context("fork")) as pool:
         for name in options.only:
             count = options.faults
             phases = ((n + random.Random(options.seed + n).random()) / count for n in range(count))

@@ -11,22 +11,22 @@ from concurrent.futures import ProcessPoolExecutor
 from unittest import mock
 
 from firstfault.agent.core.rhythm import Rhythm
+from firstfault.agent.core.vitals import Vitals
 from firstfault.config.loading import validate
-from firstfault.job import spec
-from firstfault.recovery import records
+from firstfault.recovery import records, sit_out_limits
 from firstfault.sim.checker.run import Run
 from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.run import run
 
-FORGET_USUAL = mock.patch.object(Rhythm, "usual_s", lambda *_: 0.0)
-FORGET_PAUSES = mock.patch.object(Rhythm, "pauses", lambda *_: ())
+FORGET_USUAL = mock.patch.object(Rhythm, "needed_s", lambda *_: 0.0)
+FORGET_PAUSES = mock.patch.object(Vitals, "_note", lambda *_: None)
 VARIANTS = {
-    "a constant 2 s": [FORGET_USUAL, FORGET_PAUSES],
+    "a constant": [FORGET_USUAL, FORGET_PAUSES],
     "own history only": [FORGET_PAUSES],
     "twins' pauses only": [FORGET_USUAL],
-    "both, 2 times": [mock.patch.object(spec, "STOPPED_FACTOR", 2.0)],
+    "both, 2 times": [mock.patch.object(sit_out_limits, "STOPPED_FACTOR", 2.0)],
     "both, 4 times (shipped)": [],
-    "both, 8 times": [mock.patch.object(spec, "STOPPED_FACTOR", 8.0)],
+    "both, 8 times": [mock.patch.object(sit_out_limits, "STOPPED_FACTOR", 8.0)],
 }
 JOBS = {
     "uneven passes": {"timing": {"uneven": 0.35}},

@@ -161,4 +161,20 @@ def test_an_answer_that_costs_more_than_the_fault_and_one_recovery(decide_once):
     assert not harm(scenario)
     park = replace(RESTART, parked=(1,), moves={2: ""})
     decide_once(records.Evict(hosts=("h2",), plan=park))
-    assert "its recoveries account for only" in harm(scenario)[0]
+    assert "recoveries account for only" in harm(scenario)[0]
+
+
+def test_a_sit_out_that_costs_more_than_waiting_would_have():
+    """Had the survivors to redo their step, each short freeze would cost them about a step."""
+    freezes = [fault("host_freeze", "h2", id=f"f{n}", at_s=25 + 50 * n, for_s=4) for n in range(2)]
+    scenario = scene(*freezes, job=SMALL, timing=REAL, duration_s=110)
+    history = run(scenario)
+    assert not list(harm_done(Run(scenario, history)))
+    drops_s = [d.at_s for d in Run(scenario, history).decisions if type(d.record) is type(SIT_OUT)]
+    redone = seen.History(
+        replace(each, at_s=each.at_s + 8 * sum(s < each.at_s - history.zero_s for s in drops_s))
+        if isinstance(each, seen.Applied)
+        else each
+        for each in history
+    )
+    assert "later than under observe_only" in next(harm_done(Run(scenario, redone)))

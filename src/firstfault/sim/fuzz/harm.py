@@ -37,7 +37,7 @@ def harm_done(run: Run) -> Iterator[str]:
     policy = run.scenario.policy.model_copy(update={"observe_only": True})
     scenario = run.scenario.model_copy(update={"policy": policy, "duration_s": run.end_s})
     twin = Run(scenario, play(scenario, over=_is_dead).observer.history)
-    incidents = sum(stops_its_hosts(run, hit) for hit in run.faults.values())
+    incidents = sum(len(hit.targets) for hit in run.faults.values() if stops_its_hosts(run, hit))
     incidents += sum(paused.pause.replica is not None for paused in run.pauses)
     incidents += sum(map(len, laggards(run, run.end_s).values()))
     if not incidents:

@@ -1,0 +1,60 @@
+"""Sitting out costs the survivors next to nothing, and never more than waiting would have."""
+
+import pytest
+
+from tests.policy.real_timings import play
+from tests.virtual.scenes import fault
+
+
+@pytest.mark.parametrize("kind", ["host_crash", "nic_down", "gpu_hang"])
+def test_a_replica_that_stops_early_in_a_step_is_gone_before_anyone_waits_for_it(kind):
+    job = play(fault(kind, "h3", at_s=33.4), duration_s=62)
+    assert job.sit_outs == [(1,)]
+    assert job.outcome.cost.lost_s < 0.05
+
+
+@pytest.mark.parametrize("step_s", [2.0, 30.0])
+@pytest.mark.parametrize(("kind", "most_s"), [("host_crash", 3.0), ("gpu_hang", 3.5)])
+def test_a_stop_at_the_end_of_a_step_costs_the_same_whatever_the_step_takes(kind, most_s, step_s):
+    stop = fault(kind, "h3", at_s=3 * step_s + 0.01, step_phase="allreduce")
+    job = play(stop, timing={"step_s": step_s}, duration_s=5 * step_s + 10)
+    assert job.sit_outs == [(1,)]
+    assert 1.0 < job.outcome.cost.lost_s < most_s
+
+
+def test_a_third_of_the_replicas_die_at_once_with_spares_for_only_half_of_them():
+    shape = {"dp": 12, "spares": 4, "min_replicas": 6}
+    job = play(fault("host_crash", "h4..h11", at_s=44), job=shape, duration_s=120)
+    assert sorted(replica for each in job.sit_outs for replica in each) == [2, 3, 4, 5]
+    assert job.outcome.cost.lost_s < 0.1
+
+
+def test_short_freezes_cost_less_than_waiting_them_out():
+    freezes = [fault("host_freeze", "h3", id=f"f{n}", at_s=35 + 47 * n, for_s=4) for n in range(3)]
+    sat_out, waited = (
+        play(*freezes, job={"dp": 8}, policy=policy, duration_s=160).outcome.cost.lost_s
+        for policy in ({}, {"observe_only": True})
+    )
+    assert sat_out < waited
+
+
+def test_one_of_two_replicas_freezes_and_is_back_in_time_to_carry_the_job():
+    blip = fault("host_freeze", "h3", id="blip", at_s=42, for_s=6)
+    job = play(blip, fault("gpu_fatal", "h0", id="gpu", at_s=55), job={"dp": 2}, duration_s=120)
+    assert (job.plans, job.outcome.final.replicas) == ([("partial", 0)], 2)
+    assert job.outcome.cost.lost_s < 8
+
+
+def test_a_replica_that_evaluates_alone_costs_the_others_nothing_and_is_not_restarted():
+    alone = {"kind": "evaluation", "every_steps": 12, "for_s": 70.0, "replica": 0}
+    job = play(pause=[alone], duration_s=220)
+    assert (job.sit_outs, job.plans, job.aside) == ([(0,)], [], {})
+    assert (job.outcome.final.replicas, job.outcome.cost.lost_s < 0.05) == (4, True)
+
+
+@pytest.mark.parametrize("told_s", [0.5, 100.0])
+def test_a_wrong_guess_at_the_step_neither_drops_a_sound_replica_nor_delays_a_drop(told_s):
+    timing = {"told_step_s": told_s, "uneven": 0.2}
+    job = play(fault("gpu_hang", "h3", at_s=52), timing=timing, duration_s=80)
+    assert job.sit_outs == [(1,)]
+    assert job.longest_step_s() < 13
