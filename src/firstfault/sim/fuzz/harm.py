@@ -74,7 +74,7 @@ def _kept(run: Run, by_s: float) -> list[Step]:
 
 
 def _delays(run: Run, twin: Run, plans: Plans) -> Iterator[str]:
-    reached_s = {step.step: step.at_s for step in _kept(run, math.inf)}
+    reached_s = {step.step: step.at_s for step in reversed(run.steps)}  # for the first time
     for theirs in _kept(twin, run.end_s):
         at_s = reached_s.get(theirs.step, run.end_s)
         allowed_s = SAME_TIME_S + DRIFT_SHARE * abs(at_s) + _excused_s(run, plans, at_s)
