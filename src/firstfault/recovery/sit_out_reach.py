@@ -170,13 +170,13 @@ class Reach:
         )
 
     def _ends_of(self, paths: list[tuple[tuple[str, str], bool]]) -> dict[str, str]:
-        """One end of each is enough. The host that is on the most paths is taken first."""
+        """One end of each is enough: an unheard one, or else the one that is on more paths."""
         known = sorted({(min(ends), max(ends)) for ends, is_known in paths if is_known})
         count = Counter(host for ends in known for host in ends)
         chosen: dict[str, str] = {}
         for one, other in known:
             if one not in chosen and other not in chosen:
-                end, far = (one, other) if count[one] > count[other] else (other, one)
+                far, end = sorted((one, other), key=lambda h: (not self.is_heard(h), count[h]))
                 chosen[end] = f"no probe passes between it and {far}"
         return chosen
 
