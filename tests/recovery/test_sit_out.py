@@ -97,6 +97,8 @@ def test_a_new_process_goes_by_its_twins_history_and_may_warm_up():
     site.rank(0, FURTHER, usual_s=45.0)
     site.rank(2, HERE, "idle", for_s=60.0, needed_s=None)
     assert site.after() == ()
+    site.rank(0, FURTHER, lulls=(Lull(5, 1, 20.0),))
+    assert site.after() == ()
     site.rank(0, FURTHER, usual_s=1.0)
     assert site.after() == (1,)
 

@@ -42,8 +42,9 @@ class Twins:
     def needed_s(self, part: Part, late: Late) -> float:
         """By its own history, or by theirs if it has none, or by what they took at this point."""
         shard = self._shard(late.rank)
-        own_s = shard.usual_s if late.needed_s is None else late.needed_s
-        return max(own_s, shard.lulls_s.get(_spot(part.duty, late.rank), 0.0))
+        if late.needed_s is None:  # they may have no history either, beyond this step's lulls
+            return max([shard.usual_s, *shard.lulls_s.values()])
+        return max(late.needed_s, shard.lulls_s.get(_spot(part.duty, late.rank), 0.0))
 
     def unmatched_s(self, part: Part, late: Late) -> float:
         """The longest of their like lulls in this step, but for those that its host has had too.
