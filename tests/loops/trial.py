@@ -67,7 +67,8 @@ class Trial:
         """Returns how many replicas to run it again with, if it was stopped or lost power."""
         recipe, folder = self.recipe, self.folder
         (folder / "replicas").write_text(str(replicas))
-        (folder / "stopping").unlink(missing_ok=True)
+        for request in (folder / "stopping", *folder.glob("asked-*")):  # of the last run
+            request.unlink(missing_ok=True)
         logs = folder / f"run-{len(list(folder.glob('run-*')))}"
         logs.mkdir()
         shape = {"tensor": ["--tp=2", "--nproc-per-node=2"], "pipeline": ["--pp=2"]}
