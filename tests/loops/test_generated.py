@@ -8,7 +8,7 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from tests.loops import journal  # noqa: E402
-from tests.loops.recipe import Recipe, draw  # noqa: E402
+from tests.loops.recipe import Fault, Recipe, draw  # noqa: E402
 from tests.loops.replay import Replay, Wrong  # noqa: E402
 from tests.loops.trial import Trial  # noqa: E402
 
@@ -54,3 +54,28 @@ def test_the_replay_agrees_with_real_ddp_and_not_with_a_run_that_is_a_little_off
 
 def test_a_seed_always_draws_the_same_loop():
     assert draw(7) == draw(7) != draw(8)
+
+
+@pytest.mark.parametrize("seed", [5, 1021, 1073])
+def test_a_drawn_loop_trains_through_its_faults_as_in_plain_pytorch(seed, tmp_path):
+    assert judged(draw(seed), tmp_path)["steps"] > 0
+
+
+def test_an_epochs_export_is_written_though_the_replica_that_leads_dies_before_it(tmp_path):
+    dies = Fault("raise", 0, "between epochs")
+    recipe = Recipe(steps=12, epochs=2, exports=True, faults=(dies,))
+    assert judged(recipe, tmp_path)["raise"] == 1
+    assert not list(tmp_path.glob(".export-*"))
+
+
+def test_a_replica_that_raises_while_its_twin_waits_at_an_epochs_end_is_replaced(tmp_path):
+    recipe = Recipe(steps=12, epochs=2, manual=True, faults=(Fault("raise", 5, "after block"),))
+    assert judged(recipe, tmp_path)["raise"] == 1
+
+
+def judged(recipe, folder):
+    trial = Trial(recipe, folder)
+    try:
+        return trial.under_firstfault()
+    finally:
+        print(trial.output)

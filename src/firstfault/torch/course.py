@@ -30,6 +30,11 @@ class Course(Struct):
     # For each replica: the last step at which it differed, and how often in a row it had.
     differed: dict[int, tuple[int, int]] = {}
 
+    @property
+    def deputy(self) -> int | None:
+        """The replica that stands in if the lead dies."""
+        return min(set(self.dealt) - {self.lead}, default=None)
+
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
 

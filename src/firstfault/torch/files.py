@@ -10,8 +10,41 @@ from typing import Any, BinaryIO
 import torch
 
 
-def write_whole(path: Path, write: Callable[[BinaryIO], object], may: Callable[[], bool]) -> bool:
-    """The file appears whole or not at all. `may` is asked last, since writing can take long."""
+class Exports:
+    """Files that one replica writes for all. Each appears whole or not at all.
+
+    The replica that leads may die before it has written one, and by then its twins have trained on.
+    So a *deputy* writes a draft too. The next step shows whether the lead got past that line.
+    """
+
+    def __init__(self, may_write: Callable[[], bool]) -> None:
+        self._may_write = may_write  # asked last, since writing can take long
+        self._drafts: list[tuple[int, Path, Path]] = []  # each with its lead and its place
+
+    def write(self, path: Path, write: Callable[[BinaryIO], object]) -> bool:
+        return self._place(_draft(path, write), path)
+
+    def stand_in(self, lead: int, path: Path, write: Callable[[BinaryIO], object]) -> None:
+        self._drafts.append((lead, _draft(path, write), path))
+
+    def settle(self, is_past_them: Callable[[int], bool]) -> None:
+        drafts, self._drafts = self._drafts, []
+        for lead, draft, path in drafts:
+            if is_past_them(lead):
+                draft.unlink(missing_ok=True)
+            else:
+                self._place(draft, path)
+
+    def _place(self, draft: Path, path: Path) -> bool:
+        try:
+            if allowed := self._may_write():
+                draft.replace(path)
+            return allowed
+        finally:
+            draft.unlink(missing_ok=True)
+
+
+def _draft(path: Path, write: Callable[[BinaryIO], object]) -> Path:
     draft = path.with_name(f".{path.name}.{secrets.token_hex(8)}")
     path.parent.mkdir(parents=True, exist_ok=True)
     try:
@@ -19,11 +52,10 @@ def write_whole(path: Path, write: Callable[[BinaryIO], object], may: Callable[[
             write(file)
             file.flush()
             os.fsync(file.fileno())
-        if allowed := may():
-            draft.replace(path)
-        return allowed
-    finally:
+    except BaseException:
         draft.unlink(missing_ok=True)
+        raise
+    return draft
 
 
 class Replay:

@@ -21,6 +21,7 @@ from firstfault.torch.averaging import Offer
 from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
 from firstfault.torch.clipping import Probes
 from firstfault.torch.commit import Answer, CommitPoint
+from firstfault.torch.files import Exports
 from firstfault.torch.guards import Guards
 from firstfault.torch.refusal import RefusalError, refusal_behind
 from firstfault.torch.runtime import Runtime
@@ -29,10 +30,16 @@ from firstfault.torch.step import Step
 
 class Loop:
     def __init__(
-        self, runtime: Runtime, point: CommitPoint, checkpoints: Checkpoints, manual: bool
+        self,
+        runtime: Runtime,
+        point: CommitPoint,
+        checkpoints: Checkpoints,
+        exports: Exports,
+        manual: bool,
     ) -> None:
         self._runtime, self._driver, self._point = runtime, runtime.driver, point
         self._checkpoints, self._state = checkpoints, point.state
+        self._exports = exports
         self._automatic = None if manual else Automatic(self._state)
         self._probes = Probes(trusts_small_tensors=runtime.topology.shards == 1)
         self.guards = Guards(self._state, self._probes, self._automatic, runtime.position.tick)
@@ -138,6 +145,7 @@ class Loop:
         average.put_back()
         state.settle()
         step.shared, step.reduced, point.metrics = average.metrics(), True, {}
+        self._exports.settle(answer.members.__contains__)
         step.batches = course.use(answer.present, set(answer.present).difference(answer.members))
         course.own = course.own | {
             replica: (course.own.get(replica, (b"", b""))[1], report.own)

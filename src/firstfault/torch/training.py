@@ -125,6 +125,7 @@ class Training:
         self._loop: Loop | None = None  # that the script is in, or that it left in no certain way
         self._total = self._phase = 0
         self._exits, self._replay = exits.Exits(), files.Replay(runtime.say)
+        self._exports = files.Exports(self._is_current)
         self._refusal: RefusalError | None = None  # it stands, even if the script has caught it
         self._unsaved = ""  # why the last loop ended with no checkpoint
         atexit.register(self._exit, os.getpid())
@@ -143,9 +144,7 @@ class Training:
     def leads(self) -> bool:
         """Whether this is the one replica that is to log or export now."""
         runtime, course = self._runtime, self._point.course
-        if self._replay.is_on or not (
-            self._point.holds_state or (self._start and runtime.driver.restores)
-        ):
+        if not self._is_in_step:
             return False
         if course.ended and not self._start:
             return runtime.driver.writes_checkpoints
@@ -201,7 +200,12 @@ class Training:
 
     def write(self, path: str | os.PathLike[str], write: Callable[[BinaryIO], object]) -> bool:
         """Writes a file in the replica that leads, unless it has been replaced meanwhile."""
-        return self.leads and files.write_whole(Path(path), write, self._is_current)
+        course, place = self._point.course, Path(path).absolute()
+        if self.leads:
+            return self._exports.write(place, write)
+        if self._is_in_step and course.deputy == self.replica:
+            self._exports.stand_in(course.lead, place, write)
+        return False
 
     def digest(self) -> str:
         """A hash of the shared state, equal for twins at the same step."""
@@ -250,7 +254,7 @@ class Training:
             point.course.enter(total, self._phase)
             point.show()
         self._pause.close()
-        loop = self._loop = Loop(self._runtime, point, self._checkpoints, manual)
+        loop = self._loop = Loop(self._runtime, point, self._checkpoints, self._exports, manual)
         self._total, loop.is_over, point.save = total, has_ended, loop.save
         loop.guards.begin()
         self._exits.open_loop()
@@ -288,6 +292,12 @@ class Training:
             state="running" if self._unsaved else "finished", between_steps=True
         )
 
+    @property
+    def _is_in_step(self) -> bool:
+        """Whether the script runs this line with the state that the job has there."""
+        restores = self._start is not None and self._runtime.driver.restores
+        return (self._point.holds_state or restores) and not self._replay.is_on
+
     def _check_is_tracking(self) -> None:
         if not self._is_tracking:
             raise self._refusal or RefusalError("call track(model, optimizer) first")
@@ -315,6 +325,7 @@ class Training:
             in_loop = self._loop.refusal if self._loop else None
             if refusal := self._refusal or in_loop or refusal_behind(exits.uncaught()):
                 self._runtime.position.publish(refusal=str(refusal))
+            self._exports.settle(self._runtime.driver.latest.trains)
         finally:
             self._runtime.stop()
 
