@@ -29,7 +29,7 @@ def start():
 
 def test_a_process_is_the_jobs_by_descent_and_anothers_only_under_its_own_name(start):
     rank, stranger = start(), start()
-    inventory = HostInventory(lambda: {rank})
+    inventory = HostInventory(lambda: {(0, 0): rank})
     (child,) = psutil.Process(rank).children()
     assert inventory.process(rank, "") == inventory.process(child.pid, "") == "used"
     assert inventory.process(stranger, "sh") == "unused"

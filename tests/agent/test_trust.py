@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from firstfault.agent.core.contract import NoInventory
 from firstfault.evidence.positions import Op
 from firstfault.job.view import View
 from tests.agent.driver import JOB, OOM, PEER_CLOSED, PORT_DOWN, PORT_UP, XID_79, Driver, orders
@@ -29,7 +30,7 @@ OURS, ANOTHERS, GONE = 500, 600, 700
 MOVED_AWAY = View(number=1, epoch=1, regroup=1, generations={0: 1}, moved={0: "s0"})
 
 
-class Inventory:
+class Inventory(NoInventory):
     def process(self, pid, name):
         return {OURS: "used", ANOTHERS: "unused"}.get(pid, "unknown")
 

@@ -25,7 +25,11 @@ def finding(case: Case, claim: Claim) -> Finding:
     symptoms = [event for event in case.facts.symptoms if _explains(case, claim, waits, event)]
     kinds = dict(sorted(Counter(event.kind for event in symptoms).items()))
     waiting = sum(len(node.unordered) for node in waits)
-    chain = [*map(_clipped, claim.links), *_wait_links(case, claim, behind)]
+    chain = [
+        *map(_clipped, claim.links),
+        *_stack(case.facts, claim),
+        *_wait_links(case, claim, behind),
+    ]
     if waiting:
         text = f"{waiting:,} {'rank is' if waiting == 1 else 'ranks are'} known to wait on it"
         if kinds:
@@ -34,6 +38,9 @@ def finding(case: Case, claim: Claim) -> Finding:
     if survivors := _survivors(case.facts, claim):
         text = f"its replica is out of the view, and {survivors:,} ranks wait for its return"
         chain.append(Link("symptoms", claim.hosts[0], text))
+    if not waiting and (needs := _needs(case.facts, claim)):
+        waiting, link = needs
+        chain.append(link)
     return Finding(
         rule=claim.rule,
         outcome=claim.outcome,
@@ -51,6 +58,35 @@ def finding(case: Case, claim: Claim) -> Finding:
         failure=claim.failure,
         proof=claim.proof,
     )
+
+
+def _stack(facts: Facts, claim: Claim) -> list[Link]:
+    for rank in claim.ranks:
+        snapshot = facts.snapshots.get(host := facts.host(rank))
+        if snapshot and (frames := snapshot.stacks.get(rank)):
+            text = f"rank {rank} is in " + ", from ".join(frames)
+            return [Link("stack", host, text, facts.cite(host), rank)]
+    return []
+
+
+def _needs(facts: Facts, claim: Claim) -> tuple[int, Link] | None:
+    """How many ranks will wait on a dead root, where the verdict came before any had to."""
+    if facts.bundle.final or claim.trouble not in ("broken", "crashed") or not claim.hosts:
+        return None
+    if facts.symptoms and not claim.ends:  # its fault came after them, so it explains nothing
+        return None
+    topology, host = facts.topology, claim.hosts[0]
+    dead = {*claim.ranks} or {rank for each in claim.hosts for rank in facts.ranks_on(each)}
+    replicas = sorted({topology.replica(rank) for rank in dead})
+    own = len(replicas) * topology.shards - len(dead)
+    members = facts.view.members(facts.job)
+    others = len(set(members).difference(replicas)) * topology.shards
+    others *= not set(members).isdisjoint(replicas)
+    parts = [f"{own:,} in its replica"] * bool(own) + [f"{others:,} in others"] * bool(others)
+    if not parts:
+        return None
+    text = f"none has waited yet, but ranks cannot end their step without it: {' and '.join(parts)}"
+    return own + others, Link("needs", host, text)
 
 
 def _survivors(facts: Facts, claim: Claim) -> int:

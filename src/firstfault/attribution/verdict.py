@@ -63,8 +63,11 @@ class Link(Struct, frozen=True, omit_defaults=True):
     # record: the root's own event. absence: what it did not do. probe: what others found.
     # twin: a rank that got past the same point. waits: `rank` is blocked in `op`, which
     # `on_rank` has not reached or not finished. symptoms: the totals. measure: a figure from
-    # heartbeats or the ledger, which the bundle holds in place of events.
-    kind: Literal["record", "absence", "probe", "twin", "waits", "symptoms", "measure"]
+    # heartbeats or the ledger, which the bundle holds in place of events. needs: the ranks that
+    # cannot finish their step without it, if none has waited yet. stack: where a live root is.
+    kind: Literal[
+        "record", "absence", "probe", "twin", "waits", "symptoms", "measure", "needs", "stack"
+    ]
     host: str
     text: str
     events: tuple[str, ...] = ()  # ids of the events that show it

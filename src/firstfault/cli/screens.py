@@ -99,7 +99,7 @@ def _lost(cost: Cost | None) -> str:
 def incident(found: IncidentDetail, *, full: bool) -> list[str]:
     row = found.incident
     lines = [f"Incident {row.number} at {stamp(row.wall_ns)}: {row.status}"]
-    lines += render.verdict_lines(found.verdict, full=full)
+    lines += render.verdict_lines(found.completed, full=full)
     facts = [f"Action: {row.action}"]
     if row.closing:
         facts.append(f"  closed   {row.closing}")
@@ -125,6 +125,8 @@ def incident(found: IncidentDetail, *, full: bool) -> list[str]:
     if found.sat_out_s is not None:
         earlier = words.seconds(found.sat_out_s)
         facts.append(f"  sat out  {earlier} before the verdict; the others trained on from then")
+    if found.logged:
+        facts.append(f"Afterwards: {found.logged}")
     if found.storm:
         ranked = sorted(found.storm.items(), key=lambda item: -item[1])
         shown = dict(ranked if full else ranked[:MAX_STORM_KINDS])
@@ -195,6 +197,12 @@ def report(found: Report) -> list[str]:
             for o in found.offenders[:MAX_OFFENDERS]
         ]
         lines += ["", *table(["HOST", "LOST", "DROPPED", "INCIDENTS"], offenders)]
+    if found.slow:
+        slow = [(s.host, f"{s.ratio:.2f}", words.seconds(s.delay_s)) for s in found.slow]
+        lines += [
+            "",
+            *table(["SLOW HOST", "TIMES ITS TWINS", "ADDS TO A STEP"], slow[:MAX_OFFENDERS]),
+        ]
     if (more := len(found.offenders) - MAX_OFFENDERS) > 0:
         lines.append(f"... and {words.count(more, 'more host')}; --json lists them all.")
     return lines

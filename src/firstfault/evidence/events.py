@@ -15,6 +15,7 @@ Lane = Literal["urgent", "bulk"]
 Role = Literal["hardware", "software", "link", "symptom", "benign", "report", "metric"]
 SYMPTOM_ROLES: tuple[Role, ...] = ("link", "symptom")  # trouble that may have begun elsewhere
 ERROR_ROLES: tuple[Role, ...] = ("hardware", "software", *SYMPTOM_ROLES)
+LAST_POSITIONS = "last"  # the kind of the report that an agent makes as it stops ranks
 
 Cause = Literal[
     "device",  # a fatal hardware record

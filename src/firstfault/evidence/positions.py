@@ -107,3 +107,5 @@ class Snapshot(Struct, frozen=True, array_like=True, gc=False):
     # A port has only just come back, so failed probes to or from this host may be out of date.
     port_just_back: bool = False
     noted: NotedRecord | None = None  # kept until the host is convicted or released
+    # The Python stack of one rank that has stalled and waits on nobody, innermost frame first.
+    stacks: dict[int, tuple[str, ...]] = {}

@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from firstfault.attribution.verdict import Verdict
+from firstfault.attribution.verdict import Cleared, Link, Verdict
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 
@@ -192,6 +192,18 @@ class Note(_Record, frozen=True):
     text: str
 
 
+class FollowUp(_Record, frozen=True):
+    """What came after a verdict: the waits that it came too soon for, and its storm."""
+
+    incident: int
+    waits: tuple[Link, ...]  # empty if the verdict has them, or if nobody came to wait
+    bundle: bytes  # the verdict's, with the later positions that show those waits
+    hosts: int  # that logged errors in the epoch in which it arose
+    explained: dict[str, int]  # of those errors, by "role/kind": symptoms, and the roots' own
+    unexplained: dict[str, int]  # other hosts' own errors
+    cleared: tuple[Cleared, ...]
+
+
 class Evict(_Record, frozen=True):
     """An operator takes hosts out of service. The decider fills in the plan."""
 
@@ -209,9 +221,11 @@ class FullRestart(_Record, frozen=True):
 Record = (
     Begin | Ruling | Replan | Dismiss | SitOut | Regroup | Admit | Healed | Checkpointed
     | AddSpares | Release | Pause | Resume | Stop | End | Note | Evict | Close | Return
-    | SetAside
+    | SetAside | FollowUp
 )  # fmt: skip
-Request = Begin | AddSpares | Release | Pause | Resume | Stop | Note | Evict | FullRestart
+Request = (
+    Begin | AddSpares | Release | Pause | Resume | Stop | Note | Evict | FullRestart | FollowUp
+)
 
 
 class Pace(Struct, frozen=True, array_like=True):

@@ -189,18 +189,28 @@ class EvidenceReader:
             places[folder] = place
         return Page(search.events, _spell(places), False)
 
-    def tally(self, query: Query) -> tuple[dict[str, int], Event | None]:
-        """The matching events by "role/kind", and the first. It goes by headers, so not by text."""
+    def tally(self, query: Query) -> tuple[dict[str, Counter[str]], Event | None]:
+        """Each host's matching events by "role/kind", and the first of them all.
+
+        It goes by headers, so not by text.
+        """
         self.counts_by_epoch()
-        kinds, first, hosts = Counter[str](), None, _host_bits(query.hosts)
+        found: dict[str, Counter[str]] = defaultdict(Counter)
+        first, hosts = None, _host_bits(query.hosts)
         summaries = sorted(self._summaries.copy().items())
         keys = (key for key, summary in summaries if not summary.rules_out(query, hosts))
         groups = (decode_group(record.body) for key in keys for record in self._records(*key, 0))
         for batch in filter(query.covers, chain.from_iterable(groups)):
-            kinds.update(batch.kinds)
-            if first is None:
-                first = next((e for e in _events(batch) if query.wants(e.role, e.kind)), None)
-        return {kind: n for kind, n in kinds.items() if query.wants_any({kind: n})}, first
+            found[batch.host].update(batch.kinds)
+            first = first or batch
+        unwanted = {
+            kind for kinds in found.values() for kind in kinds if not query.wants_any({kind: 1})
+        }
+        for kinds in found.values():
+            for kind in unwanted & kinds.keys():
+                del kinds[kind]
+        events = _events(first) if first else []
+        return dict(found), next((e for e in events if query.wants(e.role, e.kind)), None)
 
     def _folders(self, lane: Lane | None) -> list[str]:
         bulk = sorted(path.name for path in self._data.glob("bulk-*") if path.name[5:].isdigit())

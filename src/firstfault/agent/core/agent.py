@@ -77,6 +77,7 @@ class Agent:
             self._ports,
             self._pauses,
             Pace(settings.host),
+            inventory,
             now.mono_s,
         )
         self._triage = Triage(
@@ -304,6 +305,8 @@ class Agent:
                 return False  # the next heartbeat tells the sender that the job is needed
             self._set_job(orders.job.unpack())
         released, is_first = self.is_released_by(orders), self._recorder.slot == 0
+        if any(p.generation < orders.view.generation(p.replica) for p in self._crew.current):
+            self._reporter.record_last_positions(self._view.epoch, now)
         self._pulse.ledger = orders.ledger
         self._orders, self._view, self._recorder.slot = orders, orders.view, orders.slot
         if self._job and (not held or held.view != orders.view or held.begun != orders.begun):

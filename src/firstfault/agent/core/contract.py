@@ -35,14 +35,20 @@ Use = Literal["used", "unused", "unknown"]  # by this host's ranks
 
 
 class Inventory(Protocol):
-    """What the host can tell of a process that a record names."""
+    """What the host can tell of a process that a record names, and of its own ranks'."""
 
     def process(self, pid: int, name: str) -> Use: ...
+
+    def stack(self, rank: int, generation: int, moved_at_s: float) -> tuple[str, ...]:
+        """Empty until it has been read, which the first call for a stillness begins."""
 
 
 class NoInventory:
     def process(self, pid: int, name: str) -> Use:
         return "unknown"
+
+    def stack(self, rank: int, generation: int, moved_at_s: float) -> tuple[str, ...]:
+        return ()
 
 
 class Record(Struct, frozen=True, array_like=True):

@@ -90,7 +90,16 @@ class Recorder:
             self.faults.extend(faults)
             self._streams[batch.lane].outbox.submit(batch, now.mono_s, first=bool(faults))
 
-    def bulk(self, role: Role, kind: str, text: str, rank: int, epoch: int, now: Now) -> None:
+    def bulk(
+        self,
+        role: Role,
+        kind: str,
+        text: str,
+        rank: int,
+        epoch: int,
+        now: Now,
+        snapshot: Snapshot | None = None,
+    ) -> None:
         stream = self._bulk
         if stream.outbox.full:
             self.skipped[SPOOL_FULL] += 1
@@ -100,7 +109,7 @@ class Recorder:
         event = Event(
             self._host, self.incarnation, "bulk", stream.seq, self._order,
             self.clock.stamp(now.wall_ns), now.wall_ns, epoch, self.slot,
-            role, kind, text[:MAX_TEXT_CHARS], rank,
+            role, kind, text[:MAX_TEXT_CHARS], rank, None, snapshot,
         )  # fmt: skip
         self._append(stream, event, now.mono_s)
 

@@ -8,6 +8,7 @@ Every snapshot is read afresh and is complete, so it answers all wants before it
 
 from math import inf
 
+from firstfault.agent.core.contract import Inventory
 from firstfault.agent.core.crew import Crew
 from firstfault.agent.core.pace import Pace
 from firstfault.agent.core.ports import Ports
@@ -15,6 +16,7 @@ from firstfault.agent.core.probes import Prober
 from firstfault.agent.core.recorder import Recorder
 from firstfault.agent.core.stillness import COALESCE_S, PAST_S, Pauses, Stillness
 from firstfault.effects import Now
+from firstfault.evidence.events import LAST_POSITIONS
 from firstfault.evidence.positions import NotedRecord, Outage, Snapshot
 from firstfault.job.spec import Job, Timing
 from firstfault.job.view import View
@@ -35,8 +37,10 @@ class Reporter:
         ports: Ports,
         pauses: Pauses,
         pace: Pace,
+        inventory: Inventory,
         now_s: float,
     ) -> None:
+        self._inventory = inventory
         self._crew = crew
         self._recorder = recorder
         self._prober = prober
@@ -159,6 +163,13 @@ class Reporter:
         self.look(now.mono_s)
         return self._take(now)
 
+    def record_last_positions(self, epoch: int, now: Now) -> None:
+        """Of ranks that are about to be stopped. No decision waits for it, so it goes as bulk."""
+        self.look(now.mono_s)
+        age_s, positions = now.mono_s - self._regroup_at_s, self._stillness.positions(now.mono_s)
+        snapshot, text = Snapshot(self.view, age_s, positions), "positions before ranks are stopped"
+        self._recorder.bulk("report", LAST_POSITIONS, text, -1, epoch, now, snapshot)
+
     def _follow_port(self, now_s: float) -> None:
         was_down, self._port_was_down = self._port_was_down, self._ports.down_s(now_s) is not None
         if was_down and not self._port_was_down:
@@ -196,7 +207,16 @@ class Reporter:
             outage=self._stillness.outage,
             port_just_back=self._port_settles_at_s < inf,
             noted=self.noted,
+            stacks=self._stacks(),
         )
+
+    def _stacks(self) -> dict[int, tuple[str, ...]]:
+        for process in self._crew.current:
+            at = process.progress
+            if process.stall and not (process.ended or at.pending or at.state == "finished"):
+                stack = self._inventory.stack(process.rank, process.generation, at.moved_at_s)
+                return {process.rank: stack} if stack else {}
+        return {}
 
     def _learn(self, number: int, regroup: int, epoch: int, now_s: float) -> None:
         self.view = max(self.view, number)

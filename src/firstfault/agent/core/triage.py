@@ -91,7 +91,7 @@ class Triage:
             reading = classify(line)
             if words:
                 words.note(reading, line, now.mono_s)
-            errors += reading.role != "benign"
+            errors += reading.role != "benign" and epoch >= self._recorder.epoch
             telling = current and not (untroubled and reading.role == "symptom")
             self._record(reading, line, rank, epoch, now, telling)
         self._errors = (self._recorder.epoch, errors)
@@ -107,7 +107,7 @@ class Triage:
             if of_the_host and not monitor and is_from_a_program(line):
                 self._recorder.bulk("benign", "quoted", line, -1, epoch, now)
                 continue
-            errors += reading.role != "benign"
+            errors += reading.role != "benign" and current
             if not (of_the_host and self._take_in(Clue(reading, line, now.mono_s), idle, now)):
                 self._record(reading, line, -1, epoch, now, current)
         self._errors = (self._recorder.epoch, errors)

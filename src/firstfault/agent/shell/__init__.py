@@ -2,7 +2,7 @@
 
 service, setup, host       the process, its settings, and its event loop
 follow, inotify, health    what it reads of the host
-inventory                  which processes are the job's
+inventory, stacks          which processes are the job's, and where a stalled rank is
 spool, links, datagrams    its disk and its sockets
 seats, launch              its hold on each rank
 spawn, waiter              rank processes that outlive it

@@ -1,26 +1,31 @@
-"""Whether a process that a kernel's record names is one of the job's."""
+"""Whether a process that a kernel's record names is one of the job's, and where a rank is."""
 
 import os
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Mapping
 
 import psutil
 
 from firstfault.agent.core.contract import Use
+from firstfault.agent.shell.stacks import StackReader
 
 COMM_CHARS = 15  # the kernel keeps this much of a process's name
 
 
 class HostInventory:
-    def __init__(self, ranks: Callable[[], Collection[int]]) -> None:
-        """`ranks` gives their process ids."""
-        self._ranks = ranks
+    def __init__(self, ranks: Callable[[], Mapping[tuple[int, int], int]]) -> None:
+        """`ranks` gives their process ids, by rank and generation."""
+        self._ranks, self._stacks = ranks, StackReader()
+
+    def stack(self, rank: int, generation: int, moved_at_s: float) -> tuple[str, ...]:
+        pid = self._ranks().get((rank, generation))
+        return self._stacks.stack(pid, moved_at_s) if pid else ()
 
     def process(self, pid: int, name: str) -> Use:
         """In a container, the kernel's number may be some other process's here.
 
         So a process is another's only if it has the name that the record gives, too.
         """
-        ranks = self._ranks()
+        ranks = self._ranks().values()
         if pid in ranks:
             return "used"
         try:

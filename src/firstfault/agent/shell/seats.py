@@ -80,10 +80,10 @@ class Seats:
     def cursors(self) -> dict[str, Cursor]:
         return {held.seat.log_path: held.log.cursor for held in self._held.values()}
 
-    def pids(self) -> set[int]:
+    def pids(self) -> dict[Key, int]:
         see = self._processes
-        pids = (see.pid(held.seat) for held in self._held.values()) if see else ()
-        return {pid for pid in pids if pid}
+        pids = {key: see.pid(held.seat) for key, held in self._held.items()} if see else {}
+        return {key: pid for key, pid in pids.items() if pid}
 
     def announce(self, job: Job, view: View) -> None:
         if job is not self._job:

@@ -73,6 +73,7 @@ def report(history: History, live: Live | None, now_ns: int, last_s: float | Non
         causes=tuple(sorted(causes, key=lambda share: (-share.lost_s, share.cause))),
         hosts=tuple(offender.host for offender in offenders),
         offenders=tuple(offenders),
+        slow=live.slow if live else (),
         steps=tuple(step for step in live.step_times if step.wall_ns >= since_ns) if live else (),
         disturbances=tuple(
             Disturbance(charge.wall_ns, charge.cause, charge.incident, _cost(charge))

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Iterable
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from firstfault.coordinator.api import words
 from firstfault.coordinator.api.models import HistoryRow, Swap
@@ -61,6 +62,7 @@ class History:
         self.state = JobState()
         self.costs = Costs(self.state)
         self.runs: list[Run] = []
+        self.follow_ups: dict[int, records.FollowUp] = {}  # by incident, without their bundles
         self.rows: list[HistoryRow] = []
         self.plans: dict[int, records.Plan] = {}  # by slot
         self.courses: list[Course] = []  # one for each of state.incidents
@@ -84,6 +86,8 @@ class History:
             self._note_admission(entry.wall_ns)
         elif isinstance(record, records.SitOut):
             self._sat_out_wall_ns.update(dict.fromkeys(record.replicas, entry.wall_ns))
+        elif isinstance(record, records.FollowUp):
+            self.follow_ups[record.incident] = replace(record, bundle=b"")
         elif isinstance(record, records.Note) and record.topic == "hook":
             self.hook_outcomes[record.text.partition(" ")[0]] += 1
         elif isinstance(record, records.Begin | records.AddSpares):
@@ -194,6 +198,8 @@ def _record_text(record: records.Record, incidents: int) -> str:
         case records.End(reason, checkpoint):
             saved = f", with a checkpoint of step {checkpoint.step}" if checkpoint else ""
             return f"the job ended ({reason}){saved}{record.failure and ': '}{record.failure}"
+        case records.FollowUp():
+            return f"incident {record.incident}: {words.storm_line(record)}"
         case records.Note(topic, text):
             return f"{topic}: {text}"
 

@@ -22,9 +22,10 @@ def logged(history: History, reader: EvidenceReader, host: str) -> Iterator[Logg
             break
         numbers.setdefault(epoch, []).append(number)
     for epoch, incidents in numbers.items():
-        kinds, first = reader.tally(Query(hosts=(host,), roles=ERROR_ROLES, epoch=epoch))
+        by_host, first = reader.tally(Query(hosts=(host,), roles=ERROR_ROLES, epoch=epoch))
         if first is None:
             continue
+        kinds = dict(by_host[host])
         verdicts = [history.state.incidents[number - 1].verdict for number in incidents]
         roots = tuple(dict.fromkeys(root for verdict in verdicts for root in verdict.hosts))
         own = sum(n for kind, n in kinds.items() if kind.partition("/")[0] not in SYMPTOM_ROLES)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 
+from firstfault.attribution.verdict import Verdict
 from firstfault.coordinator.api import incidents, words
 from firstfault.coordinator.api.history import Course, History
 from firstfault.coordinator.api.models import (
@@ -70,7 +71,8 @@ def why(history: History, live: Live | None, host: str, logged: tuple[Logged, ..
     row = next(rows(history, live, [host]))
     mentions: list[Mention] = []
     for incident in reversed(history.state.incidents):
-        mentions += _mentions(host, incident, history.courses[incident.number - 1])
+        verdict = incidents.completed(incident.verdict, history.follow_ups.get(incident.number))
+        mentions += _mentions(host, incident, verdict, history.courses[incident.number - 1])
         if len(mentions) >= MAX_MENTIONS:
             break
     if not mentions and not logged and history.state.incidents:
@@ -106,8 +108,8 @@ def _answer(
     return f"{host} was not blamed in any {recent}incident."
 
 
-def _mentions(host: str, incident: Incident, course: Course) -> list[Mention]:
-    number, verdict, plan = incident.number, incident.verdict, incident.plan
+def _mentions(host: str, incident: Incident, verdict: Verdict, course: Course) -> list[Mention]:
+    number, plan = incident.number, incident.plan
     closed = f". Closed: {closing}" if (closing := incidents.closing_text(incident)) else ""
     found = [
         Mention(number, "candidate" if f.outcome == "ambiguous" else "root", f.summary + closed)
@@ -119,7 +121,7 @@ def _mentions(host: str, incident: Incident, course: Course) -> list[Mention]:
     for cleared in verdict.cleared:
         if cleared.host == host:
             suspected_as = cleared.suspected_as.replace("_", " ")
-            because = f"It was the {suspected_as} before the verdict: {cleared.because}"
+            because = f"It was the {suspected_as}: {cleared.because}"
             found.append(Mention(number, "cleared", because))
     for finding in verdict.findings:
         cause = hostlist.brief(finding.hosts) or "a cause outside this host"

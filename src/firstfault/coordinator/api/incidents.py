@@ -1,10 +1,14 @@
 """Incidents: what was concluded, what was done, and how far that has got."""
 
+from msgspec.structs import replace
+
+from firstfault.attribution.verdict import Verdict
 from firstfault.coordinator.api import words
 from firstfault.coordinator.api.goodput import Figures
 from firstfault.coordinator.api.history import Course, History
 from firstfault.coordinator.api.models import IncidentDetail, IncidentRow, Milestone
 from firstfault.coordinator.decider.live import Live
+from firstfault.recovery.records import FollowUp
 from firstfault.recovery.state import Incident
 
 # From a fault to the survivors' next step, in order. They may train through most of these.
@@ -49,6 +53,18 @@ def _action(incident: Incident) -> str:
     return f"no plan was made: {incident.held}" if incident.held else "no plan was needed"
 
 
+def completed(verdict: Verdict, follow_up: FollowUp | None) -> Verdict:
+    """For display: the verdict with what came after it in place of what it could not yet know."""
+    if follow_up is None:
+        return verdict
+    findings = list(verdict.findings)
+    if follow_up.waits:
+        chain = (link for link in findings[0].chain if link.kind != "needs")
+        findings[0] = replace(findings[0], chain=(*chain, *follow_up.waits))
+    named = (each for each in verdict.cleared if each.suspected_as == "most_named")
+    return replace(verdict, findings=tuple(findings), cleared=(*follow_up.cleared, *named))
+
+
 def detail(
     history: History, live: Live | None, figures: Figures, number: int, storm: dict[str, int]
 ) -> IncidentDetail:
@@ -61,6 +77,9 @@ def detail(
         plan=incident.plan,
         would_plan=incident.would_plan,
         swaps=course.swaps,
+        follow_up=(follow_up := history.follow_ups.get(number)),
+        completed=completed(incident.verdict, follow_up),
+        logged=words.storm_line(follow_up) if follow_up else "",
         milestones=_milestones(incident, course),
         replacing=_replacing(history, live, incident),
         spent_s={stage: spent_s[stage] for stage in STAGES if stage in spent_s},

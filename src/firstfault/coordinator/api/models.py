@@ -8,8 +8,9 @@ from firstfault.attribution.verdict import Outcome, Verdict
 from firstfault.coordinator.decider.live import Suspect
 from firstfault.evidence.events import Lane
 from firstfault.ledger.status import Quorum
+from firstfault.recovery.laggards import SlowHost
 from firstfault.recovery.pace import StepTime
-from firstfault.recovery.records import Plan
+from firstfault.recovery.records import FollowUp, Plan
 from firstfault.recovery.standing import Kind
 
 MAX_POSTED_EVENTS = 1000
@@ -150,6 +151,9 @@ class IncidentDetail(Struct, frozen=True, kw_only=True):
     plan: Plan | None
     would_plan: Plan | None
     swaps: tuple[Swap, ...] = ()
+    follow_up: FollowUp | None = None  # once its storm has passed
+    completed: Verdict  # `verdict`, with the follow-up's waits and cleared hosts
+    logged: str = ""  # the same storm, in words
     milestones: tuple[Milestone, ...]
     replacing: dict[str, str]  # each host that is still healing -> its phase
     spent_s: dict[str, float]  # from the fault to the survivors' regrouping, stage by stage
@@ -213,6 +217,7 @@ class Report(Struct, frozen=True, kw_only=True):
     causes: tuple[Share, ...]  # worst first
     hosts: tuple[str, ...]  # with incidents, worst first: by their number, then by their cost
     offenders: tuple[Offender, ...]  # the same hosts
+    slow: tuple[SlowHost, ...]  # than their twins now, costliest first
     steps: tuple[StepTime, ...]  # the latest that the answering coordinator has seen
     disturbances: tuple[Disturbance, ...]  # the latest, oldest first
 

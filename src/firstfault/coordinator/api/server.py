@@ -9,6 +9,7 @@ import uvicorn
 
 from firstfault.config.cluster import Config
 from firstfault.coordinator.api.app import create_app
+from firstfault.coordinator.api.follow_ups import follow_up
 from firstfault.coordinator.api.hooks import Hooks
 from firstfault.coordinator.api.reports import Reports
 from firstfault.coordinator.api.service import Service
@@ -61,6 +62,7 @@ async def serve(config: Config, name: str, local: LocalClient) -> None:
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(service.follow())
         tasks.create_task(service.keep_up())
+        tasks.create_task(follow_up(service))
         tasks.create_task(Hooks(service, config.hooks).run())
         tasks.create_task(service.indexer.run(lambda: bool(server.server_state.tasks)))
         tasks.create_task(server.serve())

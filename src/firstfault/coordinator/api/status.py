@@ -14,6 +14,7 @@ from firstfault.recovery.sanctions import breaker_limit, has_record
 from firstfault.recovery.state import JobState
 
 MAX_SUSPECTS = 20
+MAX_SLOW_HOSTS = 3
 UNDER_WAY: tuple[Condition, ...] = ("training", "degraded", "quiet", "stopping")
 UNHEARD_ALARM_S = 10.0  # agents take a few seconds to reach a coordinator that has restarted
 
@@ -188,6 +189,13 @@ def _job_attention(state: JobState, live: Live | None) -> Iterator[str]:
             f"The agent on {hostlist.brief(unheard)} is not heard, so its replica cannot rejoin. "
             "Start it, or run `firstfault evict`."
         )
+    for incident in state.incidents:
+        lags = any(each.trouble in ("slow", "flaky") for each in incident.verdict.findings)
+        if lags and not incident.closing and state.replicas_on(incident.verdict.hosts):
+            yield (
+                f"Incident {incident.number}: {incident.verdict.summary}. It is still in the job: "
+                "run `firstfault spares add`, or `firstfault evict`."
+            )
     if live and live.checkpoint_trouble:
         yield f"Checkpoints are failing: {live.checkpoint_trouble}."
     for incident in state.incidents[-1:] if not held else ():
@@ -220,6 +228,12 @@ def _notes(
     found = []
     if live and live.waiting_for and not state.paused and not live.blocked:
         found.append(f"{live.waiting_for[0].upper()}{live.waiting_for[1:].rstrip('.')}.")
+    slow = live.slow if live else ()
+    for each in slow[:MAX_SLOW_HOSTS]:
+        cost = f", and adds {words.seconds(each.delay_s)} to each step" if each.delay_s else ""
+        found.append(f"{each.host} computes {each.ratio:.2f} times slower than its twins{cost}.")
+    if more := slow[MAX_SLOW_HOSTS:]:
+        found.append(f"Also slower than their twins: {hostlist.brief(each.host for each in more)}.")
     if state.job.policy.observe_only:
         found.append("Observe-only: plans are shown, and not carried out.")
     for member in quorum.members if quorum else ():

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from firstfault.coordinator.api.models import Cost
 from firstfault.job import hostlist
-from firstfault.recovery.records import Closing, Plan
+from firstfault.recovery.records import Closing, FollowUp, Plan
 
 
 def count(number: int, noun: str) -> str:
@@ -38,6 +38,19 @@ def cost_line(cost: Cost) -> str:
     if cost.shared:
         text += ", as its share of what overlapping faults cost"
     return text if cost.counts_redone else f"{text}, and any work that the script redid"
+
+
+def storm_line(follow_up: FollowUp) -> str:
+    explained, rest = sum(follow_up.explained.values()), sum(follow_up.unexplained.values())
+    logged = f"{count(follow_up.hosts, 'host')} logged {count(explained + rest, 'error')}"
+    if not rest:
+        return (
+            f"{logged}, all of them symptoms or the root's own"
+            if explained
+            else "no error was logged"
+        )
+    kinds = ", ".join(list(follow_up.unexplained)[:3])
+    return f"{logged}: {explained:,} symptoms or the root's own, and {rest:,} others ({kinds})"
 
 
 def plan_line(plan: Plan) -> str:

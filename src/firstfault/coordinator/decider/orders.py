@@ -28,6 +28,7 @@ _NOT_FOR_AGENTS = (
     | records.Pause
     | records.Resume
     | records.Note
+    | records.FollowUp
     | records.SetAside
 )
 

@@ -22,11 +22,11 @@ const STAGES = {
   decide: "applying the rules",
   commit: "committing the verdict",
   deliver: "reaching every host",
-  regroup: "regrouping",
+  regroup: "training on, to the next step",
 };
 
 export function incidentView(detail, ordering) {
-  const { incident, verdict } = detail;
+  const { incident, completed: verdict } = detail;
   const hidden = verdict.findings.length - MAX_FINDINGS;
   return [
     el("h2", {}, `Incident ${incident.number}`, pill(incident.outcome), pill(incident.status),
@@ -40,9 +40,9 @@ export function incidentView(detail, ordering) {
     hidden > 0 && el("p", { class: "dim" }, `${count(hidden, "more finding")}: `,
       el("code", {}, `firstfault explain ${incident.number} --full`)),
     el("div", { class: "panels" },
-      panel("order", "Clock order beside causal order", ordering && orders(ordering), cleared(verdict)),
+      panel("order", "Clock order beside causal order", ordering && orders(ordering), cleared(verdict, detail.follow_up)),
       panel("plan", "What was done", plan(detail)),
-      panel("storm", "The storm, by kind", storm(detail.storm)),
+      panel("storm", "The storm, by kind", storm(detail.storm), detail.logged && el("p", {}, `In all, ${detail.logged}.`)),
       panel("spent", "What it cost", spent(detail))),
   ];
 }
@@ -52,7 +52,7 @@ const panel = (id, title, ...children) => el("div", { id }, el("h3", {}, title),
 function finding(one, several, storm) {
   const line = (link) =>
     el("li", {}, el("span", { class: "kind" }, link.kind),
-      el("span", { class: link.kind === "record" ? "log" : "" }, link.text));
+      el("span", { class: ["record", "stack"].includes(link.kind) ? "log" : "" }, link.text));
   return el("div", { class: "finding" },
     several && el("p", {}, el("b", {}, one.summary)),
     chain(one, several ? {} : storm),
@@ -112,9 +112,9 @@ function orders({ hosts, sightings }) {
       entry(one, "", RELATIONS[one.relation] + (one.clock_order === null ? ", logged nothing" : "")))));
 }
 
-const cleared = (verdict) =>
+const cleared = (verdict, followedUp) =>
   verdict.cleared.map(({ host, suspected_as: as, because }) =>
-    el("p", { class: "cleared" }, hostLink(host), ` was the ${as.replace("_", " ")} before the verdict: ${because}`));
+    el("p", { class: "cleared" }, hostLink(host), ` was the ${as.replace("_", " ")}${followedUp ? "" : " before the verdict"}: ${because}`));
 
 function plan({ incident, plan: done, would_plan: would, swaps, milestones, replacing }) {
   const reason = (done ?? would)?.reason ?? incident.summary;

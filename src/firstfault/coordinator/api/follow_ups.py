@@ -1,0 +1,136 @@
+"""Completes each verdict once its storm has passed.
+
+A fatal record gets its verdict before anyone has waited or logged an error. What came afterwards is
+read from the store here, away from the deciding process, and kept in the ledger as a `FollowUp`,
+so it outlasts the events. The verdict itself never changes.
+"""
+
+import asyncio
+import time
+from collections import Counter
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from firstfault.attribution import bundle as bundles
+from firstfault.attribution.bundle import Bundle
+from firstfault.attribution.rules import attribute
+from firstfault.attribution.verdict import Cleared, Link, Verdict
+from firstfault.coordinator.api import words
+from firstfault.coordinator.api.service import REQUEST_TIMEOUT_S, Service
+from firstfault.coordinator.local import NoQuorum, Refused
+from firstfault.evidence.events import ERROR_ROLES, LAST_POSITIONS, SYMPTOM_ROLES, Event
+from firstfault.job.topology import Topology
+from firstfault.recovery.records import FollowUp
+from firstfault.recovery.state import Incident
+from firstfault.store.reader import EvidenceReader, Query
+
+POLL_S = 1.0
+CALM_S = 5.0  # with no new error
+LONGEST_STORM_S = 70.0
+HORIZON_S = 3600.0  # an older incident's events may have expired
+
+
+async def follow_up(service: Service) -> None:
+    calm: dict[int, tuple[int, float]] = {}  # incident -> its errors, and since when so many
+    while True:
+        await asyncio.sleep(POLL_S)
+        history, now_s = service.reports.history, time.monotonic()
+        for incident in reversed(history.state.incidents):
+            age_s, number = (time.time_ns() - incident.wall_ns) / 1e9, incident.number
+            if age_s > HORIZON_S:
+                break
+            if number in history.follow_ups:
+                calm.pop(number, None)
+                continue
+            storm = await asyncio.to_thread(service.reports.storm, number)
+            errors = sum(n for kind, n in storm.items() if kind.partition("/")[0] in ERROR_ROLES)
+            if number not in calm or calm[number][0] != errors:
+                calm[number] = errors, now_s
+            if now_s - calm[number][1] >= CALM_S or age_s > LONGEST_STORM_S:
+                with suppress(NoQuorum, Refused):
+                    await _record(service, incident)
+
+
+async def _record(service: Service, incident: Incident) -> None:
+    fresh, reports = await service.look(), service.reports
+    if (
+        fresh
+        and reports.repaired
+        and reports.quorum
+        and reports.quorum.proposer == reports.quorum.name
+    ):
+        data, earliest = await service.bundle(incident.number), await _earliest(service, incident)
+        found = await asyncio.to_thread(compose, incident, data, earliest, reports.reader)
+        await service.local.request(found, f"follow-up/{incident.number}", "", REQUEST_TIMEOUT_S)
+
+
+async def _earliest(service: Service, incident: Incident) -> str:
+    while (ordering := await service.ordering(incident.number)).more:
+        pass
+    return next((each.host for each in ordering.sightings if each.clock_order == 1), "")
+
+
+def compose(incident: Incident, data: bytes, earliest: str, reader: EvidenceReader) -> FollowUp:
+    """It reads the disk."""
+    verdict, bundle = incident.verdict, bundles.decode(data)
+    epoch = bundle.views[-1].epoch
+    by_host = reader.tally(Query(roles=ERROR_ROLES, epoch=epoch))[0]
+    explained, rest = Counter[str](), Counter[str]()
+    for host, kinds in by_host.items():
+        for kind, count in kinds.items():
+            is_symptom = kind.partition("/")[0] in SYMPTOM_ROLES
+            (explained if is_symptom or host in verdict.hosts else rest)[kind] += count
+    totals = {host: kinds.total() for host, kinds in by_host.items()}
+    loudest = max(sorted(totals), key=totals.__getitem__, default="")
+    cleared = [
+        Cleared(earliest, "earliest", "its error has the earliest timestamp"),
+        Cleared(loudest, "loudest", f"it logged the most errors ({totals.get(loudest, 0):,})"),
+    ]
+    waits, evidence = _waits(verdict, bundle, reader)
+    return FollowUp(
+        incident.number,
+        waits,
+        evidence,
+        len(by_host),
+        dict(explained.most_common()),
+        dict(rest.most_common()),
+        tuple(
+            replace(each, because=f"{each.because}, but {_alibi(by_host[each.host])}")
+            for each in cleared
+            if each.host in by_host and each.host not in verdict.hosts
+        ),
+    )
+
+
+def _alibi(kinds: Counter[str]) -> str:
+    own = sum(n for kind, n in kinds.items() if kind.partition("/")[0] not in SYMPTOM_ROLES)
+    if own:
+        return f"no verdict holds its {words.count(own, 'error')} of its own against it"
+    return "all that it logged came of trouble elsewhere"
+
+
+def _waits(
+    verdict: Verdict, bundle: Bundle, reader: EvidenceReader
+) -> tuple[tuple[Link, ...], bytes]:
+    """The same rules, on the positions that the root's replica had when it was stopped."""
+    if any(link.kind == "waits" for finding in verdict.findings for link in finding.chain):
+        return (), b""
+    view, topology = bundle.views[-1], Topology(bundle.job)
+    places = view.places(bundle.job)
+    replicas = {
+        r for host in verdict.hosts if host in places for r in topology.replicas_at(places[host])
+    }
+    hosts = {view.holder(bundle.job, place) for r in replicas for place in topology.places_of(r)}
+    query = Query(hosts=tuple(hosts), kinds=(LAST_POSITIONS,), epoch=view.epoch)
+    last: list[Event] = []
+    cursor, more = "", bool(hosts)
+    while more:
+        page = reader.page(query, cursor)
+        last, cursor, more = last + page.events, page.cursor, page.more
+    later = replace(bundle, events=(*bundle.events, *last))
+    again = attribute(later) if last else None
+    if again is None or again.hosts != verdict.hosts:
+        return (), b""
+    waits = tuple(link for each in again.findings for link in each.chain if link.kind == "waits")
+    return waits, bundles.encode(later) if waits else b""
