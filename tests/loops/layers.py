@@ -69,6 +69,17 @@ class Unused(nn.Linear):
         return x
 
 
+class Ballast(nn.Module):
+    """Makes a copy of the state take several pieces, and long enough for a fault to meet it."""
+
+    def __init__(self):
+        super().__init__()
+        self.weight = nn.Parameter(torch.randn(1_500_000), requires_grad=False)
+
+    def forward(self, x):
+        return x * self.weight[-WIDTH:]
+
+
 class Sequence(nn.Module):
     """Reads the features as two tokens."""
 
@@ -154,6 +165,7 @@ _INNER = {
     "layer norm": lambda: nn.LayerNorm(WIDTH),
     "convolution": _convolution,
     "channels last": _convolution,
+    "ballast": Ballast,
     "tied": Tied,
     "sparse": Sparse,
     "recurrent": lambda: Sequence(nn.GRU(WIDTH // 2, WIDTH // 2, batch_first=True)),

@@ -9,6 +9,7 @@ BLOCKS = (
     "linear", "batch norm", "layer norm", "convolution", "channels last", "tied", "sparse",
     "recurrent", "attention", "spectral norm", "weight norm", "counter", "branch", "unused",
     "transposed", "scalars", "complex", "recomputed", "dropout", "frozen", "extra state",
+    "ballast",
 )  # fmt: skip
 OPTIMIZERS = (
     "SGD", "momentum", "Adam", "amsgrad", "AdamW", "foreach", "fused", "tensor rate", "RMSprop",
@@ -27,8 +28,8 @@ PLACES = (
 class Fault(NamedTuple):
     """It happens once, at the first chance from `step` on."""
 
-    # kill, raise and freeze strike one rank. `kill all` strikes every rank. `stop` is an
-    # operator's, and `power loss` kills the launcher too; the job is run again after either.
+    # kill, raise, freeze and pause (a sleep) strike one rank, and `kill all` every rank. `stop` is
+    # an operator's, and `power loss` kills the launcher too; the job is run again after either.
     kind: str
     step: int
     place: str
@@ -47,6 +48,7 @@ class Recipe(Struct, frozen=True, kw_only=True, omit_defaults=True):
     spares: int = 0
     steps: int = 40
     checkpoint_steps: int = 10
+    step_s: float = 0.02  # of idling, while all replicas train
     # The model
     blocks: tuple[tuple[str, str], ...] = (("linear", "float32"),)  # each with its dtype
     autocast: bool = False
@@ -66,6 +68,8 @@ class Recipe(Struct, frozen=True, kw_only=True, omit_defaults=True):
     zeroes: str = "first"  # or "last", or "in place"
     # Around the steps
     data: str = "batch"  # or "sampler", "own loader" or "own generator"
+    reads_in_block: bool = True  # or just before it
+    wraps_steps: bool = False  # in a generator, as a progress bar does
     epochs: int = 1
     skips_by: str = "phases"  # or "step"
     unfreezes: bool = False
@@ -100,7 +104,7 @@ def draw(seed):
     def chance(share):
         return rng.random() < share
 
-    manual, steps, replicas = chance(0.6), rng.randint(36, 60), pick(1, 2, 2, 2, 3, 3, 3, 4)
+    manual, steps, replicas = chance(0.6), rng.randint(36, 60), pick(1, 2, 2, 2, 3, 3, 4, 5)
     split = pick("", "", "", "tensor", "pipeline") if replicas < 4 else ""
     names = rng.sample(BLOCKS, rng.randint(1, 5))
     dtypes = ("float32", "float32", "float32", "float64", "bfloat16")
@@ -140,6 +144,9 @@ def draw(seed):
         if update_every > 1
         else pick("first", "last", "in place" if always_used else "last"),
         data=pick("batch", "batch", "sampler", "own loader", "own generator"),
+        reads_in_block=chance(0.7),
+        wraps_steps=chance(0.2),
+        step_s=pick(0.0, 0.0, 0.02, 0.1),
         epochs=epochs,
         skips_by="phases" if schedule == "by epoch" else pick("phases", "phases", "step"),
         unfreezes=unfreezes,
@@ -158,7 +165,7 @@ def draw(seed):
 
 
 def _draw_faults(rng, steps, epochs, replicas, shards):
-    kinds = ("kill", "kill", "kill", "raise", "freeze", "freeze", "kill all", "stop", "power loss")
+    kinds = (*["kill"] * 3, "raise", "freeze", "freeze", "pause", "kill all", "stop", "power loss")
     epoch_ends = [steps * (epoch + 1) // epochs for epoch in range(epochs)]
 
     def when():
@@ -175,7 +182,7 @@ def _draw_faults(rng, steps, epochs, replicas, shards):
             fault = fault._replace(step=min(faults[-1].step + rng.randrange(3), steps - 1))
             if place == "in a load":
                 fault = fault._replace(step=0, replica=faults[-1].replica)
-        if kind == "freeze":
+        if kind in ("freeze", "pause"):
             fault = fault._replace(for_s=rng.choice((0.5, 2.0, 5.0, 8.0)))
         if kind in ("stop", "power loss"):
             replicas = rng.choice((replicas, replicas, rng.randint(1, 3)))

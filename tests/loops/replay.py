@@ -99,7 +99,7 @@ class Replay:
     def __init__(self, recipe, notes):
         self._recipe = recipe
         self._seeds = {note.batch: note.seed for note in notes if note.kind == "forward"}
-        roots = range(4 if recipe.seeded_by_replica else 1)
+        roots = range(5 if recipe.seeded_by_replica else 1)
         replicas = [Replica(recipe, root, self._seeds) for root in reversed(roots)]
         self._replica = replicas[-1]
         self.nodes = [replica.node for replica in replicas]

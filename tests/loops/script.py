@@ -24,7 +24,6 @@ from tests.loops.journal import Journal
 from tests.loops.parts import DATASET_ROWS, ROWS, Parts, Sum, draw_from, own_source
 from tests.loops.recipe import Recipe
 
-STEP_S = 0.02
 SLOW_STEP_S = 0.35  # while a replica is away or a stop is coming, so that the job outlasts that
 
 
@@ -70,12 +69,14 @@ class Loop:
 
     def train_until(self, end):
         recipe, parts = self.recipe, self.parts
-        for step in self.job.steps(end, manual=True) if recipe.manual else self.job.steps(end):
+        steps = self.job.steps(end, manual=recipe.manual)
+        for step in (each for each in steps) if recipe.wraps_steps else steps:
             if parts.is_done(step.number):  # as after a rerun
                 break
+            seed = None if recipe.reads_in_block else self.read(step)
             with self.noting(step), step:
                 self.step, self.number, self.before = step, step.number, self.fingerprint()
-                self.block(step)
+                self.block(step, seed)
                 if recipe.leaves_by == "break in block" and step.number + 1 == recipe.leaves_at:
                     break
             if step.committed:
@@ -93,16 +94,13 @@ class Loop:
                     break
         return True
 
-    def block(self, step):
+    def block(self, step, seed):
         recipe, parts = self.recipe, self.parts
         self.suffer("before forward")
         is_calm = len(self.members) == self.replicas and not (self.folder / "stopping").exists()
-        time.sleep(STEP_S if is_calm else SLOW_STEP_S)
+        time.sleep(recipe.step_s if is_calm else SLOW_STEP_S)
         parts.begin_step()
-        rows = [int(row) for row in self.sampler[step.batch]] if self.sampler is not None else None
-        seed = hash(tuple(rows)) % 10**6 if rows else step.batch
-        seed = seed if self.source is None else draw_from(self.source)
-        self.journal.note("forward", number=step.number, batch=step.batch, seed=seed, rows=rows)
+        seed = self.read(step) if seed is None else seed
         loss = self.communicate(parts.backward(step.batch, seed))
         if recipe.score == "shared":
             self.job.share(loss=loss)
@@ -111,6 +109,14 @@ class Loop:
             step.reduce()
             self.decided()
             self.communicate(parts.after_reduce(step.number))
+
+    def read(self, step):
+        """Returns a seed that stands for the data."""
+        rows = [int(row) for row in self.sampler[step.batch]] if self.sampler is not None else None
+        seed = hash(tuple(rows)) % 10**6 if rows else step.batch
+        seed = seed if self.source is None else draw_from(self.source)
+        self.journal.note("forward", number=step.number, batch=step.batch, seed=seed, rows=rows)
+        return seed
 
     def decided(self):
         step = self.step
@@ -168,9 +174,9 @@ class Loop:
             if fault.place == place and (self.number >= fault.step or place == "in a load"):
                 is_for_all = fault.kind in ("kill all", "stop", "power loss")
                 if is_for_all or (fault.replica, fault.shard) == (self.job.replica, self.shard):
-                    self.act_out(index, fault.kind)
+                    self.act_out(index, fault.kind, fault.for_s)
 
-    def act_out(self, index, kind):
+    def act_out(self, index, kind, for_s):
         try:
             (self.folder / f"due-{index}").rename(self.folder / f"done-{index}")
         except FileNotFoundError:
@@ -178,6 +184,9 @@ class Loop:
         self.journal.note("fault", fault=kind, number=self.number)
         if kind == "raise":
             raise RuntimeError(f"fault {index}")
+        if kind == "pause":
+            time.sleep(for_s)
+            return
         if kind == "stop":
             (self.folder / "stopping").touch()
         (self.folder / f"asked-{index}-{os.getpid()}").touch()  # the trial does the rest
