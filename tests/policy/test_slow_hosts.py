@@ -51,6 +51,18 @@ def test_a_slow_host_waits_for_a_spare_and_trains_meanwhile():
     assert job.outcome.verdicts[0].at_s < 80 and job.outcome.plans[0].at_s >= 100
 
 
+def test_no_slow_host_is_swapped_unless_there_are_spares_for_them_all():
+    two = fault("straggler", "h2", "h5", factor=2.0, at_s=25)
+    job = play(two, job={"spares": 1}, timing=QUICK, duration_s=90)
+    assert (sorted(job.answers), job.plans) == ([("attributed", "h2"), ("attributed", "h5")], [])
+
+
+def test_one_outage_of_a_host_that_serves_four_replicas_counts_once():
+    shape = {"tp": 1, "dp": 8, "layout": "stage_major", "ranks_per_host": 4}
+    job = play(fault("nic_down", "h0", at_s=13, for_s=9), job=shape, timing=QUICK, duration_s=50)
+    assert (job.sit_outs, job.answers) == ([(0, 1, 2, 3)], [])
+
+
 def test_a_named_host_that_is_up_to_speed_again_closes_as_resumed():
     job = play(slow(2.0, for_s=60), job={"spares": 0}, timing=QUICK, duration_s=130)
     assert (job.answers, job.closings, job.aside) == ([("attributed", "h5")], ["resumed"], {})

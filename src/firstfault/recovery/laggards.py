@@ -11,9 +11,9 @@ If the host that takes over a slow one's place is slow too, the work is the caus
 is released, and that place gets only notes.
 """
 
+import dataclasses
 from collections import deque
 from collections.abc import Iterator
-from dataclasses import dataclass
 from itertools import chain
 from math import inf
 from statistics import median
@@ -37,8 +37,9 @@ from firstfault.wire.messages import Duty
 ROUND_EVERY_S = 1.5  # at most; of quicker steps, only some are looked at
 BEATS_TO_HEAR_ALL = 1.5
 UPSETS_WITHIN_NS = 6 * 3600 * 10**9
-# A host that has been slow for a while is taken to stay so for this long, if it is kept.
+# A slow host is taken to stay so for this long, and for as long again as it has been named.
 HORIZON_S = 600.0
+MAX_NAMED = 16  # more slow hosts than this have one cause, and get only notes
 REJOIN_STEPS = 2  # that a restarted replica misses, beyond its resync
 MIN_NAMED_SHARE = 0.02  # of a step; a smaller excess of computing is the timer's own noise
 
@@ -50,7 +51,7 @@ class SlowHost(Struct, frozen=True):
     delay_s: float  # what it adds to each of the job's steps
 
 
-@dataclass
+@dataclasses.dataclass
 class _Upset:
     slot: int
     record: records.SitOut
@@ -76,7 +77,8 @@ class Laggards:
         state, record = self._state, entry.record
         if isinstance(record, records.SitOut) and record.upset:
             upsets = self._upsets.setdefault(record.upset, deque(maxlen=MAX_UPSETS + 1))
-            upsets.append(_Upset(state.slot - 1, record, entry.wall_ns))
+            if not upsets or upsets[-1].out_ns:  # or it is the same one, in another of its replicas
+                upsets.append(_Upset(state.slot - 1, record, entry.wall_ns))
         elif isinstance(record, records.Healed):
             for upset in (each[-1] for each in self._upsets.values() if not each[-1].out_ns):
                 if upset.record.replicas[0] in record.replicas:
@@ -107,7 +109,7 @@ class Laggards:
         if not state.running or state.view.stopping:
             return None
         found: dict[str, Slowness | Upsets] = {
-            **{seen.host: seen for seen in self._speeds.slow.values()},
+            **(self._speeds.slow if len(self._speeds.slow) <= MAX_NAMED else {}),
             **{seen.host: seen for seen in self._flaky(now)},
             **{seen.host: seen for seen in self._crawling() if slowdown(seen)},
         }
@@ -162,23 +164,33 @@ class Laggards:
         state, timing = self._state, self._roster.timing
         if state.paused:
             return None
-        plan = Planner(state, self._roster.supply(state, now), {number: verdict}).for_failure()
+        # The job is no quicker until all of the slow hosts have gone.
+        going = {seen.host} | (self._very_slow() if seen.host in self._speeds.slow else set())
+        supply = dataclasses.replace(self._roster.supply(state, now), suspected=going)
+        if len(supply.spares) < len(going):
+            return None
+        plan = Planner(state, supply, {number: verdict}).for_failure()
         if not isinstance(plan, Plan) or plan.scope == "full" or plan.parked:
             return None
         if state.places[seen.host] not in plan.moves:
             return None
         step_s = self._roster.motion.step_s(timing)
-        swap_s = len(plan.replicas) * (timing.resync_s + REJOIN_STEPS * step_s)
-        return plan if swap_s < self._keeping_s(seen, step_s) else None
+        swap_s = len(going) * len(plan.replicas) * (timing.resync_s + REJOIN_STEPS * step_s)
+        earlier = state.incidents[number - 1 : number]
+        named_s = (now.wall_ns - earlier[0].wall_ns) / 1e9 if earlier else 0.0
+        return plan if swap_s < self._keeping_s(seen, step_s, HORIZON_S + named_s) else None
 
-    def _keeping_s(self, seen: Slowness | Upsets, step_s: float) -> float:
+    def _very_slow(self) -> set[str]:
+        return {host for host, seen in self._speeds.slow.items() if _is_worth_naming(seen)}
+
+    def _keeping_s(self, seen: Slowness | Upsets, step_s: float, horizon_s: float) -> float:
         """In seconds of one replica's training, like the cost of a swap."""
         if isinstance(seen, Upsets):  # as many more are to be expected, and each one a risk
             return inf
         if seen.of_passes:  # it will train no more
             return inf
         members = len(self._state.view.members(self._state.job))
-        return members * HORIZON_S * seen.delay_s / max(step_s, seen.samples[-1].own_s)
+        return members * horizon_s * seen.delay_s / max(step_s, seen.samples[-1].own_s)
 
     def _times(self, step: int) -> Iterator[Timed]:
         state, shard = self._state, self._state.topology.shard

@@ -121,6 +121,8 @@ class SitOuts:
             # No rank is left in it to be late, so do not wait for one.
             if cause.host in reach.in_outage and not any(self._heard.parts_of(replica)):
                 causes.setdefault(replica, cause)
+        found = set(causes.values())  # a host that is cut off takes all of its replicas with it
+        causes = {replica: cause for replica, cause in cut_off.items() if cause in found} | causes
         is_explained = bool(causes or cut_off or reach.in_doubt)
         return causes | self._left_behind({} if is_explained else troubles)
 
