@@ -4,11 +4,13 @@
     /tmp/torchft/bin/pip install torch==2.13.0 torchft==0.2.0 opentelemetry-sdk==1.39.1
     python benchmarks/torchft/compare.py /tmp/torchft --signal KILL --timeout 5
 
-Each run starts four one-rank replicas, measures the usual step, signals replica 3 at a random
+Each run starts one-rank replicas, measures the usual step, signals the last replica at a random
 moment, and waits until a new process has taken its place. A stall is replica 0's longest gap
 between commits, less its usual step. With `--signal none`, only the usual step is measured.
 
-"gloo" is the job on plain torch.distributed, and "watched" is that under `firstfault run`.
+"Lost" is all that replica 0 falls behind from the signal until five steps after the rejoin.
+
+"gloo" is the job under DistributedDataParallel, and "watched" is that under `firstfault run`.
 """
 
 import argparse
@@ -30,9 +32,9 @@ import psutil
 from firstfault.cli.run.local import free_ports
 
 WORKER = Path(__file__).with_name("worker.py")
-REPLICAS, VICTIM = 4, 3
+COLUMNS = "step s", "stall s", "pause at rejoin s", "lost s", "back in s", "peak GiB"
 WARM_UP_STEPS = 5
-PATIENCE_S = 60
+PATIENCE_S = 180
 
 
 class Commit(NamedTuple):
@@ -40,18 +42,23 @@ class Commit(NamedTuple):
     pid: int
     at_s: float
     members: int
+    peak_gib: float
 
 
 class Trial:
     def __init__(self, system, options, stack):
         self.system, self.options, self.stack = system, options, stack
+        self.replicas = options.replicas
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.log = stack.enter_context((self.folder / "log").open("w"))
         self.port = free_ports(1)
         (self.folder / "commits").touch()
 
     def spawn(self, *command, **environment):
-        environment = {"GLOO_SOCKET_IFNAME": "lo"} | environment
+        environment = {
+            "GLOO_SOCKET_IFNAME": self.options.interfaces,
+            "LAYERS": self.options.layers,
+        } | environment
         process = subprocess.Popen(
             list(map(str, command)),
             env=os.environ | {name: str(value) for name, value in environment.items()},
@@ -66,10 +73,9 @@ class Trial:
             elastic = self.system == "firstfault"
             self.spawn(
                 sys.executable, "-m", "firstfault", "run", *["--elastic"] * elastic, "--spares=1",
-                f"--local-hosts={REPLICAS}", f"--collective-timeout={timeout_s}",
+                f"--local-hosts={self.replicas}", f"--collective-timeout={timeout_s}",
                 f"--step-time={self.options.idle + 0.01}", "--log-dir", self.folder,
-                "--sit-out" if self.options.sit_out else "--no-sit-out",
-                WORKER, "firstfault" if elastic else "gloo", self.folder, self.options.idle,
+                                WORKER, "firstfault" if elastic else "gloo", self.folder, self.options.idle,
             )  # fmt: skip
             return
         if self.system != "gloo":
@@ -81,20 +87,21 @@ class Trial:
                 "--min_replicas=1", "--quorum_tick_ms=5", f"--join_timeout_ms={join_ms}",
                 f"--heartbeat_timeout_ms={heartbeat_ms}",
             )  # fmt: skip
-        for replica in range(REPLICAS):
+        for replica in range(self.replicas):
             self.start_worker(replica)
 
     def start_worker(self, replica):
         python = sys.executable if self.system == "gloo" else self.options.venv / "bin/python"
         self.spawn(
             python, WORKER, self.system.split()[0], self.folder,
-            self.options.idle, RANK=replica, WORLD_SIZE=REPLICAS, TIMEOUT_S=self.options.timeout,
+            self.options.idle, RANK=replica, WORLD_SIZE=self.replicas,
+            TIMEOUT_S=self.options.timeout,
             TORCHFT_LIGHTHOUSE=f"http://127.0.0.1:{self.port}",
         )  # fmt: skip
 
     def commits(self, replica=0, after_s=0.0, members=None):
         rows = map(str.split, (self.folder / "commits").read_text().splitlines())
-        commits = (Commit(int(r), int(p), float(t), int(m)) for r, p, t, m in rows)
+        commits = (Commit(int(r), int(p), float(t), int(m), float(g)) for r, p, t, m, g in rows)
         return [
             commit
             for commit in commits
@@ -117,26 +124,29 @@ class Trial:
         return [later - earlier for earlier, later in pairs if start_s < later <= end_s]
 
     def measure(self):
-        """The usual step, the stall at the fault, and the pause at the rejoin, in seconds."""
+        """The figures of `COLUMNS`."""
         self.start()
-        whole = self.await_commits(WARM_UP_STEPS + self.options.steps, 0.0, REPLICAS)
+        whole = self.await_commits(WARM_UP_STEPS + self.options.steps, 0.0, self.replicas)
         step_s = statistics.median(self.gaps(whole[WARM_UP_STEPS - 1].at_s, whole[-1].at_s))
         if self.options.signal == "none" or self.system in ("gloo", "watched"):
-            return step_s, 0.0, 0.0
-        victim = self.commits(VICTIM)[-1].pid
+            return step_s, 0.0, 0.0, 0.0, 0.0, whole[-1].peak_gib
+        victim = self.commits(self.replicas - 1)[-1].pid
         time.sleep(random.uniform(0, step_s))
         fault_s = time.monotonic()
         os.kill(victim, signal.Signals[f"SIG{self.options.signal}"])
-        short_s = self.await_commits(1, fault_s, REPLICAS - 1)[0].at_s
+        short_s = self.await_commits(1, fault_s, self.replicas - 1)[0].at_s
         for commit in self.await_commits(2, short_s, None)[:2]:
-            if commit.members < REPLICAS:  # if steps are long, the replica is back by now
+            if commit.members < self.replicas:  # if steps are long, the replica is back by now
                 short_s = commit.at_s
         if self.system != "firstfault":  # torchft leaves restarting to a scheduler
             os.kill(victim, signal.SIGKILL)
-            self.start_worker(VICTIM)
-        again_s = self.await_commits(5, short_s, REPLICAS)[4].at_s
+            self.start_worker(self.replicas - 1)
+        again_s = self.await_commits(5, short_s, self.replicas)[4].at_s
         stall_s, pause_s = max(self.gaps(fault_s, short_s)), max(self.gaps(short_s, again_s))
-        return step_s, stall_s - step_s, pause_s - step_s
+        lost_s = sum(gap - step_s for gap in self.gaps(fault_s, again_s))
+        back_s = self.commits(0, short_s, self.replicas)[0].at_s - fault_s
+        peaks = (self.commits(each)[-1].peak_gib for each in range(self.replicas))
+        return step_s, stall_s - step_s, pause_s - step_s, lost_s, back_s, max(peaks)
 
 
 def end(process):
@@ -156,7 +166,9 @@ def main():
     parser.add_argument("venv", type=Path, help="a virtual environment with torchft")
     parser.add_argument("--signal", choices=["KILL", "STOP", "none"], default="KILL")
     parser.add_argument("--timeout", type=float, default=5.0)
-    parser.add_argument("--sit-out", action="store_true")
+    parser.add_argument("--replicas", type=int, default=4)
+    parser.add_argument("--layers", type=int, default=0, help="of 50 MB each; 0 for a 3 MB model")
+    parser.add_argument("--interfaces", default="lo", help="lo,lo gives a Gloo group two threads")
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--idle", type=float, default=0.05, help="seconds, in each step")
     parser.add_argument("--steps", type=int, default=35, help="to find the usual step from")
@@ -168,11 +180,11 @@ def main():
         with ExitStack() as stack:
             results[system].append(Trial(system, options, stack).measure())
         print(f"{system}:", *(f"{value:.4f}" for value in results[system][-1]), flush=True)
-    print(f"{'median (range), ms':20}{'step':>28}{'stall':>28}{'pause at rejoin':>28}")
+    print(f"{'median (range)':16}" + "".join(f"{name:>24}" for name in COLUMNS))
     for system, rows in results.items():
-        columns = ([value * 1000 for value in column] for column in zip(*rows, strict=True))
-        cells = (f"{statistics.median(c):.1f} ({min(c):.1f}-{max(c):.1f})" for c in columns)
-        print(f"{system:20}" + "".join(f"{cell:>28}" for cell in cells))
+        columns = zip(*rows, strict=True)
+        cells = (f"{statistics.median(c):.3f} ({min(c):.3f}-{max(c):.3f})" for c in columns)
+        print(f"{system:16}" + "".join(f"{cell:>24}" for cell in cells))
 
 
 if __name__ == "__main__":

@@ -1,9 +1,10 @@
-"""One replica of the same data-parallel job, under firstfault, torchft or plain Gloo.
+"""One replica of the same data-parallel job, under firstfault, torchft or plain DDP.
 
 Appends a line to FOLDER/commits for each step that it commits.
 """
 
 import os
+import resource
 import sys
 import time
 from datetime import timedelta
@@ -18,27 +19,22 @@ replica = int(os.environ["RANK"])
 commits = (folder / "commits").open("a", buffering=1)
 torch.set_num_threads(1)
 torch.manual_seed(0)
-model = nn.Sequential(nn.Linear(256, 512), nn.ReLU(), nn.Linear(512, 256))
-optimizer = torch.optim.AdamW(model.parameters())
+if layers := int(os.environ["LAYERS"]):  # each has 50 MB of state under AdamW
+    model = nn.Sequential(*(nn.Linear(2048, 2048, bias=False) for _ in range(layers)))
+else:
+    model = nn.Sequential(nn.Linear(256, 512), nn.ReLU(), nn.Linear(512, 256))
+optimizer = torch.optim.AdamW(model.parameters(), fused=True)
 
 
-def compute():
-    x = torch.randn(32, 256)
-    nn.functional.mse_loss(model(x), x).backward()
+def compute(forward):
+    x = torch.randn(1, 2048) if layers else torch.randn(32, 256)
     time.sleep(compute_s)
+    nn.functional.mse_loss(forward(x), x).backward()
 
 
 def committed(members):
-    commits.write(f"{replica} {os.getpid()} {time.monotonic()} {members}\n")
-
-
-def flat_gradients():
-    return nn.utils.parameters_to_vector(p.grad for p in model.parameters())
-
-
-def step_with(flat):
-    nn.utils.vector_to_parameters(flat, [p.grad for p in model.parameters()])
-    optimizer.step()
+    peak_gib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20
+    commits.write(f"{replica} {os.getpid()} {time.monotonic()} {members} {peak_gib}\n")
 
 
 def under_firstfault():
@@ -46,15 +42,19 @@ def under_firstfault():
 
     job = firstfault.torch.join(folder / "checkpoints", checkpoint_steps=10**9)
     job.track(model, optimizer)
-    for step in job.steps(10**9):
+    for step in job.steps(10**9, manual=True):
         with step:
-            compute()
+            optimizer.zero_grad()
+            compute(model)
+            step.reduce()
+            optimizer.step()
         if step.committed:
             committed(len(step.members))
 
 
 def under_torchft():
     import torchft
+    from torchft.checkpointing.pg_transport import PGTransport
 
     def load(state):
         model.load_state_dict(state["model"])
@@ -62,8 +62,10 @@ def under_torchft():
 
     timeout = timedelta(seconds=float(os.environ["TIMEOUT_S"]))
     store = dist.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
+    group = torchft.ProcessGroupGloo(timeout=timeout)
     manager = torchft.Manager(
-        pg=torchft.ProcessGroupGloo(timeout=timeout),
+        pg=group,
+        checkpoint_transport=PGTransport(group, timeout, torch.device("cpu")),
         load_state_dict=load,
         state_dict=lambda: {"model": model.state_dict(), "optimizer": optimizer.state_dict()},
         min_replica_size=1,
@@ -78,26 +80,24 @@ def under_torchft():
         heartbeat_interval=timedelta(milliseconds=50),
         init_sync=False,
     )
+    wrapped = torchft.DistributedDataParallel(manager, model, gradient_as_bucket_view=True)
     while True:
         manager.start_quorum()
         optimizer.zero_grad()
-        compute()
-        flat = flat_gradients()
-        manager.allreduce(flat).wait()
+        compute(wrapped)
         if manager.should_commit():
-            step_with(flat)
+            optimizer.step()
             committed(manager.num_participants())
 
 
 def under_gloo():
     size = int(os.environ["WORLD_SIZE"])
     dist.init_process_group("gloo", f"file://{folder}/store", rank=replica, world_size=size)
+    wrapped = nn.parallel.DistributedDataParallel(model, gradient_as_bucket_view=True)
     while True:
         optimizer.zero_grad()
-        compute()
-        flat = flat_gradients()
-        dist.all_reduce(flat)
-        step_with(flat / size)
+        compute(wrapped)
+        optimizer.step()
         committed(size)
 
 
