@@ -75,7 +75,7 @@ class Trial:
                 sys.executable, "-m", "firstfault", "run", *["--elastic"] * elastic, "--spares=1",
                 f"--local-hosts={self.replicas}", f"--collective-timeout={timeout_s}",
                 f"--step-time={self.options.idle + 0.01}", "--log-dir", self.folder,
-                                WORKER, "firstfault" if elastic else "gloo", self.folder, self.options.idle,
+                WORKER, "firstfault" if elastic else "gloo", self.folder, self.options.idle,
             )  # fmt: skip
             return
         if self.system != "gloo":

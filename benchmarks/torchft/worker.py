@@ -80,11 +80,18 @@ def under_torchft():
         heartbeat_interval=timedelta(milliseconds=50),
         init_sync=False,
     )
-    wrapped = torchft.DistributedDataParallel(manager, model, gradient_as_bucket_view=True)
+    # In place, and overlapped with the backward pass. Its DDP wrapper raises when a peer dies.
+    works = []
+    for parameter in model.parameters():
+        parameter.register_post_accumulate_grad_hook(
+            lambda each: works.append(manager.allreduce(each.grad))
+        )
     while True:
         manager.start_quorum()
         optimizer.zero_grad()
-        compute(wrapped)
+        compute(model)
+        while works:
+            works.pop(0).wait()
         if manager.should_commit():
             optimizer.step()
             committed(manager.num_participants())

@@ -158,7 +158,7 @@ def test_a_second_optimizer_that_is_not_tracked_is_refused(train, model, optimiz
 @pytest.mark.filterwarnings("ignore:Detected call")
 @pytest.mark.parametrize("stepped", ["optimizer", "scheduler", "scheduler in a hook"])
 def test_what_an_automatic_loop_steps_too_is_refused(train, model, optimizer, stepped):
-    scheduler = schedulers.StepLR(optimizer, 1)
+    scheduler = schedulers.ChainedScheduler([schedulers.StepLR(optimizer, 1)])
     if stepped == "scheduler in a hook":
         optimizer.register_step_post_hook(lambda *_: scheduler.step())
     after = {"optimizer": optimizer.step, "scheduler": scheduler.step}.get(stepped, int)

@@ -1,5 +1,6 @@
 """Tracked state comes back exactly as it was: from a file, from a twin, and in place."""
 
+import copy
 import io
 import pickle
 import random
@@ -74,6 +75,42 @@ def test_gradients_that_a_loop_carries_to_the_next_step_are_state():
     first, *rest = target.parameters()
     assert torch.equal(first.grad, source.parameters()[0].grad)
     assert all(each.grad is None for each in rest)
+
+
+def test_a_group_that_was_added_and_a_layer_that_was_unfrozen_come_back():
+    def build(frozen):
+        model = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.Linear(2, 2))
+        for each in frozen(model):
+            each.requires_grad_(False)
+        state = State([model, torch.optim.Adam(model[1].parameters())], [])
+        state.setup.note_first()
+        return state
+
+    source = build(lambda model: [model[0]])
+    source.modules[0][0].requires_grad_(True)
+    source.optimizers[0].add_param_group({"params": source.modules[0][0].parameters(), "lr": 0.5})
+    twin, rerun = build(lambda model: [model[0]]), build(lambda model: [model[0], model[1].bias])
+    twin.load(copy.deepcopy(source.snapshot(Course())))
+    through_a_file(source, rerun)
+    assert twin.digest() == rerun.digest() == source.digest()
+    assert [each.requires_grad for each in twin.parameters()] == [True] * 4
+    assert [each.requires_grad for each in rerun.parameters()] == [True, True, True, False]
+
+
+def test_a_twin_takes_a_buffer_that_no_state_dict_holds():
+    source, twin = make_state(0), make_state(1)
+    for state in (source, twin):
+        state.modules[0].register_buffer("features", torch.randn(3), persistent=False)
+    twin.load(copy.deepcopy(source.snapshot(Course())))
+    assert torch.equal(twin.modules[0].features, source.modules[0].features)
+
+
+def test_a_tensor_can_still_be_resized_once_it_has_been_hashed_and_loaded():
+    source, target = make_state(0), make_state(1)
+    through_a_file(source, target)
+    for state in (source, target):
+        state.digest()
+        assert len(state.modules[0][1].running_mean.resize_(1000)) == 1000
 
 
 def test_containers_keep_their_types_their_order_and_what_they_share():

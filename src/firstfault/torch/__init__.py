@@ -18,7 +18,8 @@ docs/pytorch.md is the manual. In reading order:
     commit                   what the training thread does while it waits in `reduce()`
     averaging, twins         the reduction across replicas
     guards, clipping         the mistakes that digests cannot show
-    state, own, course       what is tracked
+    state, setup, own, course
+                             what is tracked
     skeleton, snapshot, digests, first_format
                              how that is stored and compared
     donor, copying, checkpoints

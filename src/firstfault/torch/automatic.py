@@ -24,6 +24,7 @@ class Automatic:
             for each in schedulers
             if not (each in inner or isinstance(each, ReduceLROnPlateau))
         ]
+        self._stepped = [*self._schedulers, *inner]
         self._optimizers = [
             each for each in state.optimizers if not any(_holds(o, each) for o in state.optimizers)
         ]
@@ -40,11 +41,11 @@ class Automatic:
 
     def note_schedules(self) -> None:
         """After anything but the loop has changed them."""
-        self._epochs = [each.last_epoch for each in self._schedulers]
+        self._epochs = [getattr(each, "last_epoch", None) for each in self._stepped]
 
     def check_schedules(self) -> None:
-        for each, epoch in zip(self._schedulers, self._epochs, strict=True):
-            if each.last_epoch != epoch:
+        for each, epoch in zip(self._stepped, self._epochs, strict=True):
+            if getattr(each, "last_epoch", None) != epoch:
                 raise RefusalError(
                     f"leaving `with step:` calls {type(each).__name__}.step(), and so does the "
                     f"script; take that call out, or {MANUAL}"

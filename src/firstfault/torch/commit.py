@@ -176,7 +176,7 @@ class CommitPoint:
         state, root = self.state, twins.group.ranks.index(order.source)
         if len(twins.group.ranks) > 1:
             with self.whole_state():
-                theirs = twins.exchange(state.digest())
+                theirs = twins.exchange(digests.of_tree(state.for_a_twin()))
             if len(set(theirs)) > 1:
                 own, is_root = state.snapshot(self.course), twins.group.index == root
                 sent = twins.broadcast(msgspec.msgpack.encode(own.manifest), root)

@@ -22,7 +22,8 @@ from firstfault.torch import skeleton, snapshot
 from firstfault.torch.automatic import MANUAL, Automatic
 from firstfault.torch.clipping import Probes
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.state import State, parameters_of
+from firstfault.torch.setup import parameters_of
+from firstfault.torch.state import State
 
 
 def check_kinds(shared: Sequence[Any], own: Sequence[Any]) -> None:

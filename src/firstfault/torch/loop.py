@@ -47,6 +47,7 @@ class Loop:
         self._metrics: dict[str, float] = {}  # shared within it
         self._has_failed = self.is_exiting_well = False  # how its block ended
         self._is_warm = False
+        self._restored: bytes | None = None  # the own state that was last put back
         self.is_over = False  # the job has left this loop, or an operator has stopped it
         self.refusal: RefusalError | None = None  # it stands, even if the script has caught it
 
@@ -62,7 +63,7 @@ class Loop:
         self._finish_attempt()
         while self._is_warm and not (point.holds_state or self.is_over):
             self._runtime.position.move(between_steps=False)
-            self._follow(point.offer(None))
+            self._follow(point.offer(None), has_read=False)
         if self.is_over or point.course.step >= total:
             return None
         for order in self._runtime.take_orders(effects.Save):
@@ -135,6 +136,7 @@ class Loop:
         metrics = point.metrics | self._metrics
         if not point.holds_state:
             step.shared, step.reduced = metrics, True
+            self._restore_own()
             return
         own = state.own.dump()
         offer = Offer(state.parameters(), state.buffers(), self._probes.change(), own, metrics)
@@ -158,7 +160,7 @@ class Loop:
             self._automatic.note_schedules()
             self._automatic.note_reduced(ran_backward)
 
-    def _follow(self, answer: Answer) -> None:
+    def _follow(self, answer: Answer, has_read: bool = True) -> None:
         """The step is to be run again, or the job has left a loop."""
         point = self._point
         if isinstance(answer, effects.Again):
@@ -170,7 +172,7 @@ class Loop:
         while self._driver.is_overtaken and not point.holds_state:  # by a loop that it skipped
             point.leave()
         if point.holds_state:
-            self._restore_own()
+            self._restore_own(has_read)
         if self._automatic:
             self._automatic.note_schedules()
 
@@ -220,7 +222,13 @@ class Loop:
         with runtime.tracker.long_section(CHECKPOINT_S):
             self._checkpoints.applied(self._driver.view)
 
-    def _restore_own(self) -> None:
-        """To where it was after the replica's last batch that counted."""
+    def _restore_own(self, has_read: bool = True) -> None:
+        """To where it was after the replica's last batch that counted.
+
+        If no attempt has been dropped since it was last put there, it is left alone, because the
+        script may have the next batch in hand.
+        """
         _, latest = self._point.course.own.get(self._runtime.replica, (b"", b""))
-        self._state.own.restore(latest or self._state.own.first)
+        if has_read or latest != self._restored:
+            self._state.own.restore(latest or self._state.own.first)
+        self._restored = latest

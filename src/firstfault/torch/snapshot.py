@@ -5,6 +5,7 @@ never in memory twice. As a stream it is a format byte, the manifest's length, t
 then each tensor's bytes in the order in which they lie in memory.
 """
 
+import ctypes
 import io
 import struct
 from collections.abc import Iterator, Mapping, Sequence
@@ -129,13 +130,17 @@ def pieces(tensors: Sequence[torch.Tensor]) -> Iterator[torch.Tensor]:
 
 
 def readable(piece: torch.Tensor) -> memoryview:
-    return memoryview(piece.cpu().numpy())
+    """Not through `Tensor.numpy`, after which the script could never resize that tensor."""
+    on_host = piece.cpu()
+    memory = (ctypes.c_ubyte * len(on_host)).from_address(on_host.data_ptr())
+    vars(memory)["owner"] = on_host
+    return memoryview(memory).cast("B")
 
 
 @contextmanager
 def writable(piece: torch.Tensor) -> Iterator[memoryview]:
     on_host = piece if piece.is_cpu else torch.empty_like(piece, device="cpu", pin_memory=True)
-    yield memoryview(on_host.numpy())
+    yield readable(on_host)
     if on_host is not piece:
         piece.copy_(on_host)
 

@@ -105,8 +105,8 @@ class Start:
 
     def _read_if_it_fits(self, file: BinaryIO) -> None:
         with suppress(RuntimeError, ValueError, KeyError, TypeError, IndexError):
-            self._point.state.read(file)
-            self._loaded = self._digest()
+            if not self._point.state.read(file, is_final=False):
+                self._loaded = self._digest()
 
     def _digest(self) -> bytes:
         with self._point.whole_state():

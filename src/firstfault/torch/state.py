@@ -15,6 +15,7 @@ from firstfault.torch import digests, first_format, skeleton, snapshot
 from firstfault.torch.course import Course
 from firstfault.torch.own import Own
 from firstfault.torch.refusal import RefusalError
+from firstfault.torch.setup import Setup, parameters_of
 from firstfault.torch.snapshot import Snapshot
 
 SMALL_BYTES = 1024  # a count or a rate, which a loop may change at any line
@@ -22,7 +23,8 @@ SMALL_BYTES = 1024  # a count or a rate, which a loop may change at any line
 # Parts of the tree that no tracked object holds.
 _LOOSE = "parameters in no module"
 _CARRIED = "gradients yet to be applied"
-_TRAINS = "requires_grad"
+_UNSAVED = "buffers in no state_dict"
+_SETUP = "setup"
 
 
 class Stateful(Protocol):
@@ -40,6 +42,7 @@ class State:
         # Parameters whose gradients have been averaged, and that no optimizer has stepped since.
         # A loop that accumulates over several steps carries those, so they are state too.
         self.unapplied: set[torch.Tensor] = set()
+        self.setup = Setup(self.parameters, self.optimizers)
         self._marked_buffers: list[torch.Tensor] = []
         self._marked_gradients: dict[int, torch.Tensor] = {}
         # What could not be sent must fail now, and not in a recovery.
@@ -49,18 +52,17 @@ class State:
         """In the same order on all twins."""
         return list(dict.fromkeys([*self._in_modules(), *self._in_optimizers()]))
 
-    def buffers(self) -> list[torch.Tensor]:
-        """This rank's part of each one that is in a `state_dict`."""
+    def buffers(self, saved: bool = True) -> list[torch.Tensor]:
+        """This rank's part of each one that is in a `state_dict`, or of each that is not."""
         found = (
             buffer
             for root in self.modules
             for module in root.modules()
             for name, buffer in module._buffers.items()
-            if buffer is not None and name not in module._non_persistent_buffers_set
+            if buffer is not None and (name not in module._non_persistent_buffers_set) == saved
         )
-        return [
-            part for part in map(skeleton.local, dict.fromkeys(found)) if skeleton.is_dense(part)
-        ]
+        parts = map(skeleton.local, dict.fromkeys(found))
+        return [part for part in parts if skeleton.is_dense(part)]
 
     def devices(self) -> set[torch.device]:
         return {each.device for each in self.parameters() if each.is_cuda}
@@ -115,15 +117,14 @@ class State:
 
     # For a twin.
 
-    def snapshot(self, course: Course) -> Snapshot:
-        """It stays as it is through the script's passes, unless those change a large parameter.
+    def for_a_twin(self) -> dict[str, Any]:
+        """With what a twin would build otherwise, or has missed the lines for."""
+        more = {_CARRIED: self._marked_gradients, _UNSAVED: self.buffers(saved=False)}
+        return {**self.tree(), **more, _SETUP: self.setup.whole()}
 
-        It says which parameters are frozen, since a joiner has missed the lines that froze them.
-        """
-        trains = [parameter.requires_grad for parameter in self.parameters()]
-        manifest, tensors = Snapshot.of(
-            {**self.tree(), _TRAINS: trains, _CARRIED: self._marked_gradients}, course.encode()
-        )
+    def snapshot(self, course: Course) -> Snapshot:
+        """It stays as it is through the script's passes, unless those change a large parameter."""
+        manifest, tensors = Snapshot.of(self.for_a_twin(), course.encode())
         buffers = set(map(skeleton.identity, self.buffers()))
         kept = [
             each.clone()
@@ -141,34 +142,45 @@ class State:
         return snapshot.dense({name: tree[name] for name, each in pairs if isinstance(each, kinds)})
 
     def load(self, copy: Snapshot, is_at_top: bool = True) -> None:
-        """In the middle of a step, the rank keeps its own gradients."""
+        """A twin's. In the middle of a step, the rank keeps its own gradients."""
         tree = copy.tree(like=self.tree())
-        loose, carried, trains = (tree.pop(key, None) for key in (_LOOSE, _CARRIED, _TRAINS))
-        self._load_objects(list(tree.values()))
-        with torch.no_grad():
-            for parameter, value in zip(self._loose(), loose, strict=True):
-                parameter.copy_(value)
-        for parameter, flag in zip(self.parameters(), trains or (), strict=False):
-            parameter.requires_grad_(flag)
-        if is_at_top:
-            self._carry(carried)
-        self.settle()
+        self.setup.restore(tree.pop(_SETUP), may_shrink=True)
+        for buffer, value in zip(self.buffers(saved=False), tree.pop(_UNSAVED), strict=False):
+            if buffer.shape == value.shape:  # a cache grows with what its own replica has read
+                buffer.detach().copy_(value)
+        self._load_tree(tree, is_at_top)
 
     # For a checkpoint.
 
     def write(self, file: BinaryIO, course: Course) -> None:
-        Snapshot.of({**self.tree(), _CARRIED: self._carried()}, course.encode()).write(file)
+        more = {_CARRIED: self._carried(), _SETUP: self.setup.changes()}
+        Snapshot.of({**self.tree(), **more}, course.encode()).write(file)
 
-    def read(self, file: BinaryIO) -> None:
+    def read(self, file: BinaryIO, is_final: bool = True) -> bool:
+        """Returns whether it left out a setup, which the script may yet make by itself."""
         if _is_first_format(file):
             like = [each.state_dict() for each in self.objects]
             self._load_objects(first_format.arranged(first_format.decode(file.read())[2], like))
             for optimizer in self.optimizers:
                 first_format.restore_strides(optimizer)
-            return
+            return False
         manifest = snapshot.read_manifest(file)
         snapshot.read_tensors(file, tensors := manifest.allocate(self.reusable()))
-        self.load(Snapshot(manifest, tensors))
+        tree = Snapshot(manifest, tensors).tree(like=self.tree())
+        setup = tree.pop(_SETUP)
+        if is_final:
+            self.setup.restore(setup, may_shrink=False)
+        self._load_tree(tree, is_at_top=True)
+        return not is_final and bool(setup["requires_grad"])
+
+    def _load_tree(self, tree: dict[str, Any], is_at_top: bool) -> None:
+        loose, carried = tree.pop(_LOOSE), tree.pop(_CARRIED)
+        self._load_objects(list(tree.values()))
+        for parameter, value in zip(self._loose(), loose, strict=True):
+            parameter.detach().copy_(value)
+        if is_at_top:
+            self._carry(carried)
+        self.settle()
 
     def _load_objects(self, states: list[Any]) -> None:
         if len(states) != len(self.objects):
@@ -207,10 +219,6 @@ def read_course(file: BinaryIO, step: int) -> Course:
         batches, skipped, _ = first_format.decode(file.read())
         return Course(step, batches, skipped, total=step, ended=True)
     return Course.decode(snapshot.read_manifest(file).header)
-
-
-def parameters_of(optimizer: Optimizer) -> Iterator[torch.Tensor]:
-    return (each for group in getattr(optimizer, "param_groups", ()) for each in group["params"])
 
 
 def _is_first_format(file: BinaryIO) -> bool:

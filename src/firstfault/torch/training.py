@@ -5,6 +5,7 @@ checkpoint is complete. A process that exits in any other state has failed, what
 """
 
 import atexit
+import math
 import os
 from collections.abc import Callable, Iterable, Iterator, Sized
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
@@ -32,6 +33,7 @@ from firstfault.torch.state import State, Stateful
 from firstfault.torch.step import Step
 from firstfault.torch.world import World
 
+MAX_STEPS = 1 << 62
 START_UP_S = 300.0  # for building the model
 AFTERWARDS_S = 86_400.0  # for whatever the script does after a loop
 
@@ -155,7 +157,8 @@ class Training:
         with self._refusing():
             if not self._start:
                 raise RefusalError("call track() before steps(), with all that will ever train")
-            guards.check_kinds(shared, own := list(own))
+            own = [own] if hasattr(own, "state_dict") else list(own)
+            guards.check_kinds(shared, own)
             self._point.state = State(shared, own)
             if not self._point.state.parameters():
                 raise RefusalError("track() was given no parameters; give it the model")
@@ -164,10 +167,12 @@ class Training:
 
     def steps(self, total: int, manual: bool = False) -> Steps:
         """Attempts, until `total` steps are applied or an operator stops the job."""
-        return Steps(partial(self._steps, total, manual))
+        return Steps(partial(self._steps, math.ceil(min(total, MAX_STEPS)), manual))
 
     def phases(self, phases: Iterable[T]) -> Iterator[T]:
         """Leaves out those that had ended when this process began."""
+        if self._is_tracking:
+            self._point.state.setup.note_first()
         for phase in phases:
             if self._point.is_stopped:
                 return
@@ -239,6 +244,7 @@ class Training:
         self._check_is_tracking()
         if self._refusal:
             raise self._refusal
+        point.state.setup.note_first()
         if self._loop and total == self._total:
             return self._loop
         self._leave()
