@@ -1,6 +1,6 @@
 """How often `analyze` is right on generated incidents.
 
-    python -m benchmarks.analyze_accuracy [--runs 1020] [--first-seed 70000]
+    python -m benchmarks.analyze_accuracy [--runs 1020] [--first-seed 150000]
 
 An answer is right, weaker (a culprit is left out, or is only a candidate), or names an innocent.
 """
@@ -78,7 +78,7 @@ def write_dumps(case: str, seed: int, folder: Path) -> tuple[str, set[str]]:
 
 @click.command()
 @click.option("--runs", default=1020)
-@click.option("--first-seed", default=70_000, help="Lower seeds were used in development.")
+@click.option("--first-seed", default=150_000, help="Lower seeds were used in development.")
 def main(runs: int, first_seed: int) -> None:
     with ProcessPoolExecutor(4) as pool:
         for case in (*LOGS, *DUMPS):

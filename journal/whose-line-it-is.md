@@ -42,6 +42,10 @@ except for a few after a time limit, which a job that handles SIGTERM does take.
 | 39 new ones, written afterwards by the same author | 32, with 2 innocents | See below |
 | 6 real jobs of three torchrun launchers over Gloo, in one file | 6 | |
 | The generator's incidents in five new arrangements, and its old ones, 136 seeds each | 3 innocents in 2,176 | See below |
+| The same after those fixes, 340 fresh seeds each | 3 innocents in 5,440 | A caught error on a rotated log's first line came before its own label's first step |
+| Again | 1 innocent in 5,440 | A victim whose log was cut seemed to have exited without a word. Failed paths that avoid its host now outweigh that |
+| Again | none in 5,440 | |
+| 22 more by the same author, after most of those fixes | 22 | |
 
 The innocents were these. A data loader's worker, killed by an operator's `scancel`, raised in its
 rank; so an order to stop that no failure led to now makes everything after it teardown. A host
@@ -65,7 +69,10 @@ same words, which go unattributed. Kills need three, as in a live job.
 
 Reading labels and resolving processes first made one large file 1.7 times slower. Keeping only
 each process's last step, and building a note's key from the fields that are present, took back
-about half of that. A cache of whole lines would have won the benchmark, whose lines repeat, and
+part of that in one comparison. In the benchmark, side by side on a busy machine, a failed job's
+lines still go at 94,000 to 122,000 a CPU second against 184,000 to 219,000 before, and the logs of
+24,576 ranks take 6.6 to 7.1 s against 5.3 to 5.5. Dumps lost 0.4 s to seeking a host's name in
+each path, until that was done once for a folder. A cache of whole lines would have won the benchmark, whose lines repeat, and
 nothing on a real log, so it was not built. Splitting one file among workers was not tried: the
 part that must run in order is about 45% of the time, so it could at most double the speed.
 
