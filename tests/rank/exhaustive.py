@@ -306,9 +306,9 @@ class Model:
             return view.generation(self.topology.replica(rank))
 
         return frozenset(
-            (rank, generation(rank, post.message.message), Sealed(post.message.message))
+            (rank, generation(rank, post.content.message), Sealed(post.content.message))
             for post in posts
-            for _, rank in post.message.to
+            for _, rank in post.content.to
         )
 
     def _settle(self, world):

@@ -8,6 +8,7 @@ import copy
 from dataclasses import dataclass, replace
 from functools import cache
 
+import xxhash
 from msgspec import Struct
 
 from firstfault.job.topology import Topology
@@ -65,10 +66,7 @@ class Processes:
     def _call(self, process, method, *arguments, **changes):
         """Returns the process after this input, with the effects that reach beyond it."""
         driver, shell = _copy(process.driver), replace(process.shell, **changes)
-        if method == "learn":
-            arguments = (arguments[0].view,)
-        elif method == "receive":
-            arguments = (arguments[0].message,)
+        arguments = [each.content if isinstance(each, Sealed) else each for each in arguments]
         todo, outward = getattr(driver, method)(*arguments), []
         if method == "applied":
             shell = self._next_attempt(shell, driver)
@@ -147,14 +145,12 @@ class Processes:
         return self._next_attempt(replace(shell, answers=("begin",)), driver)
 
 
-class Sealed:
-    """Makes a message or a view hashable, by its content."""
-
-    _all = {}  # noqa: RUF012
+class Sealed(int):
+    """Makes a message or a view hashable by its content, alike in every run."""
 
     def __new__(cls, content):
-        sealed = cls._all.setdefault(repr(content), super().__new__(cls))
-        sealed.message = sealed.view = content
+        sealed = super().__new__(cls, xxhash.xxh64_intdigest(repr(content).encode()))
+        sealed.content = content
         return sealed
 
 

@@ -1,0 +1,166 @@
+"""Leaving a loop, and twins' digests, with the test as every rank's shell."""
+
+from collections import deque
+
+import pytest
+
+from firstfault.job.topology import Topology
+from firstfault.job.view import View
+from firstfault.rank.driver import effects
+from firstfault.rank.driver.core import Driver
+from firstfault.rank.driver.script import ProtocolError
+from firstfault.rank.driver.vote import odd_ones
+from firstfault.rank.fence import Sender
+from tests.rank.network import make_job
+
+
+class Twins:
+    """One-rank replicas, whose groups form, copy and reduce at once."""
+
+    def __init__(self, replicas):
+        self.topology = Topology(make_job(tp=1, pp=1, dp=replicas, ranks_per_host=1))
+        self.drivers, self.answers, self.differs = {}, {}, []
+        self.digests = dict.fromkeys(range(replicas), 7)
+        self.copies = []
+        for rank in range(replicas):
+            self.add(rank, View())
+        self.each("start", 0)
+
+    def add(self, rank, view):
+        sender = Sender(rank, view.generation(rank), 0)
+        self.drivers[rank] = Driver(self.topology, sender, view, f"h{rank}", checkpoint_steps=100)
+
+    def each(self, method, *arguments, ranks=None):
+        for rank in list(self.drivers) if ranks is None else ranks:
+            self.call(rank, method, *arguments)
+
+    def step(self):
+        self.each("offer", ranks=sorted(self.answers))
+        self.each("applied", ranks=self.told(effects.Decided))
+
+    def told(self, kind):
+        return sorted(rank for rank, answer in self.answers.items() if isinstance(answer, kind))
+
+    def call(self, *call):
+        todo = deque([call])
+        if call[1] in ("offer", "leave"):
+            del self.answers[call[0]]
+        while todo:
+            rank, method, *arguments = todo.popleft()
+            for effect in getattr(self.drivers[rank], method)(*arguments):
+                todo += self._calls_for(rank, effect)
+
+    def _calls_for(self, rank, effect):
+        match effect:
+            case effects.Post():
+                return [(to, "receive", effect.message) for _, to in effect.to]
+            case effects.Form():
+                return [(rank, "introduce", effect.group, b"")]
+            case effects.Connect():
+                return [(rank, "formed", effect.group)]
+            case effects.Serve():
+                return [(rank, "served", effect.group, effect.to)]
+            case effects.Fetch():
+                self.copies.append(rank)
+                self.digests[rank] = self.digests[effect.donors[0]]
+                return [(rank, "fetched", effect.group)]
+            case effects.Reduce():
+                return [(rank, "reduced", effect.group, self.digests[rank])]
+            case effects.Save():
+                return [(rank, "saved", effect.step, True)]
+            case effects.Differs():
+                self.differs.append(effect)
+            case effects.Abort() | effects.Learned():
+                pass
+            case _:
+                self.answers[rank] = effect
+        return []
+
+
+def with_a_replacement(replicas, admitted=True):
+    twins, last = Twins(replicas), replicas - 1
+    twins.step()
+    out = View(number=1, epoch=1, regroup=1, healing=(last,), generations={last: 1})
+    twins.add(last, out)
+    twins.each("learn", out)
+    twins.call(last, "start", None)
+    twins.step()
+    twins.admission = View(number=2, epoch=1, regroup=1, admitted=(last,), generations={last: 1})
+    if admitted:
+        twins.each("learn", twins.admission)
+        for _ in range(3):
+            twins.step()
+        assert twins.answers[last].members == tuple(range(replicas))
+    return twins
+
+
+def test_all_leave_with_a_complete_checkpoint():
+    twins = Twins(3)
+    twins.step()
+    twins.each("leave", True)
+    assert twins.told(effects.Left) == [0, 1, 2]
+    assert {driver.checkpoint.step for driver in twins.drivers.values()} == {1}
+
+
+def test_a_rank_that_leaves_while_another_trains_on_is_told_so():
+    twins = Twins(3)
+    twins.call(1, "leave", False)
+    twins.call(0, "offer")
+    assert (twins.told(effects.Alone), twins.told(effects.Left)) == ([1], [])
+
+
+def test_a_replacement_that_would_train_on_leaves_with_the_eldest_and_takes_their_state():
+    twins = with_a_replacement(3)
+    twins.each("leave", False, ranks=[0, 1])
+    assert not twins.told(effects.Left)
+    twins.call(2, "offer")
+    assert (twins.told(effects.Left), twins.told(effects.Overtaken)) == ([0, 1], [2])
+    assert twins.copies == [2, 2]
+
+
+def test_a_replacement_cannot_end_the_loop_for_the_eldest():
+    twins = with_a_replacement(3)
+    twins.call(2, "leave", False)
+    twins.each("offer", ranks=[0, 1])
+    assert twins.told(effects.Alone) == [2]
+
+
+def test_a_job_that_gathers_leaves_only_with_the_replica_that_was_out():
+    twins = with_a_replacement(3, admitted=False)
+    twins.each("leave", False, None, True, ranks=[0, 1])
+    twins.each("resend")
+    assert not twins.told(effects.Left)
+    assert all(twins.drivers[rank].pending() for rank in (0, 1)), "or they would look hung"
+    twins.each("learn", twins.admission)
+    twins.each("resend")
+    assert (twins.told(effects.Left), twins.told(effects.Overtaken)) == ([0, 1], [2])
+    assert twins.drivers[2].step == twins.drivers[0].step == 2
+
+
+def test_a_majority_heals_a_survivor_that_differs_and_names_it():
+    twins = Twins(3)
+    twins.digests[0] = 8
+    twins.step()
+    assert set(twins.differs) == {effects.Differs(0, (0,), split=False)}
+    assert (twins.told(effects.Decided), twins.copies) == ([1, 2], [0])
+    twins.step()
+    assert twins.answers[0] == effects.Decided(2, 0, (1, 2), (0, 1, 2), stop=False)
+
+
+def test_two_survivors_that_differ_decide_nothing():
+    twins = Twins(2)
+    twins.digests[0] = 8
+    twins.step()
+    assert set(twins.differs) == {effects.Differs(0, (0, 1), split=True)}
+    assert not twins.told(effects.Decided)
+
+
+def test_joiners_never_outvote_a_survivor():
+    assert odd_ones({0: 7, 1: 8, 2: 8}, joiners={1, 2}) == ((1, 2), False)
+
+
+def test_a_shell_may_not_offer_before_it_has_applied():
+    twins = Twins(2)
+    twins.each("offer")
+    with pytest.raises(ProtocolError, match="out of turn"):
+        twins.call(0, "offer")
