@@ -34,7 +34,7 @@ The loop steps its own optimizer, so a joiner cannot replay buffered updates.
 |---|---|---|
 | Copy before admission, and replay | None | Needs an optimizer that firstfault steps |
 | Copy before admission, within one step, and ask again if the donor moved on | None | The state is out of date at every boundary, so it never ends |
-| Admit, copy, then compute | The group and the copy: 1.6 s at the brief's size | Sixteen times the target for a whole fault's mean |
+| Admit, copy, then compute | The copy: 0.9 s at the brief's size | Nine times the target for a whole fault's mean |
 | Admit, copy while the rest compute, and take their sum with zeros | None, if the copy is shorter than the passes | Taken. It drops one more replica-step |
 
 I first planned a seal from the donor, to say that no optimizer step had overlapped the copy. It is
@@ -44,6 +44,8 @@ and then the job has moved past the torn state for good. The model tears such co
 The taken option has a weakness that the simulator cannot show. The part of the block before
 `reduce()` ran for another step, so a loop that picks its optimizer there by step number applies the
 sum wrongly. The PyTorch shell meets that by running the block after the copy, which is the third row.
+Copies first waited for the group to form, which would have made that pause 1.6 s; they now begin as
+soon as the twins have met.
 
 ## Who gets the next batch
 
@@ -87,7 +89,16 @@ Let a fault's replica be dropped after `d`, and let `w = d + form + reduce`. A f
 of a step of length `T` costs the survivors `w` at worst, and `w² / 2T` on average. With `form` at 0.7 s,
 `reduce` at 0.24 s and 10 s steps:
 
-@@GAINS@@
+| Fault | Before: mean, p99 | Now: mean, worst | Dropped after | The limit for that `d`: mean, worst |
+|---|---|---|---|---|
+| A dead GPU | 5.1 s, 10.0 s | 0.05 s, 0.90 s | 0.05 s | 0.05 s, 0.99 s |
+| A dead host | 7.8 s, 12.1 s | 0.44 s, 2.21 s | 2.3 s on average | 0.53 s, 3.3 s |
+
+These are 100 faults a class in virtual time, spread evenly over a step, by
+`experiments/policies/lost_time.py`. The earlier figures had 20 a class, and an older rule for who sits
+out. With 32 real processes on a shared machine, 8 dead GPUs cost 0.08 s on average and 0.24 s at worst.
+So the ranks' side is at its limit, and what is left is `d`, which is for `late-is-not-stopped.md`.
+A mean of 0.3 s needs `d` under 1.5 s.
 
 Per rank and step, the new simulated rank sends 8% more messages and takes about 25% more CPU (640
 ranks in virtual time, one run each, on a shared machine). The messages are a sum within the replica

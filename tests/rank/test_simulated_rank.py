@@ -237,7 +237,7 @@ def admitted(network, replica):
         network.run(0.001)
 
 
-@pytest.mark.parametrize("after_s", [0.0, 0.1, 0.19, 0.21, 0.3, 0.49])
+@pytest.mark.parametrize("after_s", [0.0, 0.03, 0.06, 0.1, 0.19, 0.3, 0.49])
 def test_a_donor_that_dies_at_any_point_of_a_rejoin_costs_no_state(after_s):
     network = running()
     admitted(network, 2)

@@ -85,6 +85,7 @@ class Reduce(_Effect, frozen=True):
 class Serve(_Effect, frozen=True):
     """Send a share of the applied state to a twin, while computing. Answer `served` or `failed`.
 
+    It may come before `formed`, as may a `Fetch`, so copies need connections of their own.
     The step cannot be decided before that twin has it all, unless an `Abort` comes first. So no
     optimizer step overlaps a copy that is used.
     """

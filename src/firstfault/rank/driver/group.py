@@ -1,7 +1,7 @@
 """The group across replicas, from one rank's side: forming it, copying state, and reducing.
 
-Twins introduce themselves over a tree, so forming costs each rank a few messages. In a formed
-group all ranks run their copies in the order of the receivers, and then the reduction.
+Twins introduce themselves over a tree, so forming costs each rank a few messages. Copies of the
+state begin as soon as they have met, while the group still connects. The reduction waits for both.
 """
 
 from collections.abc import Sequence
@@ -38,7 +38,7 @@ class Group:
         self._view, self._seq = routes.view.number, votes + 1
         self.number, self.members = group_number(self._view, votes), routes.members
         self._introductions: Reduction | None = None
-        self.formed = self.failed = False
+        self.has_met = self.formed = self.failed = False
         self.serving: list[int] = []  # the ranks that still wait for its share
         self.fetching: tuple[int, ...] = ()  # its donors
         self.reducing = False
@@ -57,7 +57,7 @@ class Group:
 
     def advance(self) -> None:
         if self._introductions and (cards := self._introductions.advance(self._exchange)):
-            self._introductions = None
+            self._introductions, self.has_met = None, True
             del self._exchange.done[self._route.channel]  # until the shell has connected
             self._exchange.effects.append(Connect(self.number, cards.by_rank))
 

@@ -169,12 +169,12 @@ class Stepping:
         """Serves or fetches. Returns whether this rank has the view's state."""
         script, step = self._script, self._mark.step
         if self._replica not in self._stale:
-            if group.formed and self._replica in self.working:
+            if group.has_met and self._replica in self.working:
                 group.serve(step, self._stale, self.working)
             return True
         if not self._state.regroups and not group.fetching:
             script.release()
-            if group.formed and script.is_parked:
+            if group.has_met and script.is_parked:
                 script.lose_state()
                 group.fetch(step, self.working)
         return bool(self._state.regroups)
