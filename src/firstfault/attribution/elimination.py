@@ -34,8 +34,10 @@ def inside_operations(case: Case, circle: int) -> None:
     sinks = [node for node in _all_reached(case) if facts.circle(node.lowest) == circle]
     failed = [w for sink in sinks for w in sink.waiters if w.state == "failed"]
     if failed and not facts.bundle.final:
-        _gave_up(case, failed)
-        return
+        # One rank's giving up fails others, and what held it up may have passed unseen.
+        sinks = [sink for sink in sinks if _timed_out_on_open_paths(case, sink)]
+        if not sinks:
+            _gave_up(case, failed)
     for sink in sinks:
         hosts = facts.hosts(waiter.rank for waiter in sink.waiters)
         if not case.blamed.isdisjoint(hosts):
@@ -55,6 +57,17 @@ def inside_operations(case: Case, circle: int) -> None:
         else:
             case.want_ages.update(hosts)
             case.suspect(hosts, f"stuck in {name_op(sink.op)}")
+
+
+def _timed_out_on_open_paths(case: Case, sink: Node) -> bool:
+    """Whether its peers finished, and probes were answered from the first half of its time-out."""
+    facts = case.facts
+    for waiter in sink.waiters:
+        probes, timeout_s = facts.snapshots[facts.host(waiter.rank)].probes, facts.timeout_s(waiter)
+        open_s = min((p.for_s if p.result != "silent" else 0.0 for p in probes), default=0.0)
+        if not timeout_s <= waiter.still_s <= open_s + timeout_s / 2:
+            return False
+    return bool(sink.finished)
 
 
 def _all_reached(case: Case) -> list[Node]:
@@ -153,7 +166,10 @@ def unseen_hosts(case: Case, circle: int) -> None:
     # An operation that several of them owe is explained by one that is known to be late.
     owing = {node: facts.hosts(node.blockers) for node in nodes}
     late = {host for node in nodes for host in owing[node] if _was_late(case, host, node)}
-    late = late or {hosts[0] for hosts in owing.values() if len(hosts) == 1}
+    owed_by_one = [node for node in nodes if len(owing[node]) == 1]
+    # In an elastic job, only a peer's death fails an operation inside a replica.
+    broken = [n for n in owed_by_one if facts.job.elastic and n.waiters[0].state == "failed"]
+    late = late or {owing[node][0] for node in broken or owed_by_one}
     nodes = [node for node in nodes if not late or not late.isdisjoint(owing[node])]
     blockers = {rank for node in nodes for rank in node.blockers}
     ends = sorted(rank for rank in blockers if not late or facts.host(rank) in late)
@@ -174,8 +190,10 @@ def unseen_hosts(case: Case, circle: int) -> None:
         return
     first, unheard = overdue[0], name_hosts(hosts)
     asker, by = facts.host(first.rank), ", ".join(facts.silences[hosts[0]].by)
-    if len(askers) == 1 and any(map(_may_be_astray, waiters)):
-        hosts += askers
+    for node in nodes:  # nobody is seen to agree with a lone waiter
+        alone = facts.hosts(waiter.rank for waiter in node.waiters)
+        if node.is_collective and len(alone) == 1 and any(map(_may_be_astray, node.waiters)):
+            hosts = tuple(dict.fromkeys((*hosts, *alone)))
     text = f"rank {first.rank} on {asker} has waited {first.still_s:.1f} s in "
     text += f"{name_op(first.pending[0])}, which all have reached but ranks on {unheard}"
     case.claim(

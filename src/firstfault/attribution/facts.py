@@ -116,13 +116,13 @@ class Facts:
             if snapshot is None or place is None:
                 continue
             reported: Iterable[Position] = snapshot.positions
-            if silence := self.silences.get(host):
-                # It may never hear of a new view, so a wait in an older one shows nothing, unless
-                # that wait is why it was dropped.
-                if not silence.dropped:
-                    reported = (p for p in reported if p.view >= regroup or self._is_idle(p))
-            elif snapshot.view < regroup:
+            silence = self.silences.get(host)
+            if snapshot.view < regroup and not silence:
                 reported = ()
+            elif snapshot.view < regroup and silence and not silence.dropped:
+                # It may never hear of the view, so a wait in an older one shows nothing, unless
+                # that wait is why it was dropped.
+                reported = (p for p in reported if p.view >= regroup or self._is_idle(p))
             # A rank gets a moment to follow a new view before it counts as left behind.
             oldest_view = regroup if snapshot.view_age_s < self._settle_s / 2 else 0
             first = place * per_host

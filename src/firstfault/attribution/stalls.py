@@ -77,7 +77,8 @@ def _control(case: Case, at: Position) -> Position | None:
         or controls.may_move(controls.twins(at.rank))
     ):
         return None
-    return controls.waiter(at.rank)  # it runs other code, but no rank in sight runs the same
+    # A waiter runs other code. It serves only if no other trouble keeps a better control away.
+    return None if facts.circle(at.rank) in case.troubled else controls.waiter(at.rank)
 
 
 def _has_loaded(case: Case, at: Position) -> Position | None:
@@ -104,7 +105,7 @@ def _judge(case: Case, at: Position, idle: list[Position], control: Position) ->
     window_s = at.still_s - at.allowed_s - case.controls.shared_pause_s(at)
     limit_s = facts.timing.overdue_after_s(at.usual_s, waiter.timeout_s if waiter else 0.0)
     noted = facts.snapshots[host].noted if not at.between_steps else None
-    if at.state == "ready" and waiter:  # it had nothing to do until then
+    if at.state in ("ready", "loading") and waiter:  # until then, the others were no further
         window_s = min(window_s, waiter.still_s)
     elif at.state == "finished" and waiter and waiter.state == "failed":
         limit_s = 0.0
@@ -187,7 +188,7 @@ def _may_resume(case: Case, idle: Sequence[Position]) -> bool:
 def _judge_together(case: Case, circle: int, stuck: list[Position]) -> None:
     facts = case.facts
     hosts = facts.hosts(position.rank for position in stuck)
-    if not (facts.job.elastic or case.graph.nodes or any(each.enqueued for each in stuck)):
+    if not (facts.job.elastic or case.graph.nodes or any(p.enqueued or p.done for p in stuck)):
         return  # the script has yet to communicate, and may never
     timeouts_s = (facts.timeout_s(w) for node in case.graph.nodes for w in node.unordered)
     timeout_s = min(timeouts_s, default=0.0)
@@ -228,11 +229,12 @@ def slow_starts(case: Case, circle: int) -> None:
     """A rank is allowed minutes to load. That delays its plan, but not its verdict."""
     facts = case.facts
     waiters = (node.waiters[0] for node in case.graph.nodes if facts.circle(node.lowest) == circle)
-    control = next((waiter for waiter in waiters if waiter.state == "loading"), None)
+    control = max(waiters, key=lambda waiter: waiter.still_s, default=None)
     hosts = facts.hosts(case.graph.unknown_ends(circle)) if control else ()
     if not control or not 0 < len(hosts) <= min(MIN_CROWD_HOSTS, len(facts.places) / 2):
         return
-    case.want_ages.update((*hosts, facts.host(control.rank)))
+    if not any(p.state == "running" for host in hosts for p in facts.positions_on(host)):
+        case.want_ages.update((*hosts, facts.host(control.rank)))
     for host in hosts if control.still_s >= MAX_STALL_LIMIT_S else ():
         loading = (p for p in facts.positions_on(host) if p.state == "loading" and not p.pending)
         if late := [position for position in loading if position.still_s >= MAX_STALL_LIMIT_S]:

@@ -84,13 +84,12 @@ def _silent_s(case: Case, host: str) -> float:
     facts, failed = case.facts, case.reach.witnesses_against(host)
     # It may have run on for a whole period after its last heartbeat.
     silence = facts.silences[host]
-    unheard_s = max(silence.for_s, silence.unplugged_s) - facts.timing.heartbeat_s
+    unheard_s = silence.for_s - facts.timing.heartbeat_s
     if not failed or silence.for_s < facts.timing.settle_s:
         return 0.0
-    if silence.unplugged_s:  # its own word needs no second clock
-        return unheard_s
     probed_s = max(probe.for_s for probe in failed.values())
-    return median([unheard_s, probed_s, case.graph.longest_wait_s])
+    # Its own word about its port needs no second clock.
+    return max(median([unheard_s, probed_s, case.graph.longest_wait_s]), silence.unplugged_s)
 
 
 def cuts(case: Case) -> None:

@@ -37,13 +37,13 @@ class Rhythm:
         self._pauses: deque[tuple[float, Pause]] = deque(maxlen=MAX_PAUSES)  # with their ends
 
     def usual_s(self, at: Progress) -> float:
-        """Until a round has been seen, any stillness may last a whole step."""
+        """Until a round has been seen, a rank may compute for a whole step."""
         if at.state != "running":
             return 0.0
         if self._rounds:
             return self._usual_s.get(kind_of(at), 0.0)
         # That step is the site's guess, which must not put off a verdict.
-        return min(self._timing.step_s, MAX_GUESS_S)
+        return 0.0 if at.pending else min(self._timing.step_s, MAX_GUESS_S)
 
     def needed_s(self, at: Progress) -> float | None:
         """The longest such stillness in its latest rounds, pauses aside. None before a round."""

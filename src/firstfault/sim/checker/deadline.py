@@ -44,9 +44,10 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
     if isinstance(hit.fault, faults.GpuFatal) and hit.fault.report_delay_s:
         # The rank notices nothing until it has enqueued its next operation.
         return hit.at_s + min(hit.fault.report_delay_s, longest_pass_s(run.scenario))
-    if isinstance(hit.fault, faults.GpuHang):
-        # Its device finishes what was enqueued, once its peers get there, and that is a move.
-        return min(max(hit.at_s, _last_move_s(run, hit)), hit.at_s + longest_pass_s(run.scenario))
+    if isinstance(hit.fault, faults.GpuHang | faults.CollectiveMismatch):
+        # It may not show before the step's end, which an earlier fault can put off until its plan.
+        freed_s = max([hit.at_s, *(made.at_s for made, _ in run.plans if made.at_s < by_s)])
+        return min(max(hit.at_s, _last_move_s(run, hit)), freed_s + run.scenario.timing.step_s)
     if isinstance(hit.fault, faults.CommonCause):  # it strikes the next step
         return next((step.at_s for step in run.steps if step.at_s >= hit.at_s), hit.at_s)
     if isinstance(hit.fault, faults.PathBlackhole):  # it may be idle until the gradient sum
@@ -64,7 +65,9 @@ def _last_move_s(run: Run, hit: Injected) -> float:
         if judged.at_s >= hit.at_s and _answers(judged.verdict.hosts, hit):
             shots = (e.snapshot for e in judged.bundle.events if e.host in hit.targets)
             positions = (position for shot in shots if shot for position in shot.positions)
-            return judged.at_s - max((each.still_s for each in positions), default=math.inf)
+            named = judged.verdict.ranks
+            stills_s = (each.still_s for each in positions if not named or each.rank in named)
+            return judged.at_s - max(stills_s, default=math.inf)
     return -math.inf
 
 
