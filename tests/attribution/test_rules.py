@@ -352,9 +352,12 @@ def test_a_port_that_is_down_convicts_only_past_the_limit(scene, down_s, answer)
     assert scene.answer() == answer
 
 
-def test_a_rank_that_gave_up_after_a_passing_cause_is_not_blamed(scene):
-    stuck_receive(scene, ANSWERED, state="failed", noticed=True)
-    assert scene.answer() == ("unattributed",)
+@pytest.mark.parametrize(
+    ("open_s", "answer"), [(2.9, ("unattributed",)), (5.0, ("attributed", "h3"))]
+)
+def test_a_rank_that_gave_up_is_blamed_only_if_no_cause_can_have_passed(scene, open_s, answer):
+    stuck_receive(scene, ("answered", open_s), state="failed", noticed=True)
+    assert scene.answer() == answer
 
 
 def test_a_host_that_woke_too_late_is_blamed(scene):

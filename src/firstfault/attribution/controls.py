@@ -38,7 +38,7 @@ class Controls:
         self.wanted: set[str] = set()  # hosts of twins that have not reported
         self._training = cache(self._find_training)
         self._furthest = cache(self._find_furthest)
-        self._pauses_s = cache(self._find_pauses_s)
+        self._pauses = cache(self._find_pauses)
         self._idle_at = cache(self._find_idle_at)
         self._is_crowded = cache(self._find_is_crowded)
         self._hosts_if_alike = cache(self._find_hosts_if_alike)
@@ -82,7 +82,7 @@ class Controls:
     def hosts_stopped_with(self, at: Position) -> int:
         """The most hosts over which a whole group of this rank's is idle at the same point.
 
-        0 if there is no such group. Members that nobody reports do not count either way.
+        0 if there is no such group. Joiners, and members that nobody reports, do not count.
         """
         facts, topology = self._facts, self._facts.topology
         names = (name for name in at.done if ">" not in name)
@@ -99,7 +99,10 @@ class Controls:
         topology = self._facts.topology
         twins = topology.data_group(at.rank)
         controls = twins if len(twins) > 1 else range(self._facts.job.ranks)
-        paused_s = self._pauses_s(controls).get((at.step, at.enqueued, bool(at.pending)), 0.0)
+        where = at.step, at.enqueued, bool(at.pending), at.between_steps
+        here = topology.place(at.rank)  # ranks that share a host may share its trouble
+        longest = self._pauses(controls).get(where, ())
+        paused_s = next((lasted_s for lasted_s, place in longest if place != here), 0.0)
         timing = self._facts.timing
         uneven_s = max(UNEVEN_FACTOR * at.usual_s, timing.step_s)
         uneven_s = min(uneven_s, UNEVEN_SHARE * timing.stall_limit_s)
@@ -121,13 +124,15 @@ class Controls:
             return False
         return all(each.state != "crashed" for each in facts.positions_on(host))
 
-    def _find_pauses_s(self, ranks: Sequence[int]) -> dict[tuple[int, int, bool], float]:
-        longest_s: dict[tuple[int, int, bool], float] = {}
+    def _find_pauses(self, ranks: Sequence[int]) -> dict[object, list[tuple[float, int]]]:
+        """For each point, how long these ranks paused there and on which host, longest first."""
+        found: dict[object, list[tuple[float, int]]] = {}
         for position in self._seen(ranks):
             for pause in position.pauses:
-                where = pause.step, pause.enqueued, pause.waiting
-                longest_s[where] = max(pause.lasted_s, longest_s.get(where, 0.0))
-        return longest_s
+                where = pause.step, pause.enqueued, pause.waiting, pause.between_steps
+                place = self._facts.topology.place(position.rank)
+                found.setdefault(where, []).append((pause.lasted_s, place))
+        return {where: sorted(pauses, reverse=True) for where, pauses in found.items()}
 
     def _find_idle_at(self) -> dict[Point, set[int]]:
         ranks: dict[Point, set[int]] = {}
@@ -145,11 +150,13 @@ class Controls:
         for rank in group:
             if rank in idle:
                 alike.append(rank)
-            elif facts.circle(rank) == circle and (
-                facts.positions[rank] or facts.host(rank) not in facts.silences
-            ):
+            elif facts.circle(rank) == circle and self._counts(rank):
                 return 0
         return len(facts.hosts(alike)) if len(alike) > 1 else 0
+
+    def _counts(self, rank: int) -> bool:
+        facts, position = self._facts, self._facts.positions[rank]
+        return not position.joining if position else facts.host(rank) not in facts.silences
 
     def _seen(self, ranks: Iterable[int]) -> Iterable[Position]:
         return filter(None, map(self._facts.positions.__getitem__, ranks))

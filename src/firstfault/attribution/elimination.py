@@ -166,10 +166,7 @@ def unseen_hosts(case: Case, circle: int) -> None:
     # An operation that several of them owe is explained by one that is known to be late.
     owing = {node: facts.hosts(node.blockers) for node in nodes}
     late = {host for node in nodes for host in owing[node] if _was_late(case, host, node)}
-    owed_by_one = [node for node in nodes if len(owing[node]) == 1]
-    # In an elastic job, only a peer's death fails an operation inside a replica.
-    broken = [n for n in owed_by_one if facts.job.elastic and n.waiters[0].state == "failed"]
-    late = late or {owing[node][0] for node in broken or owed_by_one}
+    late = late or {hosts[0] for hosts in owing.values() if len(hosts) == 1}
     nodes = [node for node in nodes if not late or not late.isdisjoint(owing[node])]
     blockers = {rank for node in nodes for rank in node.blockers}
     ends = sorted(rank for rank in blockers if not late or facts.host(rank) in late)

@@ -36,6 +36,7 @@ class Pause(Struct, frozen=True, array_like=True, gc=False):
     enqueued: int
     lasted_s: float
     waiting: bool = False  # in an operation, and not idle
+    between_steps: bool = False
 
 
 class Position(Struct, frozen=True, array_like=True, gc=False):

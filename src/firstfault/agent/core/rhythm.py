@@ -75,7 +75,13 @@ class Rhythm:
                 self._pauses.append(
                     (
                         after.moved_at_s,
-                        Pause(self.step(before), before.enqueued, still_s, bool(kind)),
+                        Pause(
+                            self.step(before),
+                            before.enqueued,
+                            still_s,
+                            bool(kind),
+                            before.between_steps,
+                        ),
                     )
                 )
         if before.joining or before.state == "ready":  # it ran none of this step's passes

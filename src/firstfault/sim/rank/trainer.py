@@ -200,6 +200,8 @@ class Trainer:
             if pause.declared:
                 process.move()
             process.between_steps, self._due_s = False, process.now.mono_s
+            if process.job.elastic:  # its loop sees the step begin
+                process.move()
 
     def _passes(self, step: int, operations: StepOperations, times_s: Sequence[float]) -> Work[int]:
         """Only the first `MICROBATCHES` microbatches count toward the gradient."""
