@@ -86,6 +86,7 @@ def main():
     parser.add_argument("--checkpoints", required=True, help="a folder that all hosts reach")
     parser.add_argument("--steps", type=int, default=200)
     parser.add_argument("--pause", type=float, default=0.1, help="seconds to idle in each step")
+    parser.add_argument("--reduce-over", choices=["gloo", "nccl"], default="gloo")
     options = parser.parse_args()
     torch.set_num_threads(1)
     device = torch.device("cpu")
@@ -93,7 +94,7 @@ def main():
         device = torch.device("cuda", int(os.environ["LOCAL_RANK"]) % torch.cuda.device_count())
         torch.cuda.set_device(device)
 
-    job = firstfault.torch.join(options.checkpoints, checkpoint_steps=50)  # ff
+    job = firstfault.torch.join(options.checkpoints, 50, reduce_over=options.reduce_over)  # ff
     stages, shards = job.pipeline_group.size(), job.tensor_group.size()  # ff
     mesh = init_device_mesh(device.type, (stages, shards), mesh_dim_names=("pp", "fsdp"))
     model = Stage(job.stage, stages).to(device)

@@ -36,9 +36,15 @@ def test_a_pipeline_sends_tensors_from_a_side_stream(loop):  # noqa: F811
     assert_trained_rightly(job, ranks=4)
 
 
-def test_gradients_can_cross_replicas_over_gloo(loop):  # noqa: F811
+def test_gradients_cross_replicas_over_nccl_in_order_with_a_side_stream(loop):  # noqa: F811
     job = loop(
-        ENDLESS, "cuda", "gloo", "kill", "until whole", flags=["--local-hosts=2", "--spares=1"]
+        ENDLESS,
+        "cuda",
+        "nccl",
+        "inner stream",
+        "kill",
+        "until whole",
+        flags=["--local-hosts=2", "--spares=1"],
     )
     assert_trained_rightly(job)
 

@@ -24,7 +24,7 @@ sys.path[0] = str(Path(__file__).parents[2] / "examples")
 import transformer as example  # noqa: E402
 
 folder, steps, faults = Path(sys.argv[1]), sys.argv[2], [each.split(":") for each in sys.argv[3:]]
-sys.argv[1:] = ["--checkpoints", str(folder), "--steps", steps, "--pause", "0"]
+sys.argv[1:] = ["--checkpoints", str(folder), "--steps", steps, "--pause=0", "--reduce-over=nccl"]
 jobs, passes, log = [], Counter(), firstfault.torch.Counts(batches=[])
 
 

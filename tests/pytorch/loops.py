@@ -82,7 +82,7 @@ if "own stream" in traits:
     torch.cuda.set_stream(torch.cuda.Stream())
 backward(build()[0], 0)  # so that the first step takes no longer than the rest
 job = firstfault.torch.join(
-    folder, checkpoint_steps=5, cuda_backend="gloo" if "gloo" in traits else "nccl"
+    folder, checkpoint_steps=5, reduce_over="nccl" if "nccl" in traits else "gloo"
 )
 (model, optimizer), notes = build(), Notes()
 optimizer.register_step_post_hook(notes.update)

@@ -32,15 +32,18 @@ def is_available() -> bool:
     return bool(dist.is_nccl_available() and torch.cuda.device_count())
 
 
-def set_variables(job: Job, rank: int, host: str) -> None:
+def outlive_failures() -> None:
     """Before any communicator exists. A replica whose own one fails is replaced by its agents."""
     os.environ.update(
         TORCH_NCCL_ASYNC_ERROR_HANDLING="0",
         TORCH_NCCL_ENABLE_MONITORING="0",
         TORCH_NCCL_DUMP_ON_TIMEOUT="0",
     )
+
+
+def allow_shared_gpus(job: Job, rank: int, host: str) -> None:
+    """NCCL lets ranks share a GPU only if it takes them to be on different hosts."""
     if is_loopback(host) and torch.cuda.device_count() < job.ranks:
-        # The ranks must share GPUs, which NCCL allows only if it takes them to be on other hosts.
         own = {"NCCL_HOSTID": f"rank{rank}", "NCCL_SOCKET_IFNAME": "lo", "NCCL_IB_DISABLE": "1"}
         os.environ.update({name: os.environ.get(name, value) for name, value in own.items()})
 

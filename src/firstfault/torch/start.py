@@ -76,7 +76,7 @@ class Start:
         self._restore_own()
         point.state.own.begin()
         size = sum(skeleton.local(each).nbytes for each in point.state.parameters())
-        gpus = sorted(point.state.devices(), key=str) if self._world.has_nccl else []
+        gpus = sorted(point.state.devices(), key=str) if self._world.reduces_over_nccl else []
         self._runtime.needs = Needs(size, gpus[0] if gpus else None)
         if driver.restores:
             point.course.left_early = [each for each in point.course.left_early if each != total]

@@ -44,14 +44,17 @@ def join(
     checkpoints: str | os.PathLike[str],
     checkpoint_steps: int = 100,
     keep_checkpoints: int | None = 5,
-    cuda_backend: Literal["nccl", "gloo"] = "nccl",
+    # "nccl" keeps gradients on the GPU, which real jobs need for speed. It is off because it has
+    # not run on a GPU. Turn it on once `pytest tests/gpu` passes on your hardware. See
+    # journal/the-group-across-replicas.md.
+    reduce_over: Literal["gloo", "nccl"] = "gloo",
 ) -> "Training":
     """Takes the place of `init_process_group`. Every host must be able to reach `checkpoints`."""
     runtime = Runtime(publisher(), load_config(Path(os.environ[CONFIG_VARIABLE])), checkpoint_steps)
     pause = ExitStack()
     pause.enter_context(runtime.tracker.long_section(START_UP_S))
     try:
-        _check(runtime.job, checkpoint_steps, keep_checkpoints, cuda_backend)
+        _check(runtime.job, checkpoint_steps, keep_checkpoints, reduce_over)
         folder = Checkpoints(
             Path(checkpoints).absolute(),
             keep_checkpoints,
@@ -64,7 +67,7 @@ def join(
         runtime.on_view = lambda view: folder.show(view) if runtime.driver.trained else None
         runtime.start()
         watch.send_sections_to(runtime.tracker.long_section)
-        return Training(runtime, World(runtime, cuda_backend), folder, checkpoint_steps, pause)
+        return Training(runtime, World(runtime, reduce_over), folder, checkpoint_steps, pause)
     except RefusalError as refusal:
         runtime.position.publish(refusal=str(refusal))
         raise
@@ -76,7 +79,7 @@ def _check(job: Job, checkpoint_steps: int, keep_checkpoints: int | None, backen
     if keep_checkpoints is not None and keep_checkpoints < 1:
         raise RefusalError(f"keep_checkpoints must be at least 1, or None, not {keep_checkpoints}")
     if backend not in ("nccl", "gloo"):
-        raise RefusalError(f"cuda_backend must be 'nccl' or 'gloo', not {backend!r}")
+        raise RefusalError(f"reduce_over must be 'gloo' or 'nccl', not {backend!r}")
     if not job.elastic:
         raise RefusalError("firstfault.torch needs an elastic job: use `firstfault run --elastic`")
     if job.cp > 1 or job.ep > 1 or job.shard > 1 or job.groups:

@@ -37,14 +37,16 @@ _ONE_WORLD = (
 
 
 class World:
-    def __init__(self, runtime: Runtime, cuda_backend: str) -> None:
+    def __init__(self, runtime: Runtime, reduce_over: str) -> None:
         self._runtime, topology = runtime, runtime.topology
         self._ranks = topology.ranks_of(runtime.replica)
         if dist.is_initialized() and dist.get_world_size() != topology.shards:
             raise RefusalError(_ONE_WORLD)
-        self.has_nccl = cuda_backend == "nccl" and nccl.is_available()
-        if self.has_nccl:
-            nccl.set_variables(runtime.job, runtime.sender.rank, runtime.mesh.address.host)
+        self.reduces_over_nccl = reduce_over == "nccl" and nccl.is_available()
+        if nccl.is_available():
+            nccl.allow_shared_gpus(runtime.job, runtime.sender.rank, runtime.mesh.address.host)
+        if self.reduces_over_nccl:
+            nccl.outlive_failures()
         part = Part(group_channel("join", self._ranks), "init_process_group")
         blocked(runtime.tracker, runtime.tracker.begin((part,)), self._form)
         intercept.install()
@@ -73,7 +75,7 @@ class World:
         if interface := _interface_with(runtime.mesh.address.host):
             os.environ.setdefault("GLOO_SOCKET_IFNAME", interface)
         if not dist.is_initialized():
-            backend = "cpu:gloo,cuda:nccl" if self.has_nccl else "gloo"
+            backend = "cpu:gloo,cuda:nccl" if nccl.is_available() else "gloo"
             dist.init_process_group(
                 backend, store=self._store, rank=runtime.shard, world_size=size, timeout=TIMEOUT
             )
