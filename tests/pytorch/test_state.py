@@ -105,6 +105,16 @@ def test_a_twin_takes_a_buffer_that_no_state_dict_holds():
     assert torch.equal(twin.modules[0].features, source.modules[0].features)
 
 
+def test_a_buffer_that_has_grown_or_was_none_comes_back():
+    source, target = make_state(0), make_state(1)
+    source.modules[0].register_buffer("bank", torch.randn(7, 2))
+    target.modules[0].register_buffer("bank", torch.empty(0, 2))
+    source.modules[0][0].register_buffer("centre", torch.randn(2))
+    target.modules[0][0].register_buffer("centre", None)
+    through_a_file(source, target)
+    assert target.digest() == source.digest()
+
+
 def test_a_tensor_can_still_be_resized_once_it_has_been_hashed_and_loaded():
     source, target = make_state(0), make_state(1)
     through_a_file(source, target)

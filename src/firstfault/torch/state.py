@@ -188,6 +188,8 @@ class State:
                 f"it holds {len(states)} objects, and track() was given {len(self.objects)}"
             )
         for each, state in zip(self.objects, states, strict=True):
+            if isinstance(each, torch.nn.Module):
+                _reshape_buffers(each, state)
             each.load_state_dict(state)
             if isinstance(each, Optimizer):
                 _undo_casts(each, state)
@@ -234,6 +236,15 @@ def _names(objects: Sequence[object]) -> Iterator[str]:
     for each in objects:
         seen[kind := type(each).__name__] += 1
         yield kind if seen[kind] == 1 else f"{kind} {seen[kind]}"
+
+
+def _reshape_buffers(root: torch.nn.Module, saved: Any) -> None:
+    """A buffer may have grown since it was built, as a memory bank does, or have been None."""
+    for prefix, module in root.named_modules():
+        for name, buffer in module._buffers.items():
+            value = saved.get(f"{prefix}.{name}" if prefix else name)
+            if skeleton.is_dense(value) and (buffer is None or buffer.shape != value.shape):
+                module._buffers[name] = torch.empty_like(value)
 
 
 def _undo_casts(optimizer: Optimizer, saved: Any) -> None:
