@@ -15,6 +15,7 @@ NAMED_RATIO = 1.4
 NOTED_RATIO = 1.05
 # Over two steps, or three passes. A healthy host's pass or step can take 3 times its twins'.
 GROSS_RATIO = 4.0
+GROSS_SPREADS = 4.0
 GROSS_EXCESS_S = 1.0  # a busy machine can add less than this to any step
 GROSS_STEPS, GROSS_PASSES = 2, 3
 WINDOWS = (5, 10, 20)  # steps. A longer one shows a smaller slowdown
@@ -32,7 +33,7 @@ def slowdown(seen: Slowness) -> Slowdown | None:
     """How many times slower than its twins the host has lately been, if that is beyond doubt."""
     count = GROSS_PASSES if seen.of_passes else GROSS_STEPS
     latest = seen.samples[-count:]
-    if len(latest) == count and all(map(_is_gross, latest)):
+    if len(latest) == count and all(_is_gross(each, seen.spread) for each in latest):
         return Slowdown(min(each.ratio for each in latest), count)
     found = []
     for count in (each for each in WINDOWS if each <= len(seen.samples) and not seen.of_passes):
@@ -55,5 +56,6 @@ def _stands_out(logs: list[float], spread: float) -> bool:
     return holds and typical >= SIGNIFICANCE * spread / sqrt(len(logs))
 
 
-def _is_gross(sample: Sample) -> bool:
-    return sample.ratio >= GROSS_RATIO and sample.own_s - sample.twins_s >= GROSS_EXCESS_S
+def _is_gross(sample: Sample, spread: float) -> bool:
+    is_large = sample.ratio >= GROSS_RATIO and log(sample.ratio) >= GROSS_SPREADS * spread
+    return is_large and sample.own_s - sample.twins_s >= GROSS_EXCESS_S

@@ -35,6 +35,7 @@ from firstfault.recovery.state import Incident, JobState
 from firstfault.wire.messages import Duty
 
 ROUND_EVERY_S = 1.5  # at most; of quicker steps, only some are looked at
+STEPS_UNTIMED = 2  # after a replica has healed, since it runs no passes in the step that it joins
 BEATS_TO_HEAR_ALL = 1.5
 UPSETS_WITHIN_NS = 6 * 3600 * 10**9
 # A slow host is taken to stay so for this long, and for as long again as it has been named.
@@ -65,6 +66,7 @@ class Laggards:
         self._speeds = Speeds()
         self._round = (0, -inf)  # the step of the latest, and when it was taken
         self._next: tuple[int, float] | None = None  # a later step, and when it was first seen
+        self._timed_from: dict[int, int] = {}  # a step, by replica
         self._upsets: dict[str, deque[_Upset]] = {}
 
     @property
@@ -80,17 +82,19 @@ class Laggards:
             if not upsets or upsets[-1].out_ns:  # or it is the same one, in another of its replicas
                 upsets.append(_Upset(state.slot - 1, record, entry.wall_ns))
         elif isinstance(record, records.Healed):
+            joined = (replica for replica in record.replicas if state.since.get(replica, 0))
+            self._timed_from.update(dict.fromkeys(joined, self._roster.step + STEPS_UNTIMED + 1))
             for upset in (each[-1] for each in self._upsets.values() if not each[-1].out_ns):
                 if upset.record.replicas[0] in record.replicas:
                     upset.out_ns = entry.wall_ns - upset.wall_ns
         elif isinstance(record, records.Release):
             self._upsets = {h: each for h, each in self._upsets.items() if h not in record.hosts}
         elif isinstance(record, records.Begin):
-            self._speeds, self._round = Speeds(), (0, -inf)
+            self._speeds, self._round, self._timed_from = Speeds(), (0, -inf), {}
         elif plan := records.plan_of(record):
             self._speeds.keep_only(state.places)
             if plan.scope == "full":
-                self._round, self._next = (0, -inf), None
+                self._round, self._next, self._timed_from = (0, -inf), None, {}
 
     def look(self, now_s: float) -> None:
         """Takes a round once every host has had time to tell of a new step."""
@@ -102,7 +106,7 @@ class Laggards:
         if now_s - self._next[1] >= BEATS_TO_HEAR_ALL * timing.heartbeat_s:
             step, self._next = self._next[0], None
             self._speeds.take_round(self._times(step), roster.motion.step_s(timing))
-            self._round = step, now_s
+            self._round = roster.step, now_s  # no host's step is taken twice
 
     def next_record(self, now: Now) -> Record | None:
         state = self._state
@@ -197,7 +201,8 @@ class Laggards:
         out = {*state.view.healing, *state.view.parked, *state.unproven}
         for host, beat in self._roster.beats.items():
             for duty in beat.duties if host in state.places else ():
-                is_timed = duty.computed_s > 0 and duty.step >= step and duty.replica not in out
+                first = max(step, self._timed_from.get(duty.replica, 0))
+                is_timed = duty.computed_s > 0 and duty.step >= first and duty.replica not in out
                 if is_timed and duty.generation == state.view.generation(duty.replica):
                     yield Timed(host, duty.replica, shard(duty.first_rank), duty.computed_s)
 

@@ -215,9 +215,11 @@ class SitOuts:
 
     def _has_stopped(self, part: Part, late: Late) -> bool:
         limits, still_s = self._limits, self._heard.still_s(part, late)
-        if late.needed_s is None and still_s < limits.warm_up_s:
-            return False
         needed_s = max(self._twins.needed_s(part, late), self._twins.unmatched_s(part, late))
+        if late.needed_s is None:
+            if still_s < limits.warm_up_s:
+                return False
+            needed_s = max(needed_s, limits.lull_s)  # twins do not tell of anything shorter
         return still_s >= limits.stopped_s(needed_s)
 
     def _is_held_up(self, part: Part, late: Late) -> bool:

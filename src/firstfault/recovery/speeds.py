@@ -19,6 +19,7 @@ from firstfault.evidence.laggards import Sample, Slowness
 SPREAD_HOSTS = 256  # whose steps show how uneven the job is
 # The median size of the difference of two normal draws is this many of their standard deviations.
 MEDIAN_DIFFERENCE = 0.954
+FEW_DRAWS = 12  # a spread that rests on so many is doubled
 
 
 class Timed(NamedTuple):
@@ -47,7 +48,8 @@ class Speeds:
                 self._samples[key] = deque(maxlen=max(WINDOWS))
             histories.append(self._samples[key])
             histories[-1].append(Sample(timed.computed_s, twins_s[timed], peers.get(timed, 1.0)))
-        spreads = self._spreads(histories[:: max(1, len(histories) // SPREAD_HOSTS)])
+        replicas = len({timed.replica for timed in fresh})
+        spreads = self._spreads(histories[:: max(1, len(histories) // SPREAD_HOSTS)], replicas)
         found: dict[str, Slowness] = {}
         for timed, samples in zip(fresh, histories, strict=True):
             lags = len(samples) > 1 and min(samples[-1].ratio, samples[-2].ratio) >= NOTED_RATIO
@@ -70,7 +72,7 @@ class Speeds:
         window = list(self._samples.get((host, replica), ()))[-min(WINDOWS) :]
         return len(window) == min(WINDOWS) and all(each.ratio < NAMED_RATIO for each in window)
 
-    def _spreads(self, histories: list[deque[Sample]]) -> tuple[float, float]:
+    def _spreads(self, histories: list[deque[Sample]], replicas: int) -> tuple[float, float]:
         """From the changes between steps, which a host that stays slow does not affect."""
         pairs = ((samples[-2], samples[-1]) for samples in histories if len(samples) > 1)
         self._changes.append(
@@ -78,7 +80,10 @@ class Speeds:
         )
         changes = [each for in_round in self._changes for each in in_round] or [(0.0, 0.0)]
         whole, own = (median(each) / MEDIAN_DIFFERENCE for each in zip(*changes, strict=True))
-        return whole, own
+        # A replica's hosts vary together, so a small job has few draws, which may agree by luck.
+        draws = max(1, sum(map(bool, self._changes)) * (replicas - 1))
+        doubt = 1 + FEW_DRAWS / draws
+        return doubt * whole, doubt * own
 
 
 def _others_median(

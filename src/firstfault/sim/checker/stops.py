@@ -61,9 +61,16 @@ def only_the_stopped_are_dropped(run: Run) -> Iterator[str]:
                 yield f"the job was restarted at {made.at_s:.1f} s, though no replica had stopped"
             continue
         lagging = tuple(set[str]().union(*laggards(run, made.at_s).values()))
-        stopped |= run.topology.closure(served(run, made.before, lagging))
+        stopped |= run.topology.closure(served(run, made.before, lagging + _crashed(run, plan)))
         for replica in sorted(set(plan.replicas) - stopped - set(made.before.parked)):
             yield f"replica {replica} was restarted at {made.at_s:.1f} s, though it had not stopped"
+
+
+def _crashed(run: Run, plan: records.Plan) -> tuple[str, ...]:
+    """Hosts that it answers a process's death on. Their other replicas train until it comes."""
+    named = {h for j in run.judgements if j.number in plan.incidents for h in j.verdict.hosts}
+    crashes = (hit for hit in run.faults.values() if isinstance(hit.fault, faults.RankCrash))
+    return tuple(host for hit in crashes for host in hit.targets if host in named)
 
 
 def no_sound_host_stays_aside(run: Run) -> Iterator[str]:
