@@ -8,16 +8,17 @@ All that is asked of a group is worked out once, so a job-wide stall costs one p
 """
 
 from collections.abc import Iterable, Sequence
-from functools import cache
+from functools import cache, cached_property
 from itertools import islice
 
-from firstfault.attribution.facts import Facts
+from firstfault.attribution.facts import TRAINING, Facts
 from firstfault.attribution.graph import WaitGraph
 from firstfault.evidence.positions import Position
 from firstfault.job import channels
 
 TWINS_ASKED = 4  # for fresh positions; one that is ahead is enough
 MIN_CROWD_HOSTS = 4  # and over a quarter of the job: so many never stop alike by chance
+MAX_SEPARATE_HOSTS = 64  # nor do more than this, wherever each of them has stopped
 # One pass can take this many times the usual, and up to this share of the stall limit, and be work.
 UNEVEN_FACTOR, UNEVEN_SHARE = 3.0, 0.75
 
@@ -76,8 +77,15 @@ class Controls:
         return min(waiters, default=(0, 0, None))[-1]
 
     def is_crowded(self, at: Position) -> bool:
-        """Whether so much of the job is idle at this point that it must have one cause."""
-        return self._is_crowded(point(at))
+        """Whether so much of the job is idle with this rank that it must have one cause."""
+        in_view = self._facts.circle(at.rank) == TRAINING
+        return self._is_crowded(point(at)) or (in_view and self._idle_hosts > MAX_SEPARATE_HOSTS)
+
+    @cached_property
+    def _idle_hosts(self) -> int:
+        facts = self._facts
+        idle = (p.rank for p in self._graph.idle if facts.circle(p.rank) == TRAINING)
+        return len(facts.hosts(idle))
 
     def hosts_stopped_with(self, at: Position) -> int:
         """The most hosts over which a whole group of this rank's is idle at the same point.
