@@ -10,6 +10,7 @@ import random
 import signal
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import torch
@@ -229,6 +230,21 @@ def flips_a_bit():
             small_loss(model, step.batch).backward()
         if step.committed and (job.step, job.replica) == (1, 1):
             model[0].bias.data[0] += 1
+    say()
+
+
+def swallows_an_error():
+    """It comes after the step is decided, and before the update."""
+    model, optimizer = small_model()
+    job.track(model, optimizer)
+    for step in job.steps(10, manual=True):
+        with suppress(MemoryError), step:
+            small_loss(model, step.batch).backward()
+            step.reduce()
+            if (job.replica, job.generation, step.number) == (1, 0, 5):
+                raise MemoryError
+            optimizer.step()
+            optimizer.zero_grad()
     say()
 
 

@@ -94,6 +94,11 @@ def test_a_majority_heals_a_twin_whose_weights_have_changed(case):
     assert re.findall(r"replica (\d) differed from its twins", job.output) == ["1"]
 
 
+def test_an_error_between_the_decision_and_the_update_voids_that_replica(case):
+    job = case("swallows_an_error")
+    assert ended_alike(job, 2, ["node1"])["step"] == 10 and "half an update" in job.output
+
+
 def test_a_hang_in_pytorchs_own_pipeline_is_blamed_on_its_stage_alone(case):
     job = case("hangs_in_a_pipeline", hosts=4, flags=["--pp=2", "--collective-timeout=8"])
     ended_alike(job, 2, ["node3"], shards=2)

@@ -1,5 +1,6 @@
 """Leaving a loop on purpose is told from failing in it, and an abandoned call lets a rank exit."""
 
+import signal
 import subprocess
 import sys
 from contextlib import suppress
@@ -51,6 +52,15 @@ def by_exit_0(steps):
         sys.exit(0)
 
 
+def by_a_signal_handler(steps):
+    before = signal.signal(signal.SIGUSR1, lambda *_: sys.exit(0))
+    try:
+        for _ in steps():
+            signal.raise_signal(signal.SIGUSR1)
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
 def by_raising_an_exit(steps):
     for _ in steps():
         raise SystemExit("the loss has diverged")
@@ -62,6 +72,7 @@ def by_raising_an_exit(steps):
         *((leave, True) for leave in (by_break, by_return, through_wrappers, by_exit_0)),
         *((leave, False) for leave in (by_error, by_error_through_wrappers, by_exit)),
         (by_raising_an_exit, False),
+        (by_a_signal_handler, False),
     ],
 )
 def test_only_break_return_and_exit_0_are_known_to_be_on_purpose(leave, on_purpose):

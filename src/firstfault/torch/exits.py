@@ -7,7 +7,9 @@ leaving counts as a success only where that is certain.
 
 import dis
 import inspect
+import signal
 import sys
+import traceback
 from types import FrameType
 from typing import Any, NoReturn
 
@@ -21,7 +23,7 @@ class Exits:
         while self._script.f_back:
             self._script = self._script.f_back
         self._plain_exit = sys.exit
-        self.is_exiting_well = False
+        self.is_exiting_well = self._is_signalled = False
 
     def open_loop(self) -> None:
         """Nothing else shows the status of a `sys.exit` between two steps."""
@@ -31,6 +33,12 @@ class Exits:
     def close_loop(self) -> None:
         if sys.exit == self._exit:
             sys.exit = self._plain_exit
+
+    def note(self, error: BaseException) -> bool:
+        """Whether it is a good exit. A signal handler's is not, as it may cut any line short."""
+        is_good = isinstance(error, SystemExit) and error.code in (None, 0)
+        self.is_exiting_well = is_good and not self._is_signalled
+        return self.is_exiting_well
 
     def is_leaving_on_purpose(self) -> bool:
         """For a generator that is being closed."""
@@ -45,12 +53,18 @@ class Exits:
         return self.is_exiting_well or _instruction(self._script).startswith("RETURN_")
 
     def _exit(self, status: Any = None, /) -> NoReturn:
-        self.is_exiting_well = status in (None, 0)
+        self._is_signalled = _is_in_a_signal_handler()
+        self.note(SystemExit(status))
         self._plain_exit(status)
 
 
 def uncaught() -> BaseException | None:
     return getattr(sys, "last_value", None)
+
+
+def _is_in_a_signal_handler() -> bool:
+    handlers = {getattr(signal.getsignal(each), "__code__", None) for each in signal.Signals}
+    return any(frame.f_code in handlers for frame, _ in traceback.walk_stack(sys._getframe()))
 
 
 def _instruction(frame: FrameType) -> str:

@@ -21,6 +21,7 @@ from firstfault.torch.averaging import Offer
 from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
 from firstfault.torch.clipping import Probes
 from firstfault.torch.commit import Answer, CommitPoint
+from firstfault.torch.exits import Exits
 from firstfault.torch.files import Exports
 from firstfault.torch.guards import Guards
 from firstfault.torch.refusal import RefusalError, refusal_behind
@@ -35,17 +36,19 @@ class Loop:
         point: CommitPoint,
         checkpoints: Checkpoints,
         exports: Exports,
+        exits: Exits,
         manual: bool,
     ) -> None:
         self._runtime, self._driver, self._point = runtime, runtime.driver, point
         self._checkpoints, self._state = checkpoints, point.state
-        self._exports = exports
+        self._exports, self._exits = exports, exits
         self._automatic = None if manual else Automatic(self._state)
         self._probes = Probes(trusts_small_tensors=runtime.topology.shards == 1)
         self.guards = Guards(self._state, self._probes, self._automatic, runtime.position.tick)
         self._step: Step | None = None  # the latest attempt
         self._metrics: dict[str, float] = {}  # shared within it
-        self._has_failed = self.is_exiting_well = False  # how its block ended
+        self._has_failed = False  # its block raised
+        self._is_torn = False  # from an offer until its answer has been acted on in full
         self._is_warm = False
         self._restored: bytes | None = None  # the own state that was last put back
         self.is_over = False  # the job has left this loop, or an operator has stopped it
@@ -140,8 +143,11 @@ class Loop:
             return
         own = state.own.dump()
         offer = Offer(state.parameters(), state.buffers(), self._probes.change(), own, metrics)
+        if point.course.step < point.course.check_until:  # what a first step adds must be plain too
+            state.check_plain()
+        self._is_torn = True
         if not isinstance(answer := point.offer(offer), effects.Decided):
-            step.dropped = True
+            step.dropped, self._is_torn = True, False
             return self._follow(answer)
         average, course = point.take_average(), point.course
         average.put_back()
@@ -177,11 +183,10 @@ class Loop:
             self._automatic.note_schedules()
 
     def _end(self, step: Step, error: BaseException | None) -> None:
-        """The block has ended. After an error nothing is applied, unless the script carries on."""
+        """The block has ended. An exit with status 0 keeps a step that has been decided."""
         self._has_failed = error is not None
-        self.is_exiting_well = isinstance(error, SystemExit) and error.code in (None, 0)
         self.refusal = self.refusal or refusal_behind(error)
-        if error is not None:
+        if error is not None and not (self._exits.note(error) and step.reduced):
             return
         try:
             if self._automatic and not (step.reduced or step.dropped):
@@ -195,12 +200,15 @@ class Loop:
             raise
 
     def _finish_attempt(self, is_leaving: bool = False) -> None:
+        if self._is_torn:
+            raise RuntimeError(
+                "an error came between step.reduce() and the end of its block, so this replica may "
+                "hold half an update, and can neither train on nor save"
+            )
         step, self._step = self._step, None
         if step is None or step.committed or step.dropped or not self._point.holds_state:
             self._is_warm |= step is not None
             return
-        if step.reduced:
-            return self._apply(step)
         if not is_leaving and not self._has_failed:
             raise RefusalError("with manual=True, call step.reduce() in every `with step:` block")
         self._state.rewind()
@@ -212,7 +220,7 @@ class Loop:
         if self._automatic:
             self._automatic.update(step.number)
         point.course.step += 1
-        step.committed = True
+        step.committed, self._is_torn = True, False
         point.show()
         runtime.position.applied()
         runtime.tell(self._driver.applied)

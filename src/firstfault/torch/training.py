@@ -233,11 +233,9 @@ class Training:
                 yield step
         except GeneratorExit:
             # Otherwise the script's exit, or its next call of `steps`, shows what it meant.
-            self._exits.is_exiting_well |= bool(loop and loop.is_exiting_well)
             if loop is self._loop and self._exits.is_leaving_on_purpose():
-                with suppress(
-                    RefusalError
-                ):  # nothing could catch it here, so it waits for the exit
+                # Nothing could catch a refusal here, so it waits for the exit.
+                with suppress(RefusalError):
                     self._leave()
             raise
         self._leave()
@@ -263,7 +261,9 @@ class Training:
             point.course.enter(total, self._phase)
             point.show()
         self._pause.close()
-        loop = self._loop = Loop(self._runtime, point, self._checkpoints, self._exports, manual)
+        loop = self._loop = Loop(
+            self._runtime, point, self._checkpoints, self._exports, self._exits, manual
+        )
         self._total, loop.is_over, point.save = total, has_ended, loop.save
         loop.guards.begin()
         self._exits.open_loop()
