@@ -53,6 +53,10 @@ All but the chosen ones were rejected on paper or in the model.
 - The model showed that a rerun can list a checkpoint and find it pruned before it has linked it. The
   owner must save and record another in those milliseconds. That is an ordinary error, so the job
   restarts and chooses again. Linking before the intent would close it, but needs a folder with no number.
+- Stopping ranks only before their writes was not enough. Of 863 sampled orders that also stop them
+  between reads, two showed a restart whose plan named nothing loading a zombie's first checkpoint: it
+  asked "has this job trained?" of one listing, and "what is the latest?" of the next. One listing now
+  answers both.
 
 ## What it costs
 

@@ -82,6 +82,20 @@ def test_a_rerun_that_restarts_before_its_first_checkpoint_resumes_again(tmp_pat
     assert Lineage(tmp_path, 2, **restart(1)).read() == b"1 40"
 
 
+def test_a_restart_does_not_load_what_a_zombie_first_saves_while_it_lists_the_folder(tmp_path):
+    zombie, listings = Lineage(tmp_path, 1), []
+
+    class Busy(Disk):
+        def names(self, folder):
+            listings.append(folder)
+            if listings.count("") == 3 and not kept(tmp_path):
+                zombie.save(10)
+            return super().names(folder)
+
+    assert Folder(Busy(tmp_path), TWO_STAGES, 0).origin(View(ledger=1, **restart(1))) is None
+    assert kept(tmp_path) == ["lineage-0/step-10"]
+
+
 def test_a_restart_loads_its_plans_checkpoint_and_no_namesake_or_later_one(tmp_path):
     Lineage(tmp_path, 1).save(40, 50).save(60, shards=[0])
     Lineage(tmp_path, 2).save(60, 70)

@@ -199,25 +199,18 @@ class Folder:
             if lineage := found.begun_in(planned.lineage, view):
                 return Checkpoint(lineage.number, planned.step)
             raise self._unseen()
-        if first := next((lineage for lineage in found.of_job(view) if lineage.claimed), None):
-            return first.origin
-        if view.fresh:
-            return None
-        latest = self._latest(found)
-        if latest is None and view.restore and view.last_folder == self.path_hash:
+        # Others may claim, save and prune between two listings, so ask until nothing has moved.
+        before, now = None, (found.by_number, _start_of_job(found, view))
+        while now != before:
+            found = self._look()
+            before, now = now, (found.by_number, _start_of_job(found, view))
+        _, origin = now
+        if view.restore and view.last_folder == self.path_hash and not (origin or view.fresh):
             raise Unusable(
                 f"the last job saved step {view.restore.step} in {self.root}, which now holds no "
                 "checkpoint; check that it is mounted, or use `firstfault start --fresh`"
             )
-        return latest
-
-    def _latest(self, found: Lineages) -> Checkpoint | None:
-        """A live job may save and prune between two listings, so ask until nothing has moved."""
-        before, now = None, (found.by_number, found.latest())
-        while now != before:
-            found = self._look()
-            before, now = now, (found.by_number, found.latest())
-        return now[1]
+        return origin
 
     def _hold_parent(self, own: Lineage, shards: Iterable[int]) -> bool:
         """Links these shards of a lineage's parent. False if one of them is gone."""
@@ -240,3 +233,9 @@ class Folder:
 def _of_this_job(checkpoint: Checkpoint | None, view: View) -> Checkpoint | None:
     """A job's first view names its ledger's last checkpoint, which may be in another folder."""
     return checkpoint if checkpoint and checkpoint.lineage >= view.first_epoch else None
+
+
+def _start_of_job(found: Lineages, view: View) -> Checkpoint | None:
+    if first := next((lineage for lineage in found.of_job(view) if lineage.claimed), None):
+        return first.origin
+    return None if view.fresh else found.latest()
