@@ -102,15 +102,16 @@ class Controls:
         circle = facts.circle(at.rank)
         return max(self._hosts_if_alike(group, point(at), circle) for group in groups)
 
-    def shared_pause_s(self, at: Position) -> float:
+    def shared_pause_s(self, at: Position, control: Position) -> float:
         """How long a twin is known to have paused where this rank is, beyond uneven work."""
         topology = self._facts.topology
         twins = topology.data_group(at.rank)
         controls = twins if len(twins) > 1 else range(self._facts.job.ranks)
         where = at.step, at.enqueued, bool(at.pending), at.between_steps
-        here = topology.place(at.rank)  # ranks that share a host may share its trouble
+        # Ranks of its own host may share its trouble, so they count only if the control is one.
+        ignored = {topology.place(at.rank)} - {topology.place(control.rank)}
         longest = self._pauses(controls).get(where, ())
-        paused_s = next((lasted_s for lasted_s, place in longest if place != here), 0.0)
+        paused_s = next((lasted_s for lasted_s, place in longest if place not in ignored), 0.0)
         timing = self._facts.timing
         uneven_s = max(UNEVEN_FACTOR * at.usual_s, timing.step_s)
         uneven_s = min(uneven_s, UNEVEN_SHARE * timing.stall_limit_s)
@@ -155,10 +156,10 @@ class Controls:
     def _find_hosts_if_alike(self, group: Sequence[int], at: Point, circle: int) -> int:
         facts, idle = self._facts, self._idle_at()[at]
         alike = []
-        for rank in group:
+        for rank in (rank for rank in group if facts.circle(rank) == circle):
             if rank in idle:
                 alike.append(rank)
-            elif facts.circle(rank) == circle and self._counts(rank):
+            elif self._counts(rank):
                 return 0
         return len(facts.hosts(alike)) if len(alike) > 1 else 0
 

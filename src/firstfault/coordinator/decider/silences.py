@@ -56,7 +56,8 @@ class Silences:
         idle = [
             each
             for each in report.positions
-            if each.state == "running" and not each.pending and is_held(each, timing)
+            if each.state == "running" and is_held(each, timing)
+            if not each.pending or each.view < view.regroup <= report.view  # it was left behind
             if each.generation == view.generation(replica_of(each.rank))
         ]
         if not idle:
