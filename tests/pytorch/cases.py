@@ -233,6 +233,21 @@ def flips_a_bit():
     say()
 
 
+def forgets_a_schedule():
+    """Its count is not tracked, so the replica that restarts sets other rates than its twin."""
+    model, optimizer = small_model()
+    job.track(model, optimizer)
+    updates = 0
+    for step in job.steps(1000):
+        with step:
+            updates += 1
+            small_loss(model, step.batch).backward()
+            step.reduce()
+            optimizer.param_groups[0]["lr"] = 0.01 / updates
+        note(step)
+        die_at(6)
+
+
 def swallows_an_error():
     """It comes after the step is decided, and before the update."""
     model, optimizer = small_model()

@@ -94,6 +94,15 @@ def test_a_majority_heals_a_twin_whose_weights_have_changed(case):
     assert re.findall(r"replica (\d) differed from its twins", job.output) == ["1"]
 
 
+def test_a_schedule_that_is_not_tracked_fails_the_job_after_a_swap_and_saves_nothing(
+    case, tmp_path
+):
+    job = case("forgets_a_schedule")
+    assert (job.status, job.blamed) == (1, ["node0"])
+    assert re.search(r"has failed: .* differs between replica 0 and the rest", job.output)
+    assert not list(tmp_path.glob("checkpoints/*/step-*/*"))
+
+
 def test_an_error_between_the_decision_and_the_update_voids_that_replica(case):
     job = case("swallows_an_error")
     assert ended_alike(job, 2, ["node1"])["step"] == 10 and "half an update" in job.output
