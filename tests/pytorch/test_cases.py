@@ -99,7 +99,7 @@ def test_a_schedule_that_is_not_tracked_fails_the_job_after_a_swap_and_saves_not
 ):
     job = case("forgets_a_schedule")
     assert (job.status, job.blamed) == (1, ["node0"])
-    assert re.search(r"has failed: .* differs between replica 0 and the rest", job.output)
+    assert re.search(r"has failed: .*'lr'.* between replica 0 and the rest", job.output)
     assert not list(tmp_path.glob("checkpoints/*/step-*/*"))
 
 

@@ -17,7 +17,7 @@ import msgspec
 
 from firstfault.rank.driver import effects
 from firstfault.rank.driver.effects import Effect
-from firstfault.torch import copying, digests, skeleton
+from firstfault.torch import copying, digests, skeleton, snapshot
 from firstfault.torch.averaging import Average, Averager, Offer
 from firstfault.torch.course import Course
 from firstfault.torch.donor import Donor
@@ -208,7 +208,7 @@ class CommitPoint:
         )
 
     def _differing_keys(self) -> list[str]:
-        own = digests.by_path(self.state.without_buffers())
+        own = digests.by_path(tree := self.state.without_buffers())
         try:
             sent = self._twins_in(self._runtime.latest_group()).exchange(
                 msgspec.msgpack.encode(own)
@@ -218,6 +218,8 @@ class CommitPoint:
         theirs = [msgspec.msgpack.decode(data, type=dict[str, bytes]) for data in set(sent)]
         paths = dict.fromkeys(path for each in (own, *theirs) for path in each)
         keys = [path for path in paths if len({each.get(path) for each in theirs}) > 1]
+        tensors = snapshot.dense(tree)
+        keys.sort(key=tensors.__contains__)  # a rate or a count is more often the cause
         more = len(keys) - MAX_NAMED_KEYS
         return keys[:MAX_NAMED_KEYS] + [f"and {more} more"] * (more > 0)
 

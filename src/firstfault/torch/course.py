@@ -87,7 +87,8 @@ class Course(Struct):
         """Returns the most times in a row that one of them has now differed."""
         for replica in replicas:
             step, times = self.differed.get(replica, (self.step, 0))
-            self.differed[replica] = self.step, times + 1 if step >= self.step - 1 else 1
+            is_just_healed = self.step <= step + 1 + CHECKS_AFTER_A_JOIN  # it joins a step later
+            self.differed[replica] = self.step, times + 1 if is_just_healed else 1
         return max(self.differed[replica][1] for replica in replicas)
 
     def is_past(self, total: int) -> bool:

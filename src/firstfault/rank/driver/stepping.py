@@ -12,13 +12,15 @@ from firstfault.rank.driver import effects
 from firstfault.rank.driver.effects import Post
 from firstfault.rank.driver.group import Group, donors_of
 from firstfault.rank.driver.messages import Leaving, Staying, Word
-from firstfault.rank.driver.regroup import NOWHERE, UNALIGNED, Mark, Settlement
+from firstfault.rank.driver.regroup import NOTHING, NOWHERE, UNALIGNED, Mark, Settlement
 from firstfault.rank.driver.script import Script
 from firstfault.rank.driver.state import Sum
 from firstfault.rank.driver.tree import Exchange, Reduction
 from firstfault.rank.driver.vote import EMPTY, Ballot, signed
 from firstfault.rank.routes import Route, Routes, address
 
+# What a new process lacks shows only once it has run the script's update, so it stays a joiner.
+JOINER_STEPS = 2
 _EVERYONE = 1 << 62  # in place of the step since which the eldest have run
 
 
@@ -86,7 +88,7 @@ class Stepping:
         self._exchange.complete(self.routes.data.channel, self._sum_seq)
         self._state.held = Sum(self.routes.view.number, self.working, group.members)
         ballot = Ballot(self._later(latest), latest.stopping, False, self._saved(),
-                        signed(self._replica, digest))  # fmt: skip
+                        signed(self._replica, digest), recent=self._recent(digest))  # fmt: skip
         self._vote = self._reduction(self.routes.vote, ballot)
 
     def hear_stayer(self, staying: Staying) -> None:
@@ -162,6 +164,11 @@ class Stepping:
     def _saved(self) -> tuple[int, ...]:
         return (self._script.saves.written,) if self.writes_checkpoints else ()
 
+    def _recent(self, digest: int | None) -> tuple[int, ...]:
+        since = self._state.since
+        is_recent = since != NOTHING and self._mark.step - since <= JOINER_STEPS
+        return (self._replica,) if is_recent and digest is not None else ()
+
     def _conclude(self, ballot: Ballot) -> Ballot:
         return ballot.concluded(set(self.routes.members).difference(self.working))
 
@@ -207,6 +214,7 @@ class Stepping:
                 digests=signed(self._replica, script.leave_digest)
                 if leaves and not is_idle
                 else {},
+                recent=self._recent(script.leave_digest if leaves else None),
                 offering=() if leaves else (self._replica,),
             )
             self._leave_vote = self._reduction(self.routes.leave, ballot)

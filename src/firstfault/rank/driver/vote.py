@@ -20,6 +20,7 @@ class Ballot(Struct, frozen=True, array_like=True, omit_defaults=True, tag=True)
     saved: tuple[int, ...] = ()  # the distinct steps of the writers' latest checkpoints
     digests: dict[int, int] = {}  # replica -> the sum of its ranks' digests
     offering: tuple[int, ...] = ()  # replicas that would train on, while the rest leave a loop
+    recent: tuple[int, ...] = ()  # replicas among `digests` that copied the state a few steps ago
     # In the result alone.
     odd: tuple[int, ...] = ()  # the replicas whose digests differ from the rest
     split: bool = False  # and no majority says which are right
@@ -38,14 +39,17 @@ class Ballot(Struct, frozen=True, array_like=True, omit_defaults=True, tag=True)
             tuple(sorted({*self.saved, *other.saved})),
             digests,
             tuple(sorted({*self.offering, *other.offering})),
+            tuple(sorted({*self.recent, *other.recent})),
         )
 
     def concluded(self, joiners: Collection[int]) -> "Ballot":
         """The result, whose size does not grow with the job."""
         if not self.digests:
             return self
+        if self.digests.keys() - {*joiners, *self.recent}:
+            joiners = {*joiners, *self.recent}
         odd, split = odd_ones(self.digests, joiners)
-        return replace(self, digests={}, odd=odd, split=split)
+        return replace(self, digests={}, recent=(), odd=odd, split=split)
 
 
 EMPTY = Ballot()
