@@ -3,7 +3,9 @@
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
+from firstfault.attribution.verdict import Failure
 from firstfault.job.spec import Policy
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records
@@ -57,6 +59,22 @@ def test_a_replaced_replica_fails_the_job_only_if_no_step_came_after_it(trained_
     job.fail(verdict("h0", sound=True))
     job.say(0, "loading")
     job.say(1, "finished", trained_to)
+
+    assert isinstance(job.after(0) or job.after(VERDICT_WAIT_S), ends)
+
+
+@pytest.mark.parametrize(
+    ("failed_at", "ends"),
+    [([20], records.Replan), ([19], records.End), ([19, 20], records.End)],
+    ids=["after_the_last_step", "before_it", "and_its_replacement_after_it"],
+)
+def test_a_coordinator_that_starts_after_the_plan_knows_a_failure_from_the_ledger(failed_at, ends):
+    job, crash = Pair(), verdict("h0", sound=True)
+    for view, step in enumerate(failed_at):
+        failure = Failure("h0", 0, "exit status 3", step, 0, view, healing=False, raised=True)
+        job.fail(replace(crash, findings=(replace(crash.findings[0], failure=failure),)))
+    job.say(0, "loading")
+    job.say(1, "finished", 20)
 
     assert isinstance(job.after(0) or job.after(VERDICT_WAIT_S), ends)
 

@@ -7,7 +7,8 @@ from tests.run.conftest import needs_torch, script
 pytestmark = [pytest.mark.job, needs_torch]
 
 LOOP = """
-import sys, time, torch, firstfault.torch
+import os, sys, time, torch, firstfault.torch
+{before}
 job = firstfault.torch.join(sys.argv[1])
 model = torch.nn.Linear(8, 1)
 job.track(model, torch.optim.AdamW(model.parameters()))
@@ -21,8 +22,8 @@ for step in job.steps(20):
 
 @pytest.fixture
 def start(run, tmp_path):
-    def start(inside="", after=""):
-        path = script(tmp_path, LOOP.format(inside=inside, after=after))
+    def start(inside="", after="", before=""):
+        path = script(tmp_path, LOOP.format(before=before, inside=inside, after=after))
         flags = "--elastic", "--local-hosts=2", "--max-restarts=1"
         return run(*flags, path, tmp_path / "checkpoints")
 
@@ -59,3 +60,24 @@ def test_the_job_lasts_until_its_slowest_script_has_ended(start):
 
     assert job.wait() == 0
     assert "rank 1 has exported" in job.output and not job.told("Plan")
+
+
+@pytest.mark.parametrize(
+    "error",
+    [
+        "OSError(98, 'Address already in use')",
+        "torch.distributed.DistNetworkError('The client socket has timed out after 1000ms "
+        "while trying to connect to (127.0.0.1, 24349).')",
+    ],
+    ids=["of_its_own", "like_a_victims"],
+)
+def test_the_others_finish_without_a_replica_whose_every_replacement_fails(start, tmp_path, error):
+    died = repr(str(tmp_path / "died"))
+    job = start(
+        before=f"if os.path.exists({died}): raise {error}",
+        inside=f"if (job.rank, job.step) == (1, 10): os.mkdir({died}); os.kill(os.getpid(), 9)",
+    )
+
+    assert job.wait() == 0
+    *tries, last = job.told("Plan")
+    assert len(tries) <= 4 and "park replica 1 until an operator resumes it" in last

@@ -11,6 +11,7 @@ so. But ending is decided from exits alone, so that a job never idles for want o
 from collections import Counter
 from collections.abc import Callable, Iterable
 
+from firstfault.attribution.recurrence import HANG
 from firstfault.job import hostlist
 from firstfault.recovery.planner import Hold, Planner
 from firstfault.recovery.records import End, Replan
@@ -123,9 +124,10 @@ class Ending:
     def _failed_last(self) -> dict[int, str]:
         """The replicas that failed with no step trained since, each with the host where it did."""
         state, roster = self._state, self._roster
+        known = (_replaced_failures(state) if self._has_exits else {}) | self._unreplaced
         self._unreplaced = {
             replica: (host, step)
-            for replica, (host, step) in self._unreplaced.items()
+            for replica, (host, step) in known.items()
             if step >= roster.step and {*phases_of(replica, state, roster).values()} != {"finished"}
         }
         return {replica: host for replica, (host, _) in self._unreplaced.items()}
@@ -154,6 +156,24 @@ def phases_of(replica: int, state: JobState, roster: Roster) -> dict[str, str]:
     hosts = [state.view.holder(state.job, place) for place in state.topology.places_of(replica)]
     duties = {host: roster.duty(host, replica, state) for host in hosts}
     return {host: duty.phase if duty else "absent" for host, duty in duties.items()}
+
+
+def _replaced_failures(state: JobState) -> dict[int, tuple[str, int]]:
+    """Where and at which step replicas failed that have not trained since, by the ledger.
+
+    Heartbeats tell of a failure sooner, but not to a coordinator that starts after its plan.
+    """
+    found: dict[int, tuple[str, int]] = {}
+    out: set[int] = set()  # a later failure of these is a replacement's, which never joined
+    for incident in state.unsettled.values():
+        if (plan := incident.plan) and plan.epoch > state.view.lineage:
+            for failure in incident.failures():
+                replica = state.topology.replica(failure.rank)
+                exited = failure.signature != HANG and not failure.healing
+                if exited and replica in state.unproven and replica not in out:
+                    found[replica] = failure.host, failure.step
+            out.update(plan.replicas)
+    return found
 
 
 def _is_current(duty: Duty, state: JobState) -> bool:

@@ -20,7 +20,7 @@ from firstfault.attribution.case import Case, Claim
 from firstfault.attribution.verdict import Finding, Verdict
 from firstfault.evidence.positions import Snapshot
 from firstfault.job.spec import NO_TIMER_S, Timing
-from firstfault.recovery.ending import failed_hosts
+from firstfault.recovery.ending import failed_hosts, phases_of
 from firstfault.recovery.planner import RESTARTED_ANYWAY, Hold, Supply
 from firstfault.recovery.records import Close, Closing, Dismiss, Plan
 from firstfault.recovery.roster import Roster
@@ -28,6 +28,7 @@ from firstfault.recovery.sanctions import has_record, is_away
 from firstfault.recovery.state import Incident, JobState
 
 _NOT_A_WAIT = ("broken", "crashed", "lost", "raised")
+_ONLY_STILL = ("stuck", "between_steps", "starting", "stalled")
 CALM_SETTLES = 2  # a new view hides a standing fault for up to one settle time
 
 
@@ -55,6 +56,22 @@ class Holds:
         if replaced := [each.number for each in over if each.restarted]:
             return Close(tuple(Closing(each, "replaced", RESTARTED_ANYWAY) for each in replaced))
         return Dismiss(tuple(each.number for each in over)) if over else None
+
+    def finished(self) -> tuple[int, ...]:
+        """The held verdicts on stalled ranks that have since run to their script's end."""
+        state, roster = self._state, self._roster
+        return tuple(
+            incident.number
+            for incident in state.held()
+            if not incident.restarted
+            and all(finding.trouble in _ONLY_STILL for finding in incident.verdict.findings)
+            and {"finished"}
+            == {
+                phase
+                for replica in state.replicas_of(incident.verdict)
+                for phase in phases_of(replica, state, roster).values()
+            }
+        )
 
     def _has_resumed(self, incident: Incident, now_s: float) -> bool:
         """Whether the root itself has moved, and the job with it, and nothing points at it."""

@@ -65,8 +65,11 @@ class Incidents:
     def last_closings(self, case: Case | None, now: Now) -> tuple[Closing, ...]:
         """For the job's end. A root that might still have resumed is not held against its host."""
         agenda = self._agenda({}, case, now)
-        over = {n: each for n, each in agenda.due.items() if n in agenda.supply.hopeless}
-        return Planner(self._state, agenda.supply, over).closings(ending=True)
+        resumed = self._holds.finished()
+        hopeless = set(agenda.supply.hopeless).difference(resumed)
+        over = {n: each for n, each in agenda.due.items() if n in hopeless}
+        closings = Planner(self._state, agenda.supply, over).closings(ending=True)
+        return records.closings_of(records.Dismiss(resumed)) + closings
 
     def next_record(self, case: Case | None, now: Now) -> Record | None:
         self.waiting_for, self.blocked = "", None

@@ -6,6 +6,7 @@ full restart always carries a typed reason. A plan that cannot be made yet is a 
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -21,6 +22,7 @@ from firstfault.recovery.state import ENDED_FIRST, JobState
 
 # An error that has come back this often, with no progress between, is not tried again.
 MAX_REPEATS = 2
+MAX_HEALING_RETRIES = 3  # in a row, of a replica that fails to heal with nobody blamed
 RESTARTED_ANYWAY = "its ranks were restarted for another reason"
 _AFTER_A_FIX = "fix the cause, then run `firstfault resume`"
 _TO_ASK_FOR_RESTARTS = (
@@ -142,6 +144,13 @@ class Planner:
         self._roots.update(hosts)
         return self._restart("stalled_healing", f"replica {replica} made no progress in healing")
 
+    def for_dead_healing(self, replica: int, hosts: Collection[str]) -> Plan | Hold | None:
+        """For each further try, its `hosts` give way to spares if there are any."""
+        reason = f"a rank of replica {replica} exited while healing, with no fault to be found"
+        spent = healing_retries(self._state, replica) >= MAX_HEALING_RETRIES
+        self._roots.update(() if spent else hosts)
+        return self._restart("stalled_healing", reason, dead={replica}, give_up=spent)
+
     def for_operator(self, reason: str) -> Plan | Hold:
         return self._full("operator", "operator", reason)
 
@@ -189,7 +198,10 @@ class Planner:
             and failure.view > self._state.resumed_in_view
         ]
 
-    def _restart(self, trigger: Trigger, reason: str) -> Plan | Hold | None:
+    def _restart(
+        self, trigger: Trigger, reason: str, dead: Collection[int] = (), give_up: bool = False
+    ) -> Plan | Hold | None:
+        """`dead` replicas restart whatever the roots are, or with `give_up` are stopped."""
         rootless = [finding for finding in self._findings if not finding.hosts]
         stalled = [rank for f in rootless if f.trouble != "recurring" for rank in f.ranks]
         holders = {self._view.holder(self._job, self._topology.place(rank)) for rank in stalled}
@@ -198,7 +210,7 @@ class Planner:
                 self._roots.update(holders)
             return self._full(trigger, "no_root", reason)
         moving = self._state.replicas_on(self._roots) | set(map(self._topology.replica, stalled))
-        hit = moving | self._replicas_that_failed(rootless)
+        hit = moving.union(dead, self._replicas_that_failed(rootless))
         self._roots.update(holders)
         replicas = self._topology.closure(hit.difference(self._view.parked))
         if not replicas:
@@ -217,7 +229,8 @@ class Planner:
         self._replace_doubtful(placement, own)
         staying = {placement.holder(place) for place in placement.holders}
         futile = [finding for finding in self._futile() if staying.issuperset(finding.hosts)]
-        stopped = self._topology.closure(self._replicas_that_failed(futile)) & replicas
+        hopeless = self._replicas_that_failed(futile).union(dead if give_up else ())
+        stopped = self._topology.closure(hopeless) & replicas
         placement.parked.update(stopped)
         return replace(self._plan(placement, replicas, trigger, reason), stopped=bool(stopped))
 
@@ -340,6 +353,12 @@ class Planner:
             incidents=tuple(answered),
             closings=self._close(answered, self._spared | (excused - self._roots)),
         )
+
+
+def healing_retries(state: JobState, replica: int) -> int:
+    """How many of its latest restarts, in a row, were only because it had not healed."""
+    own = (plan for plan in reversed(state.plans) if replica in plan.replicas)
+    return len(list(takewhile(lambda plan: plan.trigger == "stalled_healing", own)))
 
 
 def _without_the_busy(verdict: Verdict) -> Verdict:

@@ -1,21 +1,20 @@
 """What to record when nothing has failed: the job's start, admissions, refills."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from firstfault.effects import Now
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records, returns
 from firstfault.recovery.comebacks import Comebacks
-from firstfault.recovery.ending import phases_of
-from firstfault.recovery.planner import Hold, Planner, begin
+from firstfault.recovery.ending import VERDICT_WAIT_S, phases_of
+from firstfault.recovery.planner import MAX_HEALING_RETRIES, Hold, Planner, begin, healing_retries
 from firstfault.recovery.records import Plan, Record
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.state import JobState
 
 CHECKPOINT_EVERY_S = 2.0  # at most. Ranks prune only what such a record has superseded
 SLOW_HEALING = 3  # a replica whose hosts are all in touch gets this many deadlines
-MAX_HEALING_RETRIES = 3
 
 
 class Upkeep:
@@ -28,6 +27,7 @@ class Upkeep:
         self._missing = list(job.hosts) if job else []
         self._first_heard_s: float | None = None
         self._healing_since_s: dict[tuple[int, int], float] = {}  # by replica and view
+        self._dead_since_s: dict[tuple[int, int], float] = {}  # of those, the ones with a rank gone
         self._trained_since_s: float | None = None
 
     def next_record(self, suspected: Collection[str], now: Now) -> Record | None:
@@ -110,6 +110,8 @@ class Upkeep:
         state, view, now_s = self._state, self._state.view, now.mono_s
         keys = [(replica, state.since.get(replica, 0)) for replica in view.healing]
         self._healing_since_s = {key: self._healing_since_s.get(key, now_s) for key in keys}
+        dead = (key for key in keys if "down" in self._phases(key[0]).values())
+        self._dead_since_s = {key: self._dead_since_s.get(key, now_s) for key in dead}
         frozen = state.paused or state.job.policy.observe_only or view.stopping
         if frozen or not (view.parked or view.healing):
             return None
@@ -118,16 +120,24 @@ class Upkeep:
             if plan := Planner(state, supply, {}).for_refill():
                 return records.Replan(plan)
             self.waiting_for = f"no spare is ready for replica {min(vacant)}"
-        for (replica, _), since_s in self._healing_since_s.items():
-            stuck = self._stuck_hosts(replica, now_s - since_s, now_s)
+        for key, since_s in self._healing_since_s.items():
+            replica = key[0]
             rules_have_it = any(host in suspected for host in self._phases(replica))
             rules_have_it |= replica in state.sitting  # the others count as waiting on it
             # A suspicion that has come to nothing by now never will, as the job trains on.
-            rules_have_it &= now_s - since_s < self._patience_s
-            if stuck and supply.spares and not rules_have_it:
+            if rules_have_it and now_s - since_s < self._patience_s:
+                continue
+            # A rank that exits on a network error is a victim, and gets no verdict. It will never
+            # heal, so it needs neither a deadline nor a spare to be worth starting again.
+            if now_s - self._dead_since_s.get(key, now_s) >= VERDICT_WAIT_S:
+                down = [host for host, phase in self._phases(replica).items() if phase == "down"]
+                retry = Planner(state, supply, {}).for_dead_healing(replica, self._movable(down))
+            elif supply.spares and (stuck := self._stuck_hosts(replica, now_s - since_s, now_s)):
                 retry = Planner(state, supply, {}).for_stalled_healing(replica, stuck)
-                if isinstance(retry, Plan):
-                    return records.Replan(retry)
+            else:
+                continue
+            if isinstance(retry, Plan):
+                return records.Replan(retry)
         return None
 
     @property
@@ -142,16 +152,17 @@ class Upkeep:
     def _stuck_hosts(self, replica: int, healing_s: float, now_s: float) -> list[str]:
         """Hosts that keep a replica from healing without any fault that the rules can see."""
         state, deadline_s = self._state, self._deadline_s
-        recent = state.plans[-MAX_HEALING_RETRIES:]
-        retries = sum(plan.trigger == "stalled_healing" for plan in recent)
-        if healing_s < deadline_s or retries == MAX_HEALING_RETRIES:
+        if healing_s < deadline_s or healing_retries(state, replica) >= MAX_HEALING_RETRIES:
             return []
-        late = [host for host, phase in self._phases(replica).items() if phase != "ready"]
-        # Replacing a host that also serves a live replica would restart that one too.
-        healing, replicas_at = set(state.view.healing), state.topology.replicas_at
-        late = [host for host in late if replicas_at(state.places[host]) <= healing]
+        late = self._movable(h for h, phase in self._phases(replica).items() if phase != "ready")
         lost = [host for host in late if self._roster.silent_s(host, now_s) >= deadline_s]
         return lost or (late if healing_s >= SLOW_HEALING * deadline_s else [])
+
+    def _movable(self, hosts: Iterable[str]) -> list[str]:
+        """Replacing a host that also serves a live replica would restart that one too."""
+        state = self._state
+        healing, replicas_at = set(state.view.healing), state.topology.replicas_at
+        return [host for host in hosts if replicas_at(state.places[host]) <= healing]
 
     def _checkpoint(self, now_s: float) -> Record | None:
         latest = self._roster.checkpoint

@@ -29,6 +29,7 @@ class Row:
     lives: int = 1
     differs: dict = field(default_factory=dict)
     verdict: str | None = None  # how our first one starts; "" if there must be none
+    closed_as: str = ""  # how we must say that it closed
 
 
 ENDINGS = {
@@ -276,6 +277,21 @@ WAITING = [
         train()
         """,
         group="",
+    ),
+    Row(
+        "a_late_rank_that_then_finishes_at_once_has_resumed",
+        0,
+        """
+        hasty = dist.new_group(timeout=seconds(6))
+        try:
+            time.sleep(12) if RANK == 0 else dist.barrier(group=hasty)
+        except RuntimeError:
+            outlive(0)
+        os._exit(0)
+        """,
+        group="",
+        verdict="attributed",
+        closed_as="resumed",
     ),
     Row(
         "a_wait_outside_any_operation_has_no_time_out",

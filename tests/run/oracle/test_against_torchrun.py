@@ -149,3 +149,5 @@ def test_both_launchers_agree(row, jobs):
         assert not verdicts
     elif row.verdict:
         assert verdicts and verdicts[0].startswith(f"[firstfault] Verdict: {row.verdict}")
+    if row.closed_as:
+        assert f"[firstfault] incident 1 closed as {row.closed_as}" in ours.output
