@@ -159,7 +159,7 @@ class Holds:
         roster, timing = self._roster, self._roster.timing
         view = self._state.view
         if plan.scope == "partial":  # parking a replica that is out already gains nothing
-            useless = plan.parked and not any(map(view.trains, plan.replicas))
+            useless = plan.parked and not all(map(view.trains, plan.replicas))
             return inf if useless else timing.resync_s
         if len(plan.parked) > len(view.parked):
             return inf  # it would roll back, and be short of replicas for who knows how long

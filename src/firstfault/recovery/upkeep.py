@@ -7,7 +7,7 @@ from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records, returns
 from firstfault.recovery.comebacks import Comebacks
-from firstfault.recovery.ending import VERDICT_WAIT_S, phases_of
+from firstfault.recovery.ending import INQUIRY_WAIT_S, VERDICT_WAIT_S, phases_of
 from firstfault.recovery.planner import MAX_HEALING_RETRIES, Hold, Planner, begin, healing_retries
 from firstfault.recovery.records import Plan, Record
 from firstfault.recovery.roster import Roster
@@ -122,17 +122,18 @@ class Upkeep:
             self.waiting_for = f"no spare is ready for replica {min(vacant)}"
         for key, since_s in self._healing_since_s.items():
             replica = key[0]
+            stuck = self._stuck_hosts(replica, now_s - since_s, now_s)
             rules_have_it = any(host in suspected for host in self._phases(replica))
             rules_have_it |= replica in state.sitting  # the others count as waiting on it
             # A suspicion that has come to nothing by now never will, as the job trains on.
-            if rules_have_it and now_s - since_s < self._patience_s:
-                continue
-            # A rank that exits on a network error is a victim, and gets no verdict. It will never
-            # heal, so it needs neither a deadline nor a spare to be worth starting again.
-            if now_s - self._dead_since_s.get(key, now_s) >= VERDICT_WAIT_S:
+            rules_have_it &= now_s - since_s < self._patience_s
+            # A rank that exits on a network error is a victim, and may get no verdict. It will
+            # never heal, so it needs neither a deadline nor a spare to be worth starting again.
+            dead_s = now_s - self._dead_since_s.get(key, now_s)
+            if dead_s >= (INQUIRY_WAIT_S if rules_have_it else VERDICT_WAIT_S):
                 down = [host for host, phase in self._phases(replica).items() if phase == "down"]
                 retry = Planner(state, supply, {}).for_dead_healing(replica, self._movable(down))
-            elif supply.spares and (stuck := self._stuck_hosts(replica, now_s - since_s, now_s)):
+            elif stuck and supply.spares and not rules_have_it:
                 retry = Planner(state, supply, {}).for_stalled_healing(replica, stuck)
             else:
                 continue

@@ -1,0 +1,36 @@
+"""A replacement that exits with no verdict is tried again, but not for ever."""
+
+import pytest
+
+from firstfault.effects import Now
+from firstfault.recovery import records
+from firstfault.recovery.ending import INQUIRY_WAIT_S, VERDICT_WAIT_S
+from firstfault.recovery.upkeep import Upkeep
+from tests.recovery.test_ending import Pair
+from tests.recovery.test_planner import verdict
+
+
+def retry_after(job, upkeep, suspected, wait_s):
+    def after(seconds):
+        job.now_s += seconds
+        job.say(0, "down")
+        job.say(1, "training", 20)
+        return upkeep.next_record(suspected, Now(mono_s=job.now_s, wall_ns=0))
+
+    assert after(0) is None and after(wait_s - 1) is None
+    job.apply(record := after(1))
+    return record.plan
+
+
+@pytest.mark.parametrize(("suspected", "wait_s"), [((), VERDICT_WAIT_S), (["h0"], INQUIRY_WAIT_S)])
+def test_it_gets_three_retries_with_nobody_blamed_and_as_many_after_resume(suspected, wait_s):
+    job = Pair()
+    upkeep = Upkeep(job.state, job.roster, None)
+    job.fail(verdict("h0", sound=True))
+
+    for _ in range(2):
+        plans = [retry_after(job, upkeep, suspected, wait_s) for _ in range(4)]
+        assert [plan.stopped for plan in plans] == [False, False, False, True]
+        assert (job.state.stopped, job.state.strikes) == ({0}, {"h0": 1})
+        job.apply(records.Resume())
+        job.apply(records.Replan(job.planner({}).for_refill()))
