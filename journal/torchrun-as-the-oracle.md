@@ -66,3 +66,26 @@ it tells a batch script a preemption from a failure.
   group and pause before they exit.
 - On two nodes, torchrun's sound node runs on, or waits 300 s and exits 0. The table ends it, as a
   scheduler would, and compares the job's status.
+
+## A blind trial, and the replica that never came back
+
+Twenty jobs were written by a model from the manual alone and run once under each launcher, eight of
+them on two nodes. None ended differently in a way that the manual does not state. The whole table
+(`FIRSTFAULT_ORACLE=all`, then 201 rows) agreed in one run. The trial did show a verdict on a rank
+that evaluated for a minute and then finished: the job ended before the calm that `resumed` needs, so
+the last word was the accusation. A stalled rank whose script ends with status 0 has now resumed.
+
+A replica had been seen restarted 11 times for one error in `join()`. Eleven variants were tried. Ten
+were parked after two to four restarts, since repeats of a healing rank had been counted meanwhile. The
+guess that errors with ever-changing words would escape that count was wrong: strikes bound those. The
+eleventh never ended. Its replacement exited on a network error, so it was a victim with no root, had
+no verdict, and with no spare no retry; the others waited for it at the loop's end.
+
+| Option | Why, or why not |
+|---|---|
+| Call a network error in a healing rank its own fault | It would name a sound host whenever a peer really had gone |
+| Let the loop end without a healing replica | In a long job the replica would still stay out, in silence |
+| Retry from exits alone, with nobody blamed, and stop after three (chosen) | It is how a failed life already ends: a verdict gets its time, but nothing depends on one |
+
+The first version waited for as long as the rules suspected a host. With two ranks in a replica, one
+waits on the dead one, and that suspicion was still open after 138 s. So the wait is bounded at 65 s.

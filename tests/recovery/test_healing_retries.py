@@ -3,6 +3,7 @@
 import pytest
 
 from firstfault.effects import Now
+from firstfault.job.spec import Timing
 from firstfault.recovery import records
 from firstfault.recovery.ending import INQUIRY_WAIT_S, VERDICT_WAIT_S
 from firstfault.recovery.upkeep import Upkeep
@@ -24,7 +25,7 @@ def retry_after(job, upkeep, suspected, wait_s):
 
 @pytest.mark.parametrize(("suspected", "wait_s"), [((), VERDICT_WAIT_S), (["h0"], INQUIRY_WAIT_S)])
 def test_it_gets_three_retries_with_nobody_blamed_and_as_many_after_resume(suspected, wait_s):
-    job = Pair()
+    job = Pair(timing=Timing(collective_timeout_s=600))
     upkeep = Upkeep(job.state, job.roster, None)
     job.fail(verdict("h0", sound=True))
 
