@@ -352,10 +352,21 @@ def test_a_port_that_is_down_convicts_only_past_the_limit(scene, down_s, answer)
     assert scene.answer() == answer
 
 
+def test_a_rank_that_gave_up_after_a_passing_cause_is_not_blamed(scene):
+    stuck_receive(scene, ANSWERED, state="failed", noticed=True)
+    assert scene.answer() == ("unattributed",)
+
+
 @pytest.mark.parametrize(
-    ("open_s", "answer"), [(2.9, ("unattributed",)), (5.0, ("attributed", "h3"))]
+    ("waited_s", "open_s", "answer"),
+    [
+        (LONG, 5.0, ("attributed", "h3")),
+        (LONG, 2.9, ("unattributed",)),
+        (0.5, 5.0, ("unattributed",)),
+    ],
 )
-def test_a_rank_that_gave_up_is_blamed_only_if_no_cause_can_have_passed(scene, open_s, answer):
+def test_a_rank_that_timed_out_on_an_open_path_is_a_root(scene, waited_s, open_s, answer):
+    scene.report(3, recv(2, 3), still_s=waited_s, role="symptom", noticed=True)
     stuck_receive(scene, ("answered", open_s), state="failed", noticed=True)
     assert scene.answer() == answer
 

@@ -18,6 +18,7 @@ from firstfault.attribution.case import (
     name_ranks,
     outcome_for,
 )
+from firstfault.attribution.facts import position_in
 from firstfault.attribution.graph import Node
 from firstfault.attribution.stalls import with_noted_record
 from firstfault.attribution.verdict import Link, Proof
@@ -26,6 +27,7 @@ from firstfault.job.spec import MAX_STALL_LIMIT_S
 
 # A host that nobody reports is named this long after it was last known to move, if it is late.
 UNSEEN_DEADLINE_S = MAX_STALL_LIMIT_S + 7.0
+TIMED_OUT_SHARE = 0.9  # a neighbour that began to wait sooner may log the first symptom
 
 
 def inside_operations(case: Case, circle: int) -> None:
@@ -60,12 +62,18 @@ def inside_operations(case: Case, circle: int) -> None:
 
 
 def _timed_out_on_open_paths(case: Case, sink: Node) -> bool:
-    """Whether its peers finished, and probes were answered from the first half of its time-out."""
+    """Whether its peers finished, and probes got through for the second half of its time-out.
+
+    Stillness runs on after a failure. Only the rank's first symptom says how long it had waited.
+    """
     facts = case.facts
     for waiter in sink.waiters:
-        probes, timeout_s = facts.snapshots[facts.host(waiter.rank)].probes, facts.timeout_s(waiter)
+        host, timeout_s = facts.host(waiter.rank), facts.timeout_s(waiter)
+        firsts = (position_in(each, waiter.rank) for each in facts.symptoms if each.host == host)
+        waited_s = max((p.still_s for p in firsts if p and p.pending == waiter.pending), default=0)
+        probes = facts.snapshots[host].probes
         open_s = min((p.for_s if p.result != "silent" else 0.0 for p in probes), default=0.0)
-        if not timeout_s <= waiter.still_s <= open_s + timeout_s / 2:
+        if waited_s < TIMED_OUT_SHARE * timeout_s or waiter.still_s > open_s + timeout_s / 2:
             return False
     return bool(sink.finished)
 

@@ -44,6 +44,14 @@ class Noticed(_Observation, frozen=True):
     epoch: int
 
 
+class Stopped(_Observation, frozen=True):
+    """How long a named host's rank had really been still, when a verdict named it."""
+
+    host: str
+    rank: int
+    for_s: float
+
+
 class Started(_Observation, frozen=True):
     """An agent started these ranks' processes."""
 
@@ -195,7 +203,7 @@ class Finished(_Observation, frozen=True):
 
 
 Observation = (
-    Fired | Lifted | Noticed | Started | Exited | Applied | Offered | Spooled | Acked | ReadBack
+    Stopped | Fired | Lifted | Noticed | Started | Exited | Applied | Offered | Spooled | Acked | ReadBack
     | Chosen | Accepted | Coordinator | StaleAct | Disturbed | Starved | Reported | Stages | Trouble
     | Repeated | Finished
 )  # fmt: skip

@@ -12,6 +12,7 @@ from itertools import pairwise
 from firstfault.sim import faults
 from firstfault.sim.checker.run import Injected, Run
 from firstfault.sim.checker.verdicts import BLOCKS, KILLS, causes, longest_pass_s, served
+from firstfault.sim.history import Stopped
 
 DEADLINE_S = 60.0
 REORDERED_LAG = 1.5  # times `lag_s`, at most
@@ -45,9 +46,11 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
         # The rank notices nothing until it has enqueued its next operation.
         return hit.at_s + min(hit.fault.report_delay_s, longest_pass_s(run.scenario))
     if isinstance(hit.fault, faults.GpuHang | faults.CollectiveMismatch):
-        # It may not show before the step's end, which an earlier fault can put off until its plan.
-        freed_s = max([hit.at_s, *(made.at_s for made, _ in run.plans if made.at_s < by_s)])
-        return min(max(hit.at_s, _last_move_s(run, hit)), freed_s + run.scenario.timing.step_s)
+        # Its rank still ends a pass, or a step, and an earlier fault can put that off until a plan.
+        step_s, is_hang = run.scenario.timing.step_s, isinstance(hit.fault, faults.GpuHang)
+        freed_s = (made.at_s + step_s for made, _ in run.plans if hit.at_s < made.at_s < by_s)
+        latest_s = max([hit.at_s + (longest_pass_s(run.scenario) if is_hang else step_s), *freed_s])
+        return min(max(hit.at_s, _last_move_s(run, hit, by_s)), latest_s)
     if isinstance(hit.fault, faults.CommonCause):  # it strikes the next step
         return next((step.at_s for step in run.steps if step.at_s >= hit.at_s), hit.at_s)
     if isinstance(hit.fault, faults.PathBlackhole):  # it may be idle until the gradient sum
@@ -55,20 +58,20 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
         last_s = max((step.at_s for step in whole), default=hit.at_s)
         # A step that is late, or uneven, gets there later.
         due_s = max(hit.at_s, last_s + run.scenario.timing.step_s)
-        return min(max(due_s, _last_move_s(run, hit)), due_s + run.scenario.timing.step_s)
+        return min(max(due_s, _last_move_s(run, hit, by_s)), due_s + run.scenario.timing.step_s)
     return hit.at_s
 
 
-def _last_move_s(run: Run, hit: Injected) -> float:
-    """By the report of its agent that came with the verdict. Minus infinity without one."""
-    for judged in run.judgements:
-        if judged.at_s >= hit.at_s and _answers(judged.verdict.hosts, hit):
-            shots = (e.snapshot for e in judged.bundle.events if e.host in hit.targets)
-            positions = (position for shot in shots if shot for position in shot.positions)
-            named = judged.verdict.ranks
-            stills_s = (each.still_s for each in positions if not named or each.rank in named)
-            return judged.at_s - max(stills_s, default=math.inf)
-    return -math.inf
+def _last_move_s(run: Run, hit: Injected, by_s: float) -> float:
+    """Of the rank that it struck, or else the stillest of its hosts', as the simulator saw it."""
+    gpu, per_host = getattr(hit.fault, "gpu", None), run.job.ranks_per_host
+    moves_s = (
+        each.at_s - run.zero_s - each.for_s
+        for each in run.history.of(Stopped)
+        if each.host in hit.targets and gpu in (None, each.rank % per_host)
+        if hit.at_s <= each.at_s - run.zero_s <= by_s
+    )
+    return min(moves_s, default=-math.inf)
 
 
 def _blind_s(run: Run, root: Injected, from_s: float, to_s: float) -> float:

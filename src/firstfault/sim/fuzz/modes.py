@@ -194,8 +194,9 @@ def _harmless(rng: random.Random, seed: int) -> tuple[str, Draft]:
         else:
             draft.add(kinds.decoy(draft, draft.host()), {"at_s": at_s})
     draft.tables["expect"] = {"plans": [0, 0], "final_replicas": dp}
-    # A replica that is admitted just before a pause trains again only after it.
-    draft.tables["duration_s"] = HARMLESS_S + 2 * draft.pauses_s
+    # A replica that is admitted just before a pause trains again only after it, and it spends a
+    # step on copying the state and another on adding zeros.
+    draft.tables["duration_s"] = HARMLESS_S + 2 * draft.pauses_s + 2 * draft.step_s
     return "harmless", draft
 
 

@@ -98,6 +98,10 @@ class Observer:
             self._world.trace.truths[slot] = self._world.truth()
         if isinstance(entry.record, records.Ruling):
             self.ruled_s = self._scheduler.now_s
+            for host in map(self._world.hosts.__getitem__, entry.record.verdict.hosts):
+                for rank, process in host.ranks.items():
+                    for_s = host.now().mono_s - process.core.progress().moved_at_s
+                    self.add(seen.Stopped, host.name, rank, for_s)
         self.cue(self._injector.chosen, entry.record)
 
     def spooled(self, batch: Batch) -> None:
