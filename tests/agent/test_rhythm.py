@@ -1,5 +1,7 @@
 """What an agent learns of a rank's usual stillness."""
 
+import pytest
+
 from firstfault.agent.core.rhythm import Rhythm
 from firstfault.evidence.positions import Op, Pause
 from firstfault.job.spec import Job, Timing
@@ -29,7 +31,7 @@ class Rank:
 
 
 def test_a_first_step_may_take_as_long_as_the_job_says():
-    assert Rank().usual_s() == (10.0, 10.0)
+    assert Rank().usual_s() == (10.0, 0.0)
 
 
 def test_computing_and_waiting_are_learned_apart():
@@ -44,7 +46,9 @@ def test_a_rare_pause_is_remembered_with_its_point_and_does_not_become_usual():
     for computes_s in (1.0, 1.0, 1.0, 40.0, 1.0):
         rank.train(computes_s, 0.1)
     assert rank.usual_s() == (1.0, 0.1)
-    assert rank.rhythm.pauses(rank.at, rank.at.moved_at_s)[-1] == Pause(3, 0, 40.0)
+    assert rank.rhythm.pauses(rank.at, rank.at.moved_at_s)[-1] == Pause(
+        3, 0, 40.0, ago_s=pytest.approx(1.2)
+    )
 
 
 def test_a_lasting_change_becomes_usual_with_or_without_steps():
@@ -57,7 +61,7 @@ def test_a_lasting_change_becomes_usual_with_or_without_steps():
 def test_the_end_of_a_step_that_an_agent_took_over_teaches_nothing():
     rank = Rank(first_seen="running")
     rank.train(0.1, 0.1)
-    assert rank.usual_s() == (10.0, 10.0)
+    assert rank.usual_s() == (10.0, 0.0)
     rank.train(3.0, 0.5)
     assert rank.usual_s() == (3.0, 0.5)
 
@@ -65,6 +69,6 @@ def test_the_end_of_a_step_that_an_agent_took_over_teaches_nothing():
 def test_a_pause_is_kept_for_as_long_as_its_step_lasts():
     rank = Rank()
     rank.move(200.0, 0, (REDUCE,))
-    assert rank.rhythm.pauses(rank.at, 900.0) == (Pause(0, 0, 200.0),)
+    assert rank.rhythm.pauses(rank.at, 900.0) == (Pause(0, 0, 200.0, ago_s=700.0),)
     rank.move(700.0, 1)
-    assert Pause(0, 0, 200.0) not in rank.rhythm.pauses(rank.at, 900.0)
+    assert 200.0 not in [pause.lasted_s for pause in rank.rhythm.pauses(rank.at, 900.0)]

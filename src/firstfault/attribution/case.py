@@ -62,7 +62,7 @@ class Case:
         self.blamed: set[str] = set()
         self.troubled: set[int] = set()  # the circles that have a claim or a lead
         self.want_report = self.controls.wanted  # hosts whose fresh positions would help
-        self.want_ages: set[str] = set()  # hosts whose windows are being timed
+        self.want_ages = self.controls.timed  # hosts whose windows are being timed
         self.want_probe: dict[str, set[str]] = {}  # prober -> targets
         self.want_witnesses: set[str] = set()  # hosts for third parties to probe
 

@@ -10,10 +10,11 @@ All that is asked of a group is worked out once, so a job-wide stall costs one p
 from collections.abc import Iterable, Sequence
 from functools import cache, cached_property
 from itertools import islice
+from math import inf
 
 from firstfault.attribution.facts import TRAINING, Facts
 from firstfault.attribution.graph import WaitGraph
-from firstfault.evidence.positions import Position
+from firstfault.evidence.positions import Pause, Position
 from firstfault.job import channels
 
 TWINS_ASKED = 4  # for fresh positions; one that is ahead is enough
@@ -37,6 +38,7 @@ class Controls:
     def __init__(self, facts: Facts, graph: WaitGraph) -> None:
         self._facts, self._graph = facts, graph
         self.wanted: set[str] = set()  # hosts of twins that have not reported
+        self.timed: set[str] = set()  # hosts of twins whose pauses time a suspect
         self._training = cache(self._find_training)
         self._furthest = cache(self._find_furthest)
         self._pauses = cache(self._find_pauses)
@@ -102,20 +104,24 @@ class Controls:
         circle = facts.circle(at.rank)
         return max(self._hosts_if_alike(group, point(at), circle) for group in groups)
 
-    def shared_pause_s(self, at: Position, control: Position) -> float:
-        """How long a twin is known to have paused where this rank is, beyond uneven work."""
-        topology = self._facts.topology
+    def own_stall_s(self, at: Position) -> float:
+        """How long this rank has been still, less any pause that a twin shared at this point."""
+        facts, timing, topology = self._facts, self._facts.timing, self._facts.topology
         twins = topology.data_group(at.rank)
-        controls = twins if len(twins) > 1 else range(self._facts.job.ranks)
+        controls = twins if len(twins) > 1 else range(facts.job.ranks)
         where = at.step, at.enqueued, bool(at.pending), at.between_steps
-        # Ranks of its own host may share its trouble, so they count only if the control is one.
-        ignored = {topology.place(at.rank)} - {topology.place(control.rank)}
-        longest = self._pauses(controls).get(where, ())
-        paused_s = next((lasted_s for lasted_s, place in longest if place not in ignored), 0.0)
-        timing = self._facts.timing
+        pauses = self._pauses(controls).get(where, [])
+        # Ranks of its own host may share its trouble, so any other comes first.
+        elsewhere = (each for each in pauses if topology.place(each[1]) != topology.place(at.rank))
+        pause, rank = next(elsewhere, pauses[0] if pauses else (None, 0))
         uneven_s = max(UNEVEN_FACTOR * at.usual_s, timing.step_s)
         uneven_s = min(uneven_s, UNEVEN_SHARE * timing.stall_limit_s)
-        return max(0.0, paused_s - uneven_s)
+        still_s = at.still_s - at.allowed_s
+        if pause is None or pause.lasted_s <= uneven_s:
+            return still_s
+        self.timed.add(facts.host(rank))
+        since_s = inf if pause.ago_s is None else pause.ago_s  # the twin may have come to it later
+        return min(still_s - pause.lasted_s, since_s) + uneven_s
 
     def _find_training(self, shard: int) -> list[int]:
         topology, view = self._facts.topology, self._facts.view
@@ -133,15 +139,16 @@ class Controls:
             return False
         return all(each.state != "crashed" for each in facts.positions_on(host))
 
-    def _find_pauses(self, ranks: Sequence[int]) -> dict[object, list[tuple[float, int]]]:
-        """For each point, how long these ranks paused there and on which host, longest first."""
-        found: dict[object, list[tuple[float, int]]] = {}
+    def _find_pauses(self, ranks: Sequence[int]) -> dict[object, list[tuple[Pause, int]]]:
+        """For each point, the pauses that these ranks made there, longest first."""
+        found: dict[object, list[tuple[Pause, int]]] = {}
         for position in self._seen(ranks):
             for pause in position.pauses:
                 where = pause.step, pause.enqueued, pause.waiting, pause.between_steps
-                place = self._facts.topology.place(position.rank)
-                found.setdefault(where, []).append((pause.lasted_s, place))
-        return {where: sorted(pauses, reverse=True) for where, pauses in found.items()}
+                found.setdefault(where, []).append((pause, position.rank))
+        for pauses in found.values():
+            pauses.sort(key=lambda each: -each[0].lasted_s)
+        return found
 
     def _find_idle_at(self) -> dict[Point, set[int]]:
         ranks: dict[Point, set[int]] = {}

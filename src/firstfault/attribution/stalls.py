@@ -102,7 +102,7 @@ def _may_be_alone(case: Case, at: Position) -> bool:
 def _judge(case: Case, at: Position, idle: list[Position], control: Position) -> None:
     facts, host = case.facts, case.facts.host(at.rank)
     waiter = case.controls.waiter(at.rank)
-    window_s = at.still_s - at.allowed_s - case.controls.shared_pause_s(at, control)
+    window_s = case.controls.own_stall_s(at)
     limit_s = facts.timing.overdue_after_s(at.usual_s, waiter.timeout_s if waiter else 0.0)
     noted = facts.snapshots[host].noted if not at.between_steps else None
     if at.state in ("ready", "loading") and waiter:  # until then, the others were no further

@@ -18,7 +18,8 @@ from firstfault.evidence.positions import Probe
 from firstfault.job.spec import MAX_SETTLING_S
 
 MAX_ALL_PAIRS_HOSTS = 256  # a larger group is probed only where its ranks say they wait
-TOGETHER_BEATS = 5  # hosts that fell silent together wait this long to share one verdict
+APART_BEATS = 3  # hosts whose last heartbeats were this close fell silent together
+TOGETHER_BEATS = 5  # and wait this long to share one verdict
 
 
 def ports(case: Case) -> None:
@@ -54,11 +55,12 @@ def silent_hosts(case: Case) -> None:
     silent = [h for h in facts.silences if facts.is_running(h) and not case.reach.is_up(h)]
     windows_s = {host: _silent_s(case, host) for host in silent if host not in case.blamed}
     due = [host for host, window_s in windows_s.items() if facts.past_limit(window_s)]
-    beats = (
-        (facts.silences[host].for_s - timing.stall_limit_s) / timing.heartbeat_s
-        for host in windows_s.keys() - due
+    ages_s = {host: facts.silences[host].for_s for host in windows_s}
+    newest_s = min(map(ages_s.__getitem__, due), default=0.0) - APART_BEATS * timing.heartbeat_s
+    latest_s = timing.stall_limit_s + TOGETHER_BEATS * timing.heartbeat_s
+    company_is_near = all(windows_s[host] < latest_s for host in due) and any(
+        newest_s <= ages_s[host] < latest_s for host in windows_s.keys() - due
     )
-    company_is_near = any(-WITNESSES_NEEDED <= each < TOGETHER_BEATS for each in beats)
     # Those that wait on it may be out of sight, or still within their allowance for starting.
     all_need_it = not (facts.bundle.moving and facts.view.under_way)
     if company_is_near or not (all_need_it or any(_is_needed(case, host) for host in due)):

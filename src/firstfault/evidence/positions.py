@@ -37,6 +37,7 @@ class Pause(Struct, frozen=True, array_like=True, gc=False):
     lasted_s: float
     waiting: bool = False  # in an operation, and not idle
     between_steps: bool = False
+    ago_s: float | None = None  # since it ended
 
 
 class Position(Struct, frozen=True, array_like=True, gc=False):

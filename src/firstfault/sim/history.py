@@ -203,9 +203,9 @@ class Finished(_Observation, frozen=True):
 
 
 Observation = (
-    Stopped | Fired | Lifted | Noticed | Started | Exited | Applied | Offered | Spooled | Acked | ReadBack
+    Fired | Lifted | Noticed | Started | Exited | Applied | Offered | Spooled | Acked | ReadBack
     | Chosen | Accepted | Coordinator | StaleAct | Disturbed | Starved | Reported | Stages | Trouble
-    | Repeated | Finished
+    | Repeated | Finished | Stopped
 )  # fmt: skip
 
 _O = TypeVar("_O", bound=_Observation)

@@ -12,6 +12,8 @@ is then known to need as long.
 from collections import deque
 from statistics import median_low
 
+from msgspec.structs import replace
+
 from firstfault.evidence.positions import Pause
 from firstfault.job import channels
 from firstfault.job.spec import STOPPED_FACTOR, Job
@@ -59,7 +61,7 @@ class Rhythm:
         """A twin that joins late comes to this step's pauses however long after they ended."""
         step = at.step if self._has_steps else None
         return tuple(
-            pause
+            replace(pause, ago_s=now_s - end_s)
             for end_s, pause in self._pauses
             if now_s - end_s < PAUSE_KEPT_S or pause.step == step
         )

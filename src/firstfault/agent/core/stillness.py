@@ -168,5 +168,5 @@ class Stillness:
         )  # fmt: skip
 
 
-def _spot(progress: Progress) -> tuple[float, int, int, int]:
-    return progress.moved_at_s, progress.view, progress.step, progress.enqueued
+def _spot(at: Progress) -> tuple[float, int, int, int, bool]:
+    return at.moved_at_s, at.view, at.step, at.enqueued, at.between_steps
