@@ -113,6 +113,18 @@ def test_a_wait_on_a_stage_that_moves_is_no_stop_however_long():
     assert site.after() == (1,)
 
 
+def test_a_wait_on_a_host_with_no_agent_gets_as_long_as_its_twins_might_need():
+    site = Site()
+    site.rank(0, FURTHER, usual_s=10.0)
+    site.rank(3, HERE, "inside", for_s=50.0)
+    del site.beats["h2"]
+    assert site.after(1.0) == ()  # one heartbeat may simply have been lost
+    site.rank(3, HERE, "inside", for_s=39.0)
+    assert site.after(1.0) == ()
+    site.rank(3, HERE, "inside", for_s=40.0)
+    assert site.after() == (1,)
+
+
 @pytest.mark.parametrize(("min_replicas", "out"), [(2, (0, 1, 2, 3)), (3, ())])
 def test_any_number_of_dead_replicas_sit_out_while_enough_hold_the_state(min_replicas, out):
     site = Site(dp=6, min_replicas=min_replicas)

@@ -164,8 +164,10 @@ class SitOuts:
             if channels.is_within(late.channel, state.job.ranks) and self._has_stopped(part, late)
         }
         active: set[int] = set()  # ranks that may yet move
-        for part in self._heard.parts_of(replica) if stopped else ():
-            active.update(state.topology.ranks_at(state.places[part.host]))
+        waited_s = max((late.for_s for _, late in stopped.values()), default=0.0)
+        for place in state.topology.places_of(replica) if stopped else ():
+            if self._may_move(replica, place, waited_s):
+                active.update(state.topology.ranks_at(place))
         # A rank that has long waited across replicas has done its share.
         active -= stopped.keys() | {late.rank for _, late in trouble.late("across")}
         while freed := [
@@ -180,6 +182,14 @@ class SitOuts:
                 where = f"a {channels.label(late.channel)} operation for {late.for_s:.1f} s"
                 return Cause(part.host, f"rank {late.rank} has been stuck in {where}")
         return None
+
+    def _may_move(self, replica: int, place: int, waited_s: float) -> bool:
+        """Ranks that no agent has told of for a while get as long as their twins might need."""
+        topology, limits = self._state.topology, self._limits
+        if self._heard.unseen_s(replica, place) < limits.stopped_s(0.0):
+            return True
+        rank = next(each for each in topology.ranks_at(place) if topology.replica(each) == replica)
+        return waited_s < limits.stopped_s(self._twins.usual_s(rank))
 
     def _all_wait_for(self, cut_off: dict[int, Cause], troubles: dict[int, Trouble]) -> bool:
         """Whether every other replica has come to an operation across replicas, and one is late."""

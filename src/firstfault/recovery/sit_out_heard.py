@@ -101,6 +101,13 @@ class Heard:
         places = self._state.topology.places_of(replica)
         return filter(None, (self.part_at(replica, place) for place in places))
 
+    def unseen_s(self, replica: int, place: int) -> float:
+        """For how long nothing has been known of this part."""
+        part = self._parts.get((replica, self._state.view.holder(self._state.job, place)))
+        if part is None or not self._is_current(part):
+            return inf
+        return 0.0 if self._is_fresh(part) else self._now_s - part.heard_at_s
+
     def still_s(self, part: Part, late: Late) -> float:
         """A wait across replicas starts afresh in each view, and a joiner's once it is needed."""
         state, (regroup, since_s), replica = self._state, self._regroup, part.duty.replica

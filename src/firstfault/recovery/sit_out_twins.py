@@ -46,6 +46,10 @@ class Twins:
             return max([shard.usual_s, *shard.lulls_s.values()])
         return max(late.needed_s, shard.lulls_s.get(_spot(part.duty, late.rank), 0.0))
 
+    def usual_s(self, rank: int) -> float:
+        """The longest that this rank's twins hold still in a typical step."""
+        return self._shard(rank).usual_s
+
     def unmatched_s(self, part: Part, late: Late) -> float:
         """The longest of their like lulls in this step, but for those that its host has had too.
 

@@ -101,12 +101,16 @@ def _excused_s(run: Run, plans: Plans, by_s: float) -> float:
 
 
 def _excused_steps(run: Run, plans: Plans) -> int:
-    """In replica-steps. Those missed during a stop are repaid, as the twin stood still then."""
+    """In replica-steps."""
     timing = run.scenario.timing
     excused = run.job.dp * (_excused_s(run, plans, run.end_s) / timing.step_s + 1)
+    stops_s = [(hit.at_s, hit.until_s) for hit in run.faults.values() if stops_its_hosts(run, hit)]
+    stops_s += [(each.at_s, each.until_s) for each in run.pauses if each.pause.replica is not None]
     for made in run.decisions:
         if isinstance(made.record, records.SitOut):
-            excused += len(made.record.replicas) * RETURN_STEPS
+            until_s = max((end_s for at_s, end_s in stops_s if at_s <= made.at_s), default=0.0)
+            missed = sum(made.at_s <= step.at_s <= until_s for step in run.steps)
+            excused += len(made.record.replicas) * (missed + RETURN_STEPS)
     for _, plan in plans:
         excused += len(plan.replicas) * (timing.resync_s / timing.step_s + RETURN_STEPS)
     return math.ceil(excused)
