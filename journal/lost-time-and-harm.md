@@ -50,6 +50,10 @@ second run above:
 The excess is often exactly zero and sometimes large, so its median is too low. Even the mean leaves
 seconds of noise. A lost time of tenths of a second at full size can be measured only with even passes.
 
+The median failed once more on a loaded machine. Its few undisturbed steps were the slow ones, so the
+overhead came out too high, and the run's lost time was -6.1 s. With even passes, load can only
+lengthen a step. So the overhead is now at most what the quickest tenth of all steps show.
+
 Lost time is not clamped at zero. Dropping the slowest replica really does make the others faster,
 and a clamp would bias every mean. The replica-steps dropped are always printed beside it.
 

@@ -1,0 +1,62 @@
+# Slow and flaky hosts
+
+## The problem
+
+A host three times slower set the whole job's pace for ever, with no verdict. One ten times slower
+got "unattributed" again and again. The checker even counted the first as innocent. Nothing stalls,
+so the rules of blame, which follow a wait to its end, had nothing to follow.
+
+## What to measure
+
+Waits cannot show it. A GPU rank has an operation pending while it computes, and every rank of the
+job waits for the slow one about equally. So each rank says how long it computed, and a host is held
+against the median of its twins in the same step.
+
+## Telling slow from uneven
+
+In the trace with uneven sequences, a healthy worker reaches 2.0 times its twins over one step, and
+1.38 over four. The bar for naming is 1.4. So no fixed ratio will do, and we ask how many standard
+errors the median of a window is out. The spread is taken from the changes between steps, which a
+host that stays slow does not affect.
+
+`python -m experiments.policies.slow_hosts` draws a job of 3,072 hosts from that trace.
+
+| Test | False verdicts | Steps to name a host 1.5 times slower: median, worst |
+|---|---|---|
+| 6 standard errors | 2 in 0.9 million host-steps, and 41 notes | 5, 12 |
+| 7.5 | 1 in 2.1 million | 5, 12 |
+| 9 | None in 2.1 million | 10, 21 |
+| **9, or 9 beside the rest of its replica** | None in 4.3 million | 5, 9 with one seed; 8, 12 with another |
+
+Six seemed ample, as a normal distribution would give one alarm in a billion. Real steps have long
+tails. One false verdict in 2.1 million host-steps is one every two hours in the large job, so nine
+it is. The speed came back from noticing that long sequences slow *all* stages of a replica: a host
+that stands out from its own replica is far clearer than one that only stands out from its twins.
+The target of six steps is still missed for 1.5 times in a job as uneven as this.
+
+## Too slow to be timed
+
+A host five times slower, with 1 s passes, is dropped at its first pass, and then ends no step. So its
+agent also tells of its last three spells of computing. If each took four times the longest that its
+twins need, it is named. One or two would also fit a freeze or a compilation.
+
+## What the fuzzer found
+
+Each of these named a sound host, in about one run in a thousand.
+
+- A replica that joins runs no passes in that step. Its 0.8 s of warming up was taken for a twin's
+  step, so the survivors looked 36 times slower. Two steps after healing are now left out.
+- With quick steps and long pauses, one step could be sampled twice. That halved the spread.
+- With two replicas, a spread rests on a handful of draws, and is sometimes tiny by luck. It is now
+  widened in proportion.
+- A host that serves four replicas caused four sit-outs in one outage, and was "flaky, 4 times in 0 s".
+
+## When to swap
+
+A verdict is not a plan. We first took the slowness to last ten more minutes. Under `firstfault run`,
+whose `resync_s` is a cautious 900 s, a host that doubled every step was then never swapped. The
+horizon now grows with the time that the host has been slow, so no guess at the resync can keep it
+for ever. Swapping one of several slow hosts gains nothing, so there must be spares for all.
+
+Slowness can also belong to the place, as when rank 0 logs inside the step. That would have cost a
+host every few minutes. It now costs one swap, and the host is released.
