@@ -34,7 +34,9 @@ class Motion:
             if duty.view > view.number and not stepped:
                 continue  # it may only have entered a view that this coordinator has yet to learn
             if duty.phase == "training" or (duty.phase == "loading" and not view.under_way):
-                if duty.moving:
+                # Each new view starts a wait across replicas afresh, which ends no stall.
+                was_stalled = inf > now_s - self.moving_at_s > job.timing.settle_s
+                if duty.moving and (stepped or not (was_stalled and duty.waits_across)):
                     self.moving_at_s = now_s
                 if now_s - duty.least_still_s > self.moved_at_s:
                     self.moved_at_s = now_s - duty.least_still_s

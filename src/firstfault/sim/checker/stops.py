@@ -108,6 +108,14 @@ def _sound(run: Run, host: str) -> str:
     return ""
 
 
+def stopped_until_s(run: Run, made: Decision, replica: int) -> float:
+    """When the stops that this replica was in at that decision ended, or a plan restarted it."""
+    tied = run.topology.closure([replica])
+    stops = (each for each in _stops(run, made) if each.at_s <= made.at_s and each.replicas & tied)
+    plans_s = (m.at_s for m, plan in run.plans if m.at_s >= made.at_s and replica in plan.replicas)
+    return min([max((stop.until_s for stop in stops), default=made.at_s), *plans_s])
+
+
 def _stopped(run: Run, made: Decision) -> set[int]:
     """The replicas that had stopped when this was decided, and had not recovered since."""
     stopped = {

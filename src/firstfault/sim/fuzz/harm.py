@@ -14,8 +14,8 @@ from collections.abc import Iterator
 from firstfault.recovery import records
 from firstfault.sim import faults
 from firstfault.sim.checker.laggards import laggards
-from firstfault.sim.checker.run import Run, Step
-from firstfault.sim.checker.stops import stops_its_hosts
+from firstfault.sim.checker.run import Decision, Run, Step
+from firstfault.sim.checker.stops import stopped_until_s, stops_its_hosts
 from firstfault.sim.checker.verdicts import BLOCKS, KILLS
 from firstfault.sim.rank.process import CHECKPOINT_STEPS
 from firstfault.sim.rank.workload import Workload
@@ -30,8 +30,6 @@ RECOVERY_STEPS, RECOVERY_S = 2, 3.0
 # A replica that is back ends the step that it was in, waits for a boundary, and copies the state.
 RETURN_STEPS = 3
 
-Plans = list[tuple[float, records.Plan]]  # each with its time
-
 
 def harm_done(run: Run) -> Iterator[str]:
     policy = run.scenario.policy.model_copy(update={"observe_only": True})
@@ -43,13 +41,15 @@ def harm_done(run: Run) -> Iterator[str]:
     if not incidents:
         yield from _differences(run, twin)
         return
-    # A plan beyond one for each incident earns nothing.
-    plans = [(made.at_s, plan) for made, plan in run.plans if plan.trigger != "refill"][:incidents]
-    yield from _delays(run, twin, plans)
+    # A plan or a sit-out beyond one for each incident earns nothing.
+    plans = [made for made, plan in run.plans if plan.trigger != "refill"]
+    sit_outs = [made for made in run.decisions if isinstance(made.record, records.SitOut)]
+    earned = plans[:incidents] + sit_outs[:incidents]
+    yield from _delays(run, twin, earned)
     ours, theirs = (
         sum(len(step.members) for step in _kept(each, run.end_s)) for each in (run, twin)
     )
-    if ours < theirs - (allowed := _excused_steps(run, plans)):
+    if ours < theirs - (allowed := _excused_steps(run, earned)):
         yield (
             f"the job trained {ours} replica-steps, and {theirs} under observe_only; "
             f"its stops and recoveries account for only {allowed}"
@@ -73,11 +73,11 @@ def _kept(run: Run, by_s: float) -> list[Step]:
     return list({step.step: step for step in steps if step.step <= steps[-1].step}.values())
 
 
-def _delays(run: Run, twin: Run, plans: Plans) -> Iterator[str]:
+def _delays(run: Run, twin: Run, earned: list[Decision]) -> Iterator[str]:
     reached_s = {step.step: step.at_s for step in reversed(run.steps)}  # for the first time
     for theirs in _kept(twin, run.end_s):
         at_s = reached_s.get(theirs.step, run.end_s)
-        allowed_s = SAME_TIME_S + DRIFT_SHARE * abs(at_s) + _excused_s(run, plans, at_s)
+        allowed_s = SAME_TIME_S + DRIFT_SHARE * abs(at_s) + _excused_s(run, earned, at_s)
         if at_s > theirs.at_s + allowed_s:
             yield (
                 f"step {theirs.step} came {at_s - theirs.at_s:.1f} s later than under "
@@ -86,12 +86,13 @@ def _delays(run: Run, twin: Run, plans: Plans) -> Iterator[str]:
             return
 
 
-def _excused_s(run: Run, plans: Plans, by_s: float) -> float:
-    timing = run.scenario.timing
-    form_s = Workload(run.scenario).costs.form_s
-    sit_outs = sum(isinstance(d.record, records.SitOut) for d in run.decisions if d.at_s <= by_s)
-    excused_s = sit_outs * (2 * form_s + run.job.timing.heartbeat_s)
-    for plan in (plan for at_s, plan in plans if at_s <= by_s):
+def _excused_s(run: Run, earned: list[Decision], by_s: float) -> float:
+    timing, form_s = run.scenario.timing, Workload(run.scenario).costs.form_s
+    excused_s = 0.0
+    for made in (each for each in earned if each.at_s <= by_s):
+        if (plan := records.plan_of(made.record)) is None:
+            excused_s += 2 * form_s + run.job.timing.heartbeat_s
+            continue
         excused_s += RECOVERY_STEPS * timing.step_s + RECOVERY_S
         if plan.scope == "full":
             excused_s += timing.resync_s + CHECKPOINT_STEPS * timing.step_s
@@ -100,19 +101,17 @@ def _excused_s(run: Run, plans: Plans, by_s: float) -> float:
     return excused_s
 
 
-def _excused_steps(run: Run, plans: Plans) -> int:
+def _excused_steps(run: Run, earned: list[Decision]) -> int:
     """In replica-steps."""
     timing = run.scenario.timing
-    excused = run.job.dp * (_excused_s(run, plans, run.end_s) / timing.step_s + 1)
-    stops_s = [(hit.at_s, hit.until_s) for hit in run.faults.values() if stops_its_hosts(run, hit)]
-    stops_s += [(each.at_s, each.until_s) for each in run.pauses if each.pause.replica is not None]
-    for made in run.decisions:
+    excused = run.job.dp * (_excused_s(run, earned, run.end_s) / timing.step_s + 1)
+    for made in earned:
         if isinstance(made.record, records.SitOut):
-            until_s = max((end_s for at_s, end_s in stops_s if at_s <= made.at_s), default=0.0)
-            missed = sum(made.at_s <= step.at_s <= until_s for step in run.steps)
-            excused += len(made.record.replicas) * (missed + RETURN_STEPS)
-    for _, plan in plans:
-        excused += len(plan.replicas) * (timing.resync_s / timing.step_s + RETURN_STEPS)
+            for replica in made.record.replicas:
+                until_s = stopped_until_s(run, made, replica)
+                excused += RETURN_STEPS + sum(made.at_s <= s.at_s <= until_s for s in run.steps)
+        elif (plan := records.plan_of(made.record)) and plan.scope == "partial":
+            excused += len(plan.replicas) * (timing.resync_s / timing.step_s + RETURN_STEPS)
     return math.ceil(excused)
 
 
