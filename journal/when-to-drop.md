@@ -14,7 +14,15 @@ that wakes in time. `experiments/policies/lost_time.py` measures the shipped sid
 `when_to_drop.py` the other, on the same seeds: six replicas of three hosts, 10 s steps, faults spread
 over the step. Each cell is the survivors' mean and p99 of lost time, then the replica-steps dropped.
 
-TABLE
+| Fault | On detection | When the others block |
+|---|---|---|
+| Dead host | 0.44, 2.2 s; 8.0 | 1.32, 2.2 s; 7.9 |
+| Dead port | 0.39, 2.0 s; 8.0 | 1.31, 2.0 s; 7.9 |
+| Hang | 0.45, 2.5 s; 8.0 | 1.27, 2.5 s; 7.9 |
+| A 4 s freeze | FREEZE | 2.57, 3.3 s; 1.1 |
+
+Cells have 300 faults, but on detection the dead host has 100, the freeze has 40, and the hang is from
+the batch that also lost two coordinators.
 
 The p99 is the same, since it comes from a fault just before the reduction. The mean is three times
 worse when waiting, because forming the new group (0.7 s) and hearing that all have blocked then fall
