@@ -19,15 +19,17 @@ over the step. Each cell is the survivors' mean and p99 of lost time, then the r
 | Dead host | 0.44, 2.2 s; 8.0 | 1.32, 2.2 s; 7.9 |
 | Dead port | 0.39, 2.0 s; 8.0 | 1.31, 2.0 s; 7.9 |
 | Hang | 0.45, 2.5 s; 8.0 | 1.27, 2.5 s; 7.9 |
-| A 4 s freeze | FREEZE | 2.57, 3.3 s; 1.1 |
+| A 4 s freeze | 1.77, 3.3 s; 1.7 | 2.57, 3.3 s; 1.1 |
 
 Cells have 300 faults, but on detection the dead host has 100, the freeze has 40, and the hang is from
 the batch that also lost two coordinators.
 
+A frozen replica that has missed no step comes back within it, and the others then wait for it.
+
 The p99 is the same, since it comes from a fault just before the reduction. The mean is three times
 worse when waiting, because forming the new group (0.7 s) and hearing that all have blocked then fall
-on the critical path every time. For a short freeze, waiting saves two replica-steps, and costs every
-survivor two seconds. That is a gain below about nine replicas, and a loss of 400 replica-seconds at
+on the critical path every time. For a short freeze, waiting saves 0.6 of a replica-step, and costs
+every survivor 0.8 s. That is a gain below about eight replicas, and a loss of 150 replica-seconds at
 192. We drop on detection.
 
 ## What we did not do: drop on the probes alone

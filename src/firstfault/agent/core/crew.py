@@ -148,7 +148,7 @@ def _duty(replica: int, generation: int, processes: list[Process], now_s: float)
         phase=_joint_phase(processes),
         view=min([at.view for at in published]),
         step=step,
-        moving=not all(process.stall for process in processes),
+        moving=not all(process.stall or process.progress.suspended for process in processes),
         least_still_s=now_s - max(moves_s),
         most_still_s=now_s - min(moves_s),
         between_steps=any(at.between_steps for at in published),
