@@ -91,12 +91,14 @@ class Network:
                 at_s = self.time_s + delays[self.host(number)]
                 self.at(at_s, lambda number=number: self.call(number, "on_view", view))
 
-    def restart(self, replicas, scope="partial", restore=None, **options):
-        plan = records.Plan(
+    def plan(self, replicas, scope="partial", restore=None):
+        return records.Plan(
             epoch=self.state.view.epoch + 1, scope=scope, trigger="failure", reason="test",
             replicas=tuple(replicas), restore=restore,
         )  # fmt: skip
-        self.record(records.Replan(plan=plan), **options)
+
+    def restart(self, replicas, scope="partial", restore=None, **options):
+        self.record(records.Replan(plan=self.plan(replicas, scope, restore)), **options)
         self.start(replicas)
 
     def of(self, replica):

@@ -27,8 +27,13 @@ def test_no_schedule_with_one_change_forks_repeats_a_pass_or_gets_stuck(scratch)
     assert {"decided in a regroup", "reduced a kept gradient again", "forged"} <= reached
 
 
-def test_a_replica_that_sits_out_follows_the_one_of_its_ranks_that_heard_the_vote():
-    assert "decided while out" in explored(2, 2, 1, 1, only=["sit out"])
+@pytest.mark.parametrize(
+    ("size", "rare"),
+    [((2, 1, 1, 2), "copied"), ((3, 1, 1, 1), "forged"), ((2, 2, 1, 1), "decided while out")],
+    ids=str,
+)
+def test_nor_does_any_with_more_changes_replicas_or_stages(size, rare):
+    assert {"decided in a regroup", rare} <= explored(*size)
 
 
 @pytest.mark.parametrize("gather", [False, True], ids=["leaving", "gathering"])
@@ -83,13 +88,15 @@ def test_it_takes_a_forgery_without_the_fence(monkeypatch):
 
 
 def test_it_forks_when_a_rank_that_missed_its_own_sitting_out_has_a_say(monkeypatch):
+    changes = [("sit out", 2), ("admit", 2), ("restart", 0)]
+    explored(3, 1, 1, 3, only=changes)
     monkeypatch.setattr(regroup, "with_a_say", lambda claims: [c for c in claims if c.regroups])
-    caught("fork", 3, 1, 1, 3, only=[("sit out", 2), ("admit", 2), ("restart", 0)])
+    caught("fork", 3, 1, 1, 3, only=changes)
 
 
 def test_it_forks_when_a_rank_that_missed_its_own_sitting_out_says_that_it_trains(monkeypatch):
     changes = [("sit out", 0), ("admit at once", 0), ("restart", 1)]
-    explored(2, 1, 1, 3, only=changes)
+    explored(2, 1, 2, 3, only=changes)
     monkeypatch.setattr(core.Driver, "trained", property(lambda self: self._state.trained))
     caught("fork", 2, 1, 2, 3, only=changes)
 

@@ -247,6 +247,30 @@ def test_a_donor_that_dies_at_any_point_of_a_rejoin_costs_no_state(after_s):
     rejoin(network, 0)
 
 
+def test_a_joiner_whose_donor_is_alive_but_silent_copies_from_the_rest_once_that_sits_out():
+    network = running()
+    admitted(network, 2)
+    network.run(0.02)
+    network.blocked = {("h0", "h4")}
+    network.run(1)
+    assert "copy@0>8" in [op.channel for op in network.ranks[8].progress().pending]
+    network.record(records.SitOut(replicas=(0,), reason="test", bundle=b""))
+    network.run(1.5)
+    assert network.effects(Applied)[-1].members == (1, 2)
+    network.unblock()
+    rejoin(network, 0)
+
+
+def test_a_joiner_that_is_replaced_during_its_copy_is_sent_no_state():
+    network = running()
+    admitted(network, 2)
+    network.deaf = {"h4", "h5"}
+    network.record(records.Replan(plan=network.plan([2])), spread_s=0)
+    network.run(2)
+    assert not [loaded for loaded in network.effects(Loaded) if loaded.generation]
+    assert network.effects(Applied)[-1].members == (0, 1)
+
+
 def test_a_joiner_that_has_copied_the_state_outlives_its_only_twin():
     network = running(dp=2)
     admitted(network, 1)
