@@ -77,6 +77,14 @@ Working through the last showed a fourth on paper: "some rank is fresh, so the o
 matched a replica in which one rank had begun from a checkpoint and another had copied. The settlement
 now names the replicas that begin again.
 
+A review then asked for a control beside a planted bug: the same three replicas and three changes, with
+nothing planted. It forked. A rank slept through its sitting out and its admission, while the regroup
+that dropped it was seen through by one rank alone, which decided the step and was then replaced. No
+survivor had completed that regroup, so the sleeper had a say, and the step was discarded. The earlier
+protocol had the same rule, and its test had no control either. The coordinators never admit a replica
+that has not heard that it is out, but safety should not rest on that. A claim now also says who was
+out of each regroup that its rank entered and did not see through.
+
 ## An overlap that hid lost time
 
 The simulated rank let a wait of up to 0.75 s overlap its next pass, across the step's end too. With a
@@ -89,12 +97,14 @@ Let a fault's replica be dropped after `d`, and let `w = d + form + reduce`. A f
 of a step of length `T` costs the survivors `w` at worst, and `w² / 2T` on average. With `form` at 0.7 s,
 `reduce` at 0.24 s and 10 s steps:
 
-| Fault | Before: mean, p99 | Now: mean, worst | Dropped after | The limit for that `d`: mean, worst |
+| Fault | Before: mean, p99 | Now: mean, worst | Dropped after | The formula at that mean `d`: mean, worst |
 |---|---|---|---|---|
 | A dead GPU | 5.1 s, 10.0 s | 0.05 s, 0.90 s | 0.05 s | 0.05 s, 0.99 s |
 | A dead host | 7.8 s, 12.1 s | 0.44 s, 2.21 s | 2.3 s on average | 0.53 s, 3.3 s |
+| A dead port | The same | 0.39 s, 1.96 s | 2.0 s on average | 0.43 s, 2.9 s |
+| A hang | 6.6 s, 11.1 s | 0.42 s, 2.51 s | 2.3 s on average | 0.52 s, 3.2 s |
 
-These are 100 faults a class in virtual time, spread evenly over a step, by
+These are 100 faults a class (60 hangs) in virtual time, spread evenly over a step, by
 `experiments/policies/lost_time.py`. The earlier figures had 20 a class, and an older rule for who sits
 out. With 32 real processes on a shared machine, 8 dead GPUs cost 0.08 s on average and 0.24 s at worst.
 So the ranks' side is at its limit, and what is left is `d`, which is for `late-is-not-stopped.md`.

@@ -371,6 +371,9 @@ class Driver:
     def _regroup(self, stepping: Stepping) -> None:
         left, state = self._stepping, self._state
         blocked_on = (self.awaits() or left.may_lack()) if self._script.is_parked else ()
+        if self._claims:
+            view = self.view
+            state.left_out += tuple((view.regroup, r) for r in view.healing + view.parked)
         left.abort()
         self._stepping, self.phase, self._claims = stepping, "regrouping", None
         self._exchange.enter(self.view.number)
