@@ -123,8 +123,21 @@ class Api:
         replica = replica_of(job, rank)
         return max((p["epoch"] for p in plans if replica in p["replicas"] + p["parked"]), default=0)
 
-    def read_incident(self, node: str, number: int) -> bytes | None:
-        """Notes the verdict and the plan, and returns the bundle."""
+    def read_costs(self, node: str, final: bool = False) -> list[int]:
+        """Notes what each incident cost, and returns their numbers."""
+        sent_s = time.time()
+        if not (response := self.get(node, "/v1/incidents")):
+            return []
+        costs = [(row["number"], row["cost"]) for row in response.json()]
+        stale = STALE in response.headers
+        self._history.note("costs", node=node, sent_s=sent_s, stale=stale, costs=costs, final=final)
+        return [number for number, _ in costs]
+
+    def verdicts_read(self) -> int:
+        return sum(record["type"] == "Ruling" for record in list(self._records.values()))
+
+    def read_incident(self, node: str, number: int) -> tuple[bytes, bytes] | None:
+        """Notes the verdict and the plan, and returns the verdict and its bundle."""
         path = f"/v1/incidents/{number}"
         answers = [self.get(node, path + part) for part in ("", "/verdict", "/bundle")]
         detail, verdict, bundle = answers
@@ -138,7 +151,7 @@ class Api:
             bundle=sha(bundle.content),
             plan=detail.json().get("plan"),
         )
-        return bundle.content
+        return verdict.content, bundle.content
 
 
 def _decode(value: bytes) -> dict[str, Any]:

@@ -4,6 +4,7 @@ The promises allow a minority of damaged disks at once, so an episode that damag
 when it is repaired. Other episodes may begin while the last one's victims are still catching up.
 """
 
+import itertools
 import random
 import signal
 import time
@@ -18,8 +19,17 @@ CUTS = ("isolate", "deaf", "mute", "split")
 MARGIN_S = 0.3
 
 
-def episode(world: World, rng: random.Random) -> None:
-    rng.choices((minority, outage, rolling, recover), (8, 2, 1, 1))[0](world, rng)
+class Episodes:
+    """A dwindling takes long, so it has fixed turns, and no run is left without one."""
+
+    def __init__(self, world: World) -> None:
+        self._world, self._turns = world, itertools.count()
+
+    def __call__(self, rng: random.Random) -> None:
+        if next(self._turns) % 16 == 3 and not self._world.short:
+            dwindle(self._world, rng)
+        else:
+            rng.choices((minority, outage, rolling, recover), (8, 2, 1, 1))[0](self._world, rng)
 
 
 def minority(world: World, rng: random.Random) -> None:
@@ -93,10 +103,54 @@ def recover(world: World, rng: random.Random) -> None:
         _await_repair(world, node)
 
 
-def _hold_outage(world: World, rng: random.Random) -> None:
+def dwindle(world: World, rng: random.Random) -> None:
+    """Coordinators die one by one, down to a bare majority, which then restarts in turn on old and
+    empty disks. It must go on deciding, with no `recover`."""
+    nodes = rng.sample(world.cluster.coordinators, len(world.cluster.coordinators))
+    absent, left = nodes[: len(nodes) // 2], nodes[len(nodes) // 2 :]
+    for node in nodes:
+        _await_repair(world, node)
+    undos = []
+    for node in absent:
+        time.sleep(rng.uniform(0, 3))
+        undos.append(_break(world, node, "intact", rng))
+    from_s = time.time()
+    world.wait(f"{left} to excuse one of {absent}", lambda: _excused(world, left, absent))
+    excused_s, restarts_s = time.time(), []
+    for turn, node in enumerate(left):
+        how = ("old", "empty")[turn] if turn < 2 else rng.choice(disks.DAMAGE)
+        can = how in disks.possible(world.cluster.disk(node))
+        for each in (how,) if can else ("intact", how):
+            undo = _break(world, node, each, rng)
+            _hold_outage(world, rng, most_s=2)
+            undo()
+            restarts_s.append(time.time())
+            _await_repair(world, node)
+            world.api.act("resume")
+    _await_verdict(world)
+    times = {"from_s": from_s, "excused_s": excused_s, "restarts_s": restarts_s}
+    world.history.note("dwindled", absent=absent, **times)
+    for undo in undos:
+        undo()
+    for node in absent:
+        _await_repair(world, node)
+
+
+def _excused(world: World, left: list[str], absent: list[str]) -> bool:
+    answers = (world.api.get(node, "/v1/status") for node in left)
+    return all(answer and answer.json()["quorum"]["excused"] in absent for answer in answers)
+
+
+def _await_verdict(world: World) -> None:
+    """Another thread breaks hosts all the while, until the run has had enough."""
+    before = world.api.verdicts_read()
+    world.wait("a verdict", lambda: world.api.verdicts_read() > before or world.enough())
+
+
+def _hold_outage(world: World, rng: random.Random, most_s: float = 6) -> None:
     time.sleep(MARGIN_S)
     from_s = time.time()
-    time.sleep(rng.uniform(2, 2.5 if world.short else 6))
+    time.sleep(rng.uniform(2, 2.5 if world.short else most_s))
     world.history.note("outage", from_s=from_s)
 
 

@@ -4,11 +4,13 @@ A host is blameworthy from its fault until the job is whole again. Dead agents, 
 and floods stop no training, so they make nobody blameworthy.
 """
 
+import itertools
 import random
 import signal
 import time
 import uuid
 from collections.abc import Callable
+from typing import Any
 
 from audit.ranks import Rank
 from audit.world import World
@@ -19,7 +21,19 @@ SLOW = ("rank hung", "host frozen, then a zombie", "host dead")
 ZOMBIE_S = 3
 
 
-def episode(world: World, rng: random.Random) -> None:
+class Episodes:
+    """In every third, a spare is out of service, and the plans must do without it."""
+
+    def __init__(self, world: World) -> None:
+        self._world, self._turns = world, itertools.count()
+
+    def __call__(self, rng: random.Random) -> None:
+        if next(self._turns) % 3 == 1 and not self._world.short:
+            _bar_a_spare(self._world, rng)
+        _episode(self._world, rng)
+
+
+def _episode(world: World, rng: random.Random) -> None:
     """One fault or one operator's restart, and often a second fault during the recovery."""
     hit: list[str] = []
     endings = []
@@ -34,6 +48,7 @@ def episode(world: World, rng: random.Random) -> None:
         endings.append(_strike(world, rng, hit))
     for ending in endings:
         ending()
+    world.barred.clear()
     world.wait(
         f"the job to be whole, with no host aside, after faults on {hit}",
         lambda: _release(world) and world.job_is_whole(),
@@ -57,6 +72,34 @@ def disturb(world: World, rng: random.Random) -> None:
         time.sleep(rng.uniform(0, 2))
         cluster.start(host)
         world.agent_locks[host].release()
+
+
+def _bar_a_spare(world: World, rng: random.Random) -> None:
+    def hosts(key: str) -> list[Any]:
+        return (world.api.current("/v1/status") or {}).get(key, [])
+
+    ready: list[str] = []
+    world.wait("a ready spare", lambda: ready.extend(hosts("ready_spares")) or ready)
+    host, how = rng.choice(ready), rng.choice(("logged", "posted", "evicted"))
+    world.barred.add(host)
+    if how == "evicted":
+        world.api.act("evict", hosts=[host], reason="audit")
+    else:
+        world.idle_fault(f"fatal record on a spare, {how}", host)
+        if how == "logged":
+            world.cluster.log(host, [FATAL])
+        else:
+            _post_fatal(world, rng, host)
+    world.wait(f"{host} to be set aside", lambda: host in [row["host"] for row in hosts("aside")])
+    world.history.note("barred", host=host)
+
+
+def _post_fatal(world: World, rng: random.Random, host: str) -> None:
+    post_id, api = uuid.uuid4().hex, world.api
+    world.wait(
+        "a fatal record to be acknowledged",
+        lambda: api.post_lines(rng.choice(api.nodes), post_id, host, [FATAL]) == 200,
+    )
 
 
 def _operator_restart(world: World, rng: random.Random) -> None:
@@ -108,11 +151,7 @@ def _strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], No
         rank.send(signal.SIGSTOP if how == "rank hung" else signal.SIGKILL)
     else:
         # The ranks are left running: a kill before a delayed post would be a second fault.
-        post_id, api = uuid.uuid4().hex, world.api
-        world.wait(
-            "a fatal record to be acknowledged",
-            lambda: api.post_lines(rng.choice(api.nodes), post_id, rank.host, [FATAL]) == 200,
-        )
+        _post_fatal(world, rng, rank.host)
     return lambda: _await_plan(world, rank)
 
 
@@ -158,6 +197,7 @@ def _release(world: World) -> bool:
     """
     if not (status := world.api.current("/v1/status")):
         return False
-    if hosts := [row["host"] for row in status["aside"] if row["standing"] != "absent"]:
+    aside = [row["host"] for row in status["aside"] if row["standing"] != "absent"]
+    if hosts := [host for host in aside if host not in world.barred]:
         world.api.act("release", hosts=hosts)
     return not status["aside"]

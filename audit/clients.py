@@ -23,9 +23,8 @@ class Reader:
         self._api.read_status(self._node)
         since = 0 if rng.random() < 0.1 else max(0, self._slot - 3)
         self._slot = self._api.read_ledger(self._node, since) or self._slot
-        listed = rng.random() < 0.2 and self._api.get(self._node, "/v1/incidents")
-        if listed and (rows := listed.json()):
-            self._api.read_incident(self._node, rng.choice([rows[-1], rng.choice(rows)])["number"])
+        if rng.random() < 0.2 and (numbers := self._api.read_costs(self._node)):
+            self._api.read_incident(self._node, rng.choice([numbers[-1], rng.choice(numbers)]))
         time.sleep(0.15)
 
 

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-FORMAT = 2
+FORMAT = 3
 Note = dict[str, Any]
 
 

@@ -53,18 +53,33 @@ def read_events(world: World, node: str, posted: set[str], storm_lines: int) -> 
 
 
 def read_decisions(world: World) -> None:
-    api = world.api
+    """Costs are read again once every coordinator has restarted."""
+    api, cluster = world.api, world.cluster
     for node in api.nodes:
         world.wait(f"{node}'s ledger", lambda node=node: api.read_ledger(node, 0, final=True))
-    rows = api.get(api.nodes[0], "/v1/incidents")
+    numbers = {number for node in api.nodes for number in api.read_costs(node)}
     with ThreadPoolExecutor(2) as pool:
-        list(pool.map(lambda row: _replay(world, row["number"]), rows.json() if rows else []))
+        list(pool.map(lambda number: _replay(world, number), numbers))
+    for node in api.nodes:
+        cluster.kill(node)
+        cluster.start(node)
+    for node in api.nodes:
+        world.wait(f"{node} to catch up at the end", lambda node=node: world.repaired(node))
+        api.read_costs(node, final=True)
 
 
 def _replay(world: World, number: int) -> None:
-    bundles = [b for node in world.api.nodes if (b := world.api.read_incident(node, number))]
-    if bundles:
-        path = world.cluster.folder / f"bundle-{number}"
-        path.write_bytes(bundles[number % len(bundles)])
-        done = subprocess.run([FIRSTFAULT, "replay", path, "--json"], capture_output=True)
-        world.history.note("replay", number=number, output=(done.stdout or done.stderr).decode())
+    """With the recorded verdict beside the bundle, `replay` also verifies its certificates."""
+    copies = [c for node in world.api.nodes if (c := world.api.read_incident(node, number))]
+    if copies:
+        verdict, bundle = copies[number % len(copies)]
+        folder = world.cluster.folder / f"incident-{number}"
+        folder.mkdir()
+        (folder / "verdict.json").write_bytes(verdict)
+        (folder / "bundle").write_bytes(bundle)
+        command = [FIRSTFAULT, "replay", str(folder / "bundle"), "--json"]
+        done = subprocess.run(command, capture_output=True)
+        output, error = done.stdout.decode(), done.stderr.decode()
+        world.history.note(
+            "replay", number=number, output=output, code=done.returncode, error=error
+        )

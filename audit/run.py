@@ -44,8 +44,11 @@ def _drive(world: World, seed: int) -> None:
     load: dict[str, Round] = {node: clients.Reader(world, node) for node in cluster.coordinators}
     load |= {f"poster{n}": partial(clients.post, world) for n in range(3)}
     load |= {"operator": partial(clients.operate, world), "storm": clients.Storm(world)}
-    episodes = (break_coordinators.episode, break_hosts.episode, break_hosts.disturb)
-    faults = {f"faults{n}": partial(episode, world) for n, episode in enumerate(episodes)}
+    faults: dict[str, Round] = {
+        "faults0": break_coordinators.Episodes(world),
+        "faults1": break_hosts.Episodes(world),
+        "faults2": partial(break_hosts.disturb, world),
+    }
     with _repeating(world, load, seed), _repeating(world, faults, seed):
         while not world.enough():
             time.sleep(0.1)

@@ -36,7 +36,7 @@ class Shape:
 
 
 FULL = (
-    Shape("plain", coordinators=5, pp=2, dp=3, spares=3),
+    Shape("plain", coordinators=5, pp=2, dp=3, spares=3, sit_out=True),
     Shape("shared-hosts", 5, pp=2, dp=4, spares=2, ranks_per_host=2, layout="stage_major"),
     Shape("one-spare", 3, pp=2, dp=3, spares=1, swap="root", sit_out=True),
 )

@@ -21,7 +21,7 @@ class Stuck(Exception):
 class World:
     def __init__(self, shape: Shape, folder: Path, failures: int, short: bool) -> None:
         self.history = History(folder / "history.jsonl")
-        self.history.note("goal", failures=failures)
+        self.history.note("goal", failures=failures, needs=[] if short else ["dwindled", "barred"])
         self.cluster = Cluster(shape, folder)
         urls = {name: self.cluster.url(name) for name in self.cluster.coordinators}
         self.api = Api(urls, self.history)
@@ -31,6 +31,8 @@ class World:
         self.burst = threading.Event()
         # Held while a host's agent is being killed or frozen, so that two faults don't both do it.
         self.agent_locks = {host: threading.Lock() for host in self.cluster.hosts}
+        # Hosts that are not to be released yet.
+        self.barred: set[str] = set()
         self._goal = failures
         self._failures: list[str] = []
 
@@ -50,6 +52,12 @@ class World:
         """The same for a failure that stops a rank, and so makes its host blameworthy."""
         self._failures.append(what)
         who = {"target": rank.host, "rank": rank.rank, "generation": rank.generation}
+        self.history.note("failure", what=what, blameworthy=True, **who)
+
+    def idle_fault(self, what: str, host: str) -> None:
+        """The same for a fault that stops no rank, though a verdict may name its host."""
+        self._failures.append(what)
+        who = {"target": host, "rank": None, "generation": None}
         self.history.note("failure", what=what, blameworthy=True, **who)
 
     def wait(self, what: str, done: Callable[[], object]) -> None:

@@ -3,7 +3,7 @@
 import collections
 from collections.abc import Callable, Iterator
 
-from audit.checks import blame, evidence, fencing, harm, ledger, plans, progress, timing
+from audit.checks import blame, costs, evidence, fencing, harm, ledger, plans, progress, timing
 from audit.checks.record import Record
 from audit.history import Note
 
@@ -14,14 +14,19 @@ CHECKS: tuple[Callable[[Record], Iterator[str]], ...] = (
     blame.once,
     blame.recurrence,
     blame.replay,
+    blame.certificates,
+    blame.follow_ups,
     ledger.agreement,
     ledger.freshness,
     ledger.actions,
     ledger.quorum,
+    ledger.bare_majority,
     plans.epochs,
     plans.scope,
     plans.escalation,
     plans.places,
+    plans.barred,
+    plans.restores,
     plans.paused,
     fencing.starts,
     fencing.fencing,
@@ -33,6 +38,7 @@ CHECKS: tuple[Callable[[Record], Iterator[str]], ...] = (
     harm.aside,
     harm.breaker,
     harm.sit_outs,
+    costs.costs,
     progress.status,
     progress.completion,
     progress.traffic,
@@ -61,5 +67,14 @@ def counts(notes: list[Note]) -> collections.Counter[str]:
     total["sit-outs"] = len(record.typed("SitOut"))
     total.update(f"status: {note['condition']}" for note in record.of("status"))
     total["majority outages"] = len(record.of("outage"))
+    for note in record.of("dwindled"):
+        total["bare majorities"] += 1
+        total["bare majorities: restarts"] += len(note["restarts_s"])
+        within = [e for e in record.rulings if note["restarts_s"][0] < e.at_s < note["at_s"]]
+        total["bare majorities: verdicts after a restart"] += len(within)
+    total["spares barred"] = len(record.of("barred"))
+    total["follow-ups"] = len(record.typed("FollowUp"))
+    costs_read = (cost for note in record.of("costs") for _, cost in note["costs"])
+    total["settled costs read"] = sum(bool(cost and cost["settled"]) for cost in costs_read)
     total["zombie ranks"] = len(record.of("zombie"))
     return total

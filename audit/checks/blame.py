@@ -5,8 +5,10 @@ import json
 from collections.abc import Iterator
 
 from audit.checks.record import Record, recurring_ranks
+from audit.checks.timing import stall_limit_s
 
 KILLED = "rank killed"
+TIMED = ("hang", "stuck_in_operation", "port_down", "silent_host", "unreachable_host", "dead_path")
 
 
 def innocence(record: Record) -> Iterator[str]:
@@ -16,7 +18,7 @@ def innocence(record: Record) -> Iterator[str]:
         broken = {fault["target"] for fault in record.open_faults(entry.at_s)}
         if innocent := sorted(set(verdict["hosts"]) - broken):
             yield f"incident {number} names {innocent}, which had no fault: {verdict['summary']}"
-        elif not broken:
+        elif not verdict["hosts"] and not record.stopping_faults(entry.at_s):
             yield f"incident {number} came with nothing broken: {verdict['summary']}"
         if bool(verdict["hosts"]) == (verdict["outcome"] == "unattributed"):
             yield f"incident {number} is {verdict['outcome']}, with hosts {verdict['hosts']}"
@@ -67,3 +69,27 @@ def replay(record: Record) -> Iterator[str]:
             yield f"{read['node']} served an incident {number} that is not the ledger's"
         if replayed.get(number, read["verdict"]) != read["verdict"]:
             yield f"incident {number} replays to other bytes than {read['node']} served"
+
+
+def certificates(record: Record) -> Iterator[str]:
+    """Whoever is named has a proof that the verifier accepts, over no less than the job's limit."""
+    for note in record.of("replay"):
+        if note["code"] or note["error"]:
+            yield f"incident {note['number']} does not pass `replay`: {note['error'].strip()}"
+    for number, ruling in record.incidents.items():
+        for finding in (f for f in ruling.record["verdict"]["findings"] if f["hosts"]):
+            if not (proof := finding.get("proof")):
+                yield f"incident {number} names {finding['hosts']} with no proof"
+            elif finding["rule"] in TIMED and proof.get("window_s", 0) < stall_limit_s(record):
+                yield f"incident {number} proves only {proof.get('window_s', 0)} s"
+
+
+def follow_ups(record: Record) -> Iterator[str]:
+    """A verdict is followed up at most once, whichever coordinators die meanwhile."""
+    waiting = set()
+    for entry in record.entries:
+        waiting |= {number for number, ruling in record.incidents.items() if ruling is entry}
+        if entry.record["type"] == "FollowUp":
+            if (number := entry.record["incident"]) not in waiting:
+                yield f"slot {entry.slot} follows up incident {number}, which awaits nothing"
+            waiting.discard(number)

@@ -66,6 +66,11 @@ def state(record: Record) -> Iterator[str]:
     for (lineage, step), counts in batches.items():
         if len(counts) > 1:
             yield f"step {step} of lineage {lineage} forked: batch counts {sorted(counts)}"
+    applied = collections.Counter(
+        (n["rank"], n["generation"], n["step"]) for n in record.of("step")
+    )
+    for rank, generation, step in (key for key, times in applied.items() if times > 1):
+        yield f"rank {rank} of generation {generation} applied step {step} twice"
     for stage in range(record.job["pp"]) if record.of("finished") else ():
         states = [tuple(n["state"]) for n in record.of("digest") if n["stage"] == stage]
         if len(set(states)) != 1 or len(states) != record.job["dp"]:

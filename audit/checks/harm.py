@@ -39,6 +39,11 @@ def aside(record: Record) -> Iterator[str]:
         if entry.record["type"] == "Return":
             absent -= set(entry.record["hosts"])
             returned.update(entry.record["hosts"])
+        if entry.record["type"] == "SetAside":
+            faults = [fault for fault in record.of("failure") if fault["at_s"] < entry.at_s]
+            fatal = {fault["target"] for fault in faults if "fatal" in fault["what"]}
+            if sound := sorted({*entry.record["aside"], *entry.record["noted"]} - fatal):
+                yield f"slot {entry.slot} holds a record against {sound}, which logged none"
         for closing in entry.closings:
             if not (ruling := record.incidents.get(closing["incident"])):
                 continue
@@ -65,7 +70,7 @@ def breaker(record: Record) -> Iterator[str]:
     for entry in record.entries:
         for host in entry.record["hosts"] if entry.record["type"] == "Release" else ():
             taken_s.pop(host, None)
-        for host, why in (item for closing in entry.closings for item in closing["aside"].items()):
+        for host, why in entry.aside:
             recent = sum(entry.at_s - at_s < BREAKER_S for h, at_s in taken_s.items() if h != host)
             if why["standing"] in ("quarantined", "suspect"):
                 taken_s[host] = entry.at_s

@@ -8,6 +8,9 @@ from collections.abc import Iterator
 from audit.checks.record import Record
 from audit.history import Note
 
+# The manual gives 4 s of silence before an excusal. This is half of a verdict's minute.
+BARE_MAJORITY_S = 30.0
+
 
 def _committed(record: Record) -> list[Note]:
     """`recover` is left out: it answers with a status, and is the way to end an outage."""
@@ -73,3 +76,14 @@ def quorum(record: Record) -> Iterator[str]:
         for what, began_s, note in spans:
             if outage["from_s"] < began_s and note["at_s"] < outage["at_s"]:
                 yield f"{what} went through in the outage from {outage['from_s']:.3f}"
+
+
+def bare_majority(record: Record) -> Iterator[str]:
+    """A bare majority excuses an absent member, and decides again after each restart, unaided."""
+    for note in record.of("dwindled"):
+        if (took_s := note["excused_s"] - note["from_s"]) > BARE_MAJORITY_S:
+            yield f"nobody was excused for {took_s:.1f} s from {note['from_s']:.3f}"
+        for start_s, next_s in itertools.pairwise([*note["restarts_s"], note["at_s"]]):
+            until_s = min(next_s, start_s + BARE_MAJORITY_S)
+            if not any(start_s < entry.at_s < until_s for entry in record.entries):
+                yield f"nothing was decided after the restart at {start_s:.3f}"

@@ -106,6 +106,48 @@ def places(record: Record) -> Iterator[str]:
                 yield f"epoch {entry.plan['epoch']} starts ranks on {host}, which is quarantined"
 
 
+def barred(record: Record) -> Iterator[str]:
+    """A host with a fatal record or an eviction gets no new place until it is released.
+
+    The reasons are the faults and requests that the audit made, and those in the ledger. One of the
+    audit's counts from the first entry that acts against its host, whatever that entry calls it.
+    """
+    unseen = [fault for fault in record.of("failure") if "fatal" in fault["what"]]
+    against: set[str] = set()
+    for entry in record.entries:
+        kind = entry.record["type"]
+        if kind == "Release":
+            against -= set(entry.record["hosts"])
+        elif kind == "Evict":
+            against.update(entry.record["hosts"])
+        elif kind == "SetAside":
+            against.update(entry.record["aside"], entry.record["noted"])
+        for host, _ in entry.aside:
+            if seen := [f for f in unseen if f["target"] == host and f["at_s"] < entry.at_s]:
+                unseen = [fault for fault in unseen if fault not in seen]
+                against.add(host)
+        for old, host in zip(entry.before, entry.after, strict=True):
+            if host != old and host in against:
+                yield f"slot {entry.slot} gives a place to {host}, which was never released"
+    for fault in unseen:
+        yield f"the fatal record of {fault['target']} at {fault['at_s']:.3f} never set it aside"
+
+
+def restores(record: Record) -> Iterator[str]:
+    """A full restart goes on from exactly its plan's checkpoint, and loses none of the ledger's."""
+    recorded = 0
+    for entry in record.entries:
+        if entry.record["type"] == "Checkpointed":
+            _, recorded = entry.record["checkpoint"]
+        elif entry.plan and entry.plan["scope"] == "full":
+            epoch, (_, step) = entry.plan["epoch"], entry.plan["restore"] or (0, 0)
+            if step < recorded:
+                yield f"epoch {epoch} loads step {step}, though the ledger holds step {recorded}"
+            steps = [n["step"] for n in record.of("step") if n["generation"] == epoch]
+            if min(steps, default=step + 1) != step + 1:
+                yield f"epoch {epoch} was to load step {step}, and began with step {min(steps)}"
+
+
 def paused(record: Record) -> Iterator[str]:
     """While plans are paused, only an operator makes one."""
     held = False

@@ -10,7 +10,6 @@ from audit.checks.record import Record
 NOTICED_S = 5.0
 # The ranks' logs are read every 0.3 s or so, and a step is dated by that reading.
 READING_S = 1.0
-NEW_VIEWS = ("SitOut", "Admit", "Regroup")
 
 LEAST_FOR_EACH_FAILURE = {
     "failures": 1,
@@ -43,21 +42,15 @@ def volumes(record: Record) -> dict[str, int]:
 
 
 def status(record: Record) -> Iterator[str]:
-    """No coordinator says that the job trains while nothing steps, even in a stale answer.
-
-    `degraded` promises only that ranks move, which they also do when they enter a new view.
-    """
+    """No coordinator says that the job trains while nothing steps, even in a stale answer."""
     steps_s = sorted(note["at_s"] for note in record.of("step"))
-    views_s = [e.at_s for e in record.entries if e.plan or e.record["type"] in NEW_VIEWS]
-    moves_s = {"training": steps_s, "degraded": sorted(steps_s + views_s)}
-    for read in (note for note in record.of("status") if note["condition"] in moves_s):
-        times_s = moves_s[read["condition"]]
-        seen = bisect.bisect(times_s, read["at_s"] + READING_S)
-        last_s = times_s[seen - 1] if seen else 0.0
-        if read["sent_s"] - last_s > NOTICED_S:
+    for read in record.of("status"):
+        seen = bisect.bisect(steps_s, read["at_s"] + READING_S)
+        last_s = steps_s[seen - 1] if seen else 0.0
+        if read["condition"] in ("training", "degraded") and read["sent_s"] - last_s > NOTICED_S:
             yield (
                 f"{read['node']} said {read['condition']} over {NOTICED_S:.0f} s "
-                f"after the last move, which was at {last_s:.3f}"
+                f"after the last step, which was at {last_s:.3f}"
             )
 
 
@@ -75,7 +68,11 @@ def traffic(record: Record) -> Iterator[str]:
     for name, share in LEAST_FOR_EACH_FAILURE.items():
         if done[name] < max(1, share * goal):
             yield f"only {done[name]} {name}"
+    for kind in record.of("goal")[0]["needs"]:
+        if not record.of(kind):
+            yield f"no episode left a note of kind {kind}"
     nodes = {note["node"] for note in record.of("status")}
     ledgers = {note["node"] for note in record.of("ledger") if note["final"]}
+    ledgers &= {note["node"] for note in record.of("costs") if note["final"]}
     if unread := nodes - (ledgers & {note["node"] for note in record.of("stored")}):
         yield f"{sorted(unread)} were not read back"

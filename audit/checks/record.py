@@ -31,6 +31,12 @@ class Entry:
             return [{"incident": number, **blank} for number in self.record["incidents"]]
         return [*self.record.get("closings", ()), *self.plan.get("closings", ())]
 
+    @property
+    def aside(self) -> list[tuple[str, dict[str, Any]]]:
+        """Each host that it sets aside, with the standing that it gives."""
+        parts = [self.record, *self.closings]
+        return [item for part in parts for item in part.get("aside", {}).items()]
+
 
 def recurring_ranks(verdict: dict[str, Any]) -> list[int]:
     """The ranks of an error that has followed the job. Its verdict names no host."""
@@ -65,6 +71,10 @@ class Record:
         """The blameworthy faults injected before `at_s`, and since the job was last whole."""
         whole_s = max((n["at_s"] for n in self.of("whole") if n["at_s"] < at_s), default=-math.inf)
         return [n for n in self.of("failure") if n["blameworthy"] and whole_s < n["at_s"] < at_s]
+
+    def stopping_faults(self, at_s: float) -> list[Note]:
+        """Those of the open faults that stopped a rank."""
+        return [fault for fault in self.open_faults(at_s) if fault["rank"] is not None]
 
     def named_faults(self, ruling: Entry) -> list[Note]:
         """The latest open fault of each host that a verdict names."""

@@ -13,12 +13,17 @@ CUT_S = 1.5
 STALLS = ("rank hung", "host frozen, then a zombie", "host dead")
 
 
+def stall_limit_s(record: Record) -> float:
+    return min(record.job["timing"]["collective_timeout_s"], MAX_STALL_LIMIT_S)
+
+
 def _answered_s(record: Record, fault: Note) -> float | None:
     """When a verdict named the fault's host, or else a plan replaced the rank."""
-    replica = replica_of(record.job, fault["rank"])
+    stops = fault["rank"] is not None
+    replica = stops and replica_of(record.job, fault["rank"])
     for entry in record.entries:
         named = fault["target"] in entry.record.get("verdict", {}).get("hosts", ())
-        replaced = entry.plan and entry.plan["epoch"] > fault["generation"]
+        replaced = stops and entry.plan and entry.plan["epoch"] > fault["generation"]
         if (named and entry.at_s > fault["at_s"]) or (
             replaced and replica in entry.plan["replicas"] + entry.plan["parked"]
         ):
@@ -44,8 +49,8 @@ def patience(record: Record) -> Iterator[str]:
     After an earlier fault the last move may be old, so only an episode's first fault is timed.
     """
     for number, ruling in record.incidents.items():
-        timing, first = record.job["timing"], record.open_faults(ruling.at_s)[:1]
-        limit_s = min(timing["collective_timeout_s"], MAX_STALL_LIMIT_S)
+        timing, first = record.job["timing"], record.stopping_faults(ruling.at_s)[:1]
+        limit_s = stall_limit_s(record)
         for fault in (f for f in record.named_faults(ruling) if f in first and f["what"] in STALLS):
             if (took_s := ruling.at_s - fault["at_s"]) < limit_s - timing["step_s"] - CUT_S:
                 yield f"incident {number} blames {fault['target']} for a stall of {took_s:.1f} s"

@@ -9,10 +9,13 @@ JOB = {"tp": 1, "pp": 1, "dp": 2, "layout": "replica_major", "ranks_per_host": 1
 JOB |= {"timing": {"step_s": 1, "collective_timeout_s": 10}}
 JOB |= {"policy": {"sit_out": True, "max_strikes": 3}}
 FINDING = {"rule": "fatal_record", "hosts": ["h0"], "sound_hardware": False}
+FINDING |= {"proof": {"shape": "record"}}
+COST = {"lost_s": 0.5, "replica_steps_dropped": 2, "settled": True}
 
 
 def _plan(epoch, scope, trigger, replicas, **rest):
     blank = {"reason": "why", "escalation": None, "parked": [], "moves": {}, "incidents": []}
+    blank["restore"] = None
     return blank | {"epoch": epoch, "scope": scope, "trigger": trigger, "replicas": replicas} | rest
 
 
@@ -42,10 +45,11 @@ def history():
     def note(kind, at_s, **fields):
         notes.append({"kind": kind, "at_s": at_s, **fields})
 
-    note("goal", 0, failures=1)
+    note("goal", 0, failures=1, needs=["dwindled"])
     note("failure", 10, what="gpu fatal", target="h0", rank=0, generation=0, blameworthy=True)
     note("whole", 13)
     note("outage", 25, from_s=20)
+    note("dwindled", 35, from_s=14, excused_s=18, restarts_s=[25])
     note("storm", 10, host="h1", first=0, count=100)
     for slot, (at_s, request_id, record) in enumerate(_ledger()):
         entry = {"record": record, "wall_ns": at_s * 10**9, "request_id": request_id}
@@ -62,11 +66,12 @@ def history():
         )
     ruling = _ledger()[2][2]
     verdict = json.dumps(ruling["verdict"])
-    note("replay", 50, number=1, output=verdict)
+    note("replay", 50, number=1, output=verdict, code=0, error="")
     for node in ("c0", "c1"):
         note("status", 41, sent_s=40, node=node, slots=5, stale=False, condition="training")
         note("ledger", 50, node=node, since=0, shas=[f"s{n}" for n in range(5)], final=True)
         note("incident", 50, node=node, number=1, verdict=verdict, bundle="b", plan=ruling["plan"])
+        note("costs", 50, sent_s=49, node=node, stale=False, costs=[[1, COST]], final=True)
         note("stored", 50, node=node, events=events, storm_missing=[])
     # Each process, with the epoch of each step that it applied.
     for host, rank, generation, steps in (

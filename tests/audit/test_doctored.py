@@ -39,6 +39,12 @@ class Doctor:
         record = {"type": "SitOut", "replicas": [replica], "reason": "why"}
         self.entry(1).update(record=record, wall_ns=10.5e9)
 
+    def record(self, slot, kind, **fields):
+        self.entry(slot).update(record={"type": kind, **fields})
+
+    def cost_later(self, cost):
+        self.add("costs", sent_s=60, at_s=61, costs=[[1, cost and sound.COST | cost]])
+
     def kill_twice(self, finding, clears):
         """Rank 0 is killed as it starts, on h0 and then on spare0. The second gets `finding`."""
         self.change("failure", what="rank killed")
@@ -75,6 +81,11 @@ LIES = {
     "replay: other bytes": lambda d: d.change("replay", output=d.last("replay")["output"] + " "),
     "replay: not the ledger's": lambda d: d.change("incident", bundle="other"),
     "replay: could not be replayed": lambda d: d.drop("replay"),
+    "certificates: does not pass": lambda d: d.change("replay", code=1, error="not proved"),
+    "certificates: with no proof": lambda d: d.finding(proof=None),
+    "certificates: only 9.9 s": lambda d: d.finding(rule="hang", proof={"window_s": 9.9}),
+    "follow_ups: slot 1": lambda d: d.record(1, "FollowUp", incident=1),
+    "follow_ups: slot 4": lambda d: [d.record(n, "FollowUp", incident=1) for n in (3, 4)],
     "agreement: slot 2 is": lambda d: d.add("ledger", since=2, shas=["s3"], final=False),
     "agreement: ends with 4 slots": lambda d: d.last("ledger")["shas"].pop(),
     "freshness: went back": lambda d: d.change("status", slots=4),
@@ -84,6 +95,8 @@ LIES = {
     "quorum: a post": lambda d: d.change("outage", from_s=2, at_s=3.2),
     "quorum: a read": lambda d: d.change("status", sent_s=21, at_s=22),
     "quorum: an entry": lambda d: d.change("outage", from_s=10.5, at_s=11.8),
+    "bare_majority: nobody was excused": lambda d: d.change("dwindled", from_s=-20),
+    "bare_majority: nothing was decided": lambda d: d.change("dwindled", restarts_s=[20, 25]),
     "epochs: opens epoch 1": lambda d: d.plan(4, epoch=1),
     "epochs: has 2 plans": lambda d: d.plan(4, **SECOND_ANSWER),
     "epochs: another plan": lambda d: d.last("incident")["plan"].update(moves={}),
@@ -95,6 +108,12 @@ LIES = {
     "escalation: no_live_holder": lambda d: d.plan(4, escalation="no_live_holder"),
     "places: spare0 holds two": lambda d: d.plan(4, moves={"1": "spare0"}),
     "places: quarantined": lambda d: d.plan(4, moves={"1": "h0"}),
+    "barred: a place to h0": lambda d: (d.finding(rule="hang"), d.plan(4, moves={"1": "h0"})),
+    "barred: a place to spare0": lambda d: d.record(1, "Evict", hosts=["spare0"]),
+    "barred: slot 2": lambda d: d.record(1, "SetAside", aside={}, noted={"spare0": "Xid 79"}),
+    "barred: never set it aside": lambda d: d.closes(sound.closing(aside={})),
+    "restores: the ledger holds step 5": lambda d: d.record(3, "Checkpointed", checkpoint=[0, 5]),
+    "restores: began with step 1": lambda d: d.plan(4, restore=[0, 5]),
     "paused: epoch 1": lambda d: d.entry(1).update(record={"type": "Pause"}),
     "starts: twice": lambda d: d.add("rank_start"),
     "starts: no plan": lambda d: d.add("rank_start", generation=1),
@@ -102,6 +121,7 @@ LIES = {
     "fencing: step 3 in epoch 1": lambda d: d.add("step", step=3, batches=6, epoch=1, **OLD_RANK),
     "fencing: step 4 in epoch 0": lambda d: d.add("step", step=4, batches=8, epoch=0, **OLD_RANK),
     "state: forked": lambda d: d.change("step", batches=1),
+    "state: step 1 twice": lambda d: d.add("step"),
     "state: twins": lambda d: d.change("digest", state=["1", "other"]),
     "deadline: only after 61.0 s": lambda d: d.change("failure", at_s=-50),
     "deadline: never answered": lambda d: d.add("failure", at_s=40, target="h1", generation=2),
@@ -116,6 +136,7 @@ LIES = {
     "aside: never returned": lambda d: d.closes(sound.closing(standing="absent")),
     "aside: first silence": lambda d: d.finding(rule="silent_host"),
     "aside: only 0 earlier strikes": lambda d: d.change("failure", what="rank killed"),
+    "aside: logged none": lambda d: d.record(3, "SetAside", aside={}, noted={"h1": "Xid 79"}),
     "breaker: held after only 0": lambda d: d.closes(sound.closing(standing="held")),
     "breaker: quarantined after 4": lambda d: d.closes(sound.closing(aside=FIVE_ASIDE)),
     "sit_outs: sits out [1]": lambda d: d.sit_out(1),
@@ -124,12 +145,21 @@ LIES = {
         d.entry(0)["record"]["job"]["policy"].update(sit_out=False),
     ),
     "status: said training": lambda d: d.change("status", sent_s=45, at_s=45.1),
-    "status: said degraded": lambda d: d.change("status", sent_s=18, at_s=19, condition="degraded"),
+    # Just after a plan, whose new view is no step.
+    "status: said degraded": lambda d: d.change("status", sent_s=12, at_s=13, condition="degraded"),
+    "costs: was settled as": lambda d: d.cost_later({"lost_s": 0.6}),
+    "costs: came unsettled": lambda d: d.cost_later({"settled": False}),
+    "costs: less than nothing": lambda d: d.cost_later({"lost_s": -1}),
+    "costs: have no cost": lambda d: d.cost_later(None),
+    "costs: never settled": lambda d: d.change(
+        "costs", costs=[[1, sound.COST | {"settled": False}]]
+    ),
     "completion: waited": lambda d: d.notes.append({"kind": "stuck", "text": "waited"}),
     "completion: did not become whole": lambda d: d.drop("finished"),
     "completion: answered 500": lambda d: d.change("post", status=500),
     "traffic: events posted": lambda d: d.drop("post"),
     "traffic: only 1 failures": lambda d: d.change("goal", failures=500),
+    "traffic: dwindled": lambda d: d.drop("dwindled"),
     "traffic: not read back": lambda d: d.drop("stored"),
 }
 
@@ -157,6 +187,13 @@ def test_an_error_that_follows_the_job_and_clears_the_first_host_is_sound():
     doctor = Doctor()
     doctor.kill_twice(FOLLOWED, clears=[1])
     assert not [text for text in checks.violations(doctor.notes) if text.startswith("recurrence")]
+
+
+def test_a_released_host_may_have_a_place_again():
+    doctor = Doctor()
+    doctor.record(3, "Release", hosts=["h0"])
+    doctor.plan(4, moves={"1": "h0"})
+    assert not [text for text in checks.violations(doctor.notes) if text.startswith("barred")]
 
 
 def test_every_check_has_a_lie():
