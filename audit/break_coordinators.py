@@ -4,11 +4,12 @@ The promises allow a minority of damaged disks at once, so an episode that damag
 when it is repaired. Other episodes may begin while the last one's victims are still catching up.
 """
 
+import contextlib
 import itertools
 import random
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from audit import disks
 from audit.world import World
@@ -110,30 +111,33 @@ def dwindle(world: World, rng: random.Random) -> None:
     absent, left = nodes[: len(nodes) // 2], nodes[len(nodes) // 2 :]
     for node in nodes:
         _await_repair(world, node)
-    undos = []
+    with contextlib.ExitStack() as returns:  # Even a run that is stuck is then read back.
+        for node in absent:
+            time.sleep(rng.uniform(0, 3))
+            returns.callback(_break(world, node, "intact", rng))
+        from_s = time.time()
+        world.wait(f"{left} to excuse one of {absent}", lambda: _excused(world, left, absent))
+        excused_s = time.time()
+        restarts_s = list(_restart_in_turn(world, left, rng))
+        _await_verdict(world)
+        times = {"from_s": from_s, "excused_s": excused_s, "restarts_s": restarts_s}
+        world.history.note("dwindled", absent=absent, **times)
     for node in absent:
-        time.sleep(rng.uniform(0, 3))
-        undos.append(_break(world, node, "intact", rng))
-    from_s = time.time()
-    world.wait(f"{left} to excuse one of {absent}", lambda: _excused(world, left, absent))
-    excused_s, restarts_s = time.time(), []
-    for turn, node in enumerate(left):
+        _await_repair(world, node)
+
+
+def _restart_in_turn(world: World, nodes: list[str], rng: random.Random) -> Iterator[float]:
+    """Yields the time of each start. The next begins as soon as the product allows it."""
+    for turn, node in enumerate(nodes):
         how = ("old", "empty")[turn] if turn < 2 else rng.choice(disks.DAMAGE)
-        can = how in disks.possible(world.cluster.disk(node))
-        for each in (how,) if can else ("intact", how):
+        has_backup = how in disks.possible(world.cluster.disk(node))
+        for each in (how,) if has_backup else ("intact", how):
             undo = _break(world, node, each, rng)
             _hold_outage(world, rng, most_s=2)
             undo()
-            restarts_s.append(time.time())
+            yield time.time()
             _await_repair(world, node)
-            world.api.act("resume")
-    _await_verdict(world)
-    times = {"from_s": from_s, "excused_s": excused_s, "restarts_s": restarts_s}
-    world.history.note("dwindled", absent=absent, **times)
-    for undo in undos:
-        undo()
-    for node in absent:
-        _await_repair(world, node)
+            world.api.act("resume")  # Changes nothing, but needs a decision.
 
 
 def _excused(world: World, left: list[str], absent: list[str]) -> bool:

@@ -1,8 +1,8 @@
 # The outside check
 
 The simulator and its checker were written with the product, so they can share its blind spots.
-`audit/` was written from the manuals alone. [docs/promises.md](../docs/promises.md) has its method
-and latest counts.
+`audit/` was written from the manuals alone. [docs/promises.md](../docs/promises.md) has its method.
+Every run is listed here.
 
 ## Which ranks
 
@@ -122,3 +122,23 @@ Three of the new checks were changed after they first fired.
 Three old checks changed with the manuals. `scope` and `escalation` take the ranks of a `recurring_error`
 as its roots, and it does not excuse a `no_root` restart. `once` pairs a verdict with its host's latest fault,
 since one host can now be hit twice in an episode.
+
+The last of those runs, at `3ef793d`, had these counts. No replacement's rank hung as it started.
+
+| | Seed 2144373475 |
+|---|---|
+| Failures | 504 |
+| of coordinators (with a torn, corrupt, old or empty disk) | 288 (95) |
+| of hosts and ranks | 74 |
+| of agents and their links | 142 |
+| Outages of the majority | 28 |
+| Posted events acknowledged, and read back from every coordinator | 43,106 |
+| Storm lines written | 355,120 |
+| Operators' requests committed | 638 |
+| Verdicts replayed (unattributed, each for an error that followed the job) | 70 (5) |
+| Plans (full restarts) | 86 (12) |
+| Longest wait from a host's fault to its verdict, or its rank's replacement | 17.2 s |
+| Sit-outs | 9 |
+| Absent hosts (that returned by themselves) | 15 (15) |
+| Ranks woken after they were replaced | 18 |
+| **Violations** | **0** |
