@@ -8,34 +8,49 @@ import itertools
 import random
 import signal
 import time
-import uuid
 from collections.abc import Callable
-from typing import Any
 
+from audit import records
 from audit.ranks import Rank
 from audit.world import World
 
-FATAL = "NVRM: Xid (PCI:0000:3b:00): 79, pid=0, GPU has fallen off the bus."
+PAUSED = "rank paused briefly"
 QUICK = ("gpu fatal", "fatal record from a monitor", "rank killed")
 SLOW = ("rank hung", "host frozen, then a zombie", "host dead")
 ZOMBIE_S = 3
 
 
 class Episodes:
-    """In every third, a spare is out of service, and the plans must do without it."""
+    """Of every three, one must do without a barred spare, and one has a noted host in the job."""
 
     def __init__(self, world: World) -> None:
         self._world, self._turns = world, itertools.count()
 
     def __call__(self, rng: random.Random) -> None:
-        if next(self._turns) % 3 == 1 and not self._world.short:
-            _bar_a_spare(self._world, rng)
-        _episode(self._world, rng)
+        world, turn = self._world, next(self._turns) % 3
+        if turn == 0 and not world.short:
+            _pause_a_rank(world, rng)
+        elif turn == 1 and not world.short:
+            records.bar_a_spare(world, rng)
+        elif turn == 2 and not world.short:
+            records.note_a_holder(world, rng)
+        _episode(world, rng)
+
+
+def _pause_a_rank(world: World, rng: random.Random) -> None:
+    """For well under the stall limit. Its replica may sit out, but nobody may be blamed."""
+    rank = rng.choice(world.ranks.live())
+    world.failure(PAUSED, rank.host)
+    rank.send(signal.SIGSTOP)
+    time.sleep(rng.uniform(0.5, 5))
+    rank.send(signal.SIGCONT)
+    world.wait(f"the job to be whole after a pause on {rank.host}", world.job_is_whole)
+    world.history.note("whole")
 
 
 def _episode(world: World, rng: random.Random) -> None:
     """One fault or one operator's restart, and often a second fault during the recovery."""
-    hit: list[str] = []
+    hit = list(world.barred)
     endings = []
     if not world.short and rng.random() < 0.15:
         _operator_restart(world, rng)
@@ -48,7 +63,9 @@ def _episode(world: World, rng: random.Random) -> None:
         endings.append(_strike(world, rng, hit))
     for ending in endings:
         ending()
-    world.barred.clear()
+    if world.barred:  # A noted host is not listed as aside.
+        world.api.act("release", hosts=sorted(world.barred))
+        world.barred.clear()
     world.wait(
         f"the job to be whole, with no host aside, after faults on {hit}",
         lambda: _release(world) and world.job_is_whole(),
@@ -74,34 +91,6 @@ def disturb(world: World, rng: random.Random) -> None:
         world.agent_locks[host].release()
 
 
-def _bar_a_spare(world: World, rng: random.Random) -> None:
-    def hosts(key: str) -> list[Any]:
-        return (world.api.current("/v1/status") or {}).get(key, [])
-
-    ready: list[str] = []
-    world.wait("a ready spare", lambda: ready.extend(hosts("ready_spares")) or ready)
-    host, how = rng.choice(ready), rng.choice(("logged", "posted", "evicted"))
-    world.barred.add(host)
-    if how == "evicted":
-        world.api.act("evict", hosts=[host], reason="audit")
-    else:
-        world.idle_fault(f"fatal record on a spare, {how}", host)
-        if how == "logged":
-            world.cluster.log(host, [FATAL])
-        else:
-            _post_fatal(world, rng, host)
-    world.wait(f"{host} to be set aside", lambda: host in [row["host"] for row in hosts("aside")])
-    world.history.note("barred", host=host)
-
-
-def _post_fatal(world: World, rng: random.Random, host: str) -> None:
-    post_id, api = uuid.uuid4().hex, world.api
-    world.wait(
-        "a fatal record to be acknowledged",
-        lambda: api.post_lines(rng.choice(api.nodes), post_id, host, [FATAL]) == 200,
-    )
-
-
 def _operator_restart(world: World, rng: random.Random) -> None:
     if rng.random() < 0.5:
         world.api.act("restart", reason="audit")
@@ -111,7 +100,7 @@ def _operator_restart(world: World, rng: random.Random) -> None:
 
 def _kill_wherever_it_runs(world: World, rng: random.Random, hit: list[str]) -> None:
     """Kills a rank, and then two successors as they start, as an error of the job's would."""
-    rank = rng.choice(world.ranks.live())
+    rank = rng.choice([each for each in world.ranks.live() if each.host not in hit])
     world.burst.set()
     for turn in range(3):
         rank = _await_successor(world, rank) if turn else rank
@@ -146,12 +135,12 @@ def _strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], No
         return _freeze(world, rank, how)
     world.fault(how, rank)
     if how == "gpu fatal":
-        world.cluster.log(rank.host, [FATAL])
+        world.cluster.log(rank.host, [records.FATAL])
     if how != "fatal record from a monitor":
         rank.send(signal.SIGSTOP if how == "rank hung" else signal.SIGKILL)
     else:
         # The ranks are left running: a kill before a delayed post would be a second fault.
-        _post_fatal(world, rng, rank.host)
+        records.post_fatal(world, rng, rank.host)
     return lambda: _await_plan(world, rank)
 
 

@@ -11,6 +11,7 @@ CHECKS: tuple[Callable[[Record], Iterator[str]], ...] = (
     evidence.durability,
     evidence.delivery,
     blame.innocence,
+    blame.notes,
     blame.once,
     blame.recurrence,
     blame.replay,

@@ -6,8 +6,9 @@ from collections.abc import Iterator
 
 from audit.checks.record import Record, recurring_ranks
 from audit.checks.timing import stall_limit_s
+from audit.layout import replicas_at
 
-KILLED = "rank killed"
+KILLED, NOTED = "rank killed", "fatal record of another GPU"
 TIMED = ("hang", "stuck_in_operation", "port_down", "silent_host", "unreachable_host", "dead_path")
 
 
@@ -22,6 +23,20 @@ def innocence(record: Record) -> Iterator[str]:
             yield f"incident {number} came with nothing broken: {verdict['summary']}"
         if bool(verdict["hosts"]) == (verdict["outcome"] == "unattributed"):
             yield f"incident {number} is {verdict['outcome']}, with hosts {verdict['hosts']}"
+
+
+def notes(record: Record) -> Iterator[str]:
+    """A record of a GPU that no rank uses convicts only after a plan has ended its host's ranks."""
+    for number, ruling in record.incidents.items():
+        for fault in (f for f in record.named_faults(ruling) if f["what"] == NOTED):
+            ended = (
+                replicas_at(record.job, entry.before.index(fault["target"]))
+                & {*entry.plan["replicas"], *entry.plan["parked"]}
+                for entry in record.planned
+                if fault["at_s"] < entry.at_s < ruling.at_s and fault["target"] in entry.before
+            )
+            if not any(ended):
+                yield f"incident {number} convicts {fault['target']} by a record with no effect"
 
 
 def once(record: Record) -> Iterator[str]:

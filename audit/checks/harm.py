@@ -83,7 +83,8 @@ def breaker(record: Record) -> Iterator[str]:
 def sit_outs(record: Record) -> Iterator[str]:
     """Nobody sits out who did not stop."""
     for entry in record.typed("SitOut"):
-        broken = {fault["target"] for fault in record.open_faults(entry.at_s)}
+        pauses = [n for n in record.open_failures(entry.at_s) if n["what"] == "rank paused briefly"]
+        broken = {fault["target"] for fault in record.stopping_faults(entry.at_s) + pauses}
         places = [place for place, host in enumerate(entry.before) if host in broken]
         stopped = {replica for place in places for replica in replicas_at(record.job, place)}
         if not record.job["policy"]["sit_out"]:

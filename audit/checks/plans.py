@@ -122,7 +122,7 @@ def barred(record: Record) -> Iterator[str]:
             against.update(entry.record["hosts"])
         elif kind == "SetAside":
             against.update(entry.record["aside"], entry.record["noted"])
-        for host, _ in entry.aside:
+        for host in (*dict(entry.aside), *entry.record.get("noted", ())):
             if seen := [f for f in unseen if f["target"] == host and f["at_s"] < entry.at_s]:
                 unseen = [fault for fault in unseen if fault not in seen]
                 against.add(host)

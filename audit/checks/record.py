@@ -69,8 +69,11 @@ class Record:
 
     def open_faults(self, at_s: float) -> list[Note]:
         """The blameworthy faults injected before `at_s`, and since the job was last whole."""
+        return [note for note in self.open_failures(at_s) if note["blameworthy"]]
+
+    def open_failures(self, at_s: float) -> list[Note]:
         whole_s = max((n["at_s"] for n in self.of("whole") if n["at_s"] < at_s), default=-math.inf)
-        return [n for n in self.of("failure") if n["blameworthy"] and whole_s < n["at_s"] < at_s]
+        return [note for note in self.of("failure") if whole_s < note["at_s"] < at_s]
 
     def stopping_faults(self, at_s: float) -> list[Note]:
         """Those of the open faults that stopped a rank."""

@@ -23,6 +23,7 @@ def _answered_s(record: Record, fault: Note) -> float | None:
     replica = stops and replica_of(record.job, fault["rank"])
     for entry in record.entries:
         named = fault["target"] in entry.record.get("verdict", {}).get("hosts", ())
+        named |= not stops and fault["target"] in entry.record.get("noted", ())
         replaced = stops and entry.plan and entry.plan["epoch"] > fault["generation"]
         if (named and entry.at_s > fault["at_s"]) or (
             replaced and replica in entry.plan["replicas"] + entry.plan["parked"]

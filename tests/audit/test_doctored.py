@@ -74,6 +74,10 @@ LIES = {
     "innocence: is attributed, with hosts []": lambda d: d.entry(2)["record"]["verdict"].update(
         hosts=[]
     ),
+    "innocence: h0": lambda d: d.change("failure", what="rank paused briefly", blameworthy=False),
+    "notes: no effect": lambda d: d.change(
+        "failure", what="fatal record of another GPU", rank=None
+    ),
     "once: epochs [1, 2]": lambda d: d.plan(4, **SECOND_ANSWER),
     "recurrence: but none did": lambda d: d.finding(**FOLLOWED),
     "recurrence: 1 was not cleared": lambda d: d.kill_twice(FOLLOWED, clears=[]),
@@ -140,6 +144,7 @@ LIES = {
     "breaker: held after only 0": lambda d: d.closes(sound.closing(standing="held")),
     "breaker: quarantined after 4": lambda d: d.closes(sound.closing(aside=FIVE_ASIDE)),
     "sit_outs: sits out [1]": lambda d: d.sit_out(1),
+    "sit_outs: sits out [0]": lambda d: (d.sit_out(0), d.change("failure", rank=None)),
     "sit_outs: turned off": lambda d: (
         d.sit_out(0),
         d.entry(0)["record"]["job"]["policy"].update(sit_out=False),

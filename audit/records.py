@@ -1,0 +1,53 @@
+"""Fatal records and evictions that stop no rank, but keep a host from any new place."""
+
+import random
+import uuid
+from typing import Any
+
+from audit.world import World
+
+FATAL = "NVRM: Xid (PCI:0000:3b:00): 79, pid=0, GPU has fallen off the bus."
+OF_ANOTHER_GPU = FATAL.replace("3b:00", "9d:00")
+
+
+def note_a_holder(world: World, rng: random.Random) -> None:
+    """No rank has said that this GPU is its own, so the job must train on."""
+    host = rng.choice(world.ranks.live()).host
+    world.barred.add(host)
+    world.idle_fault("fatal record of another GPU", host)
+    world.cluster.log(host, [OF_ANOTHER_GPU])
+
+    def is_noted() -> bool:
+        rows = world.api.current("/v1/hosts") or []
+        return any(e["kind"] == "noted" for r in rows if r["host"] == host for e in r["against"])
+
+    world.wait(f"the record of {host} to be noted", is_noted)
+    world.wait(f"the job to train on with {host}", world.job_is_whole)
+
+
+def bar_a_spare(world: World, rng: random.Random) -> None:
+    def hosts(key: str) -> list[Any]:
+        return (world.api.current("/v1/status") or {}).get(key, [])
+
+    ready: list[str] = []
+    world.wait("a ready spare", lambda: ready.extend(hosts("ready_spares")) or ready)
+    host, how = rng.choice(ready), rng.choice(("logged", "posted", "evicted"))
+    world.barred.add(host)
+    if how == "evicted":
+        world.api.act("evict", hosts=[host], reason="audit")
+    else:
+        world.idle_fault(f"fatal record on a spare, {how}", host)
+        if how == "logged":
+            world.cluster.log(host, [FATAL])
+        else:
+            post_fatal(world, rng, host)
+    world.wait(f"{host} to be set aside", lambda: host in [row["host"] for row in hosts("aside")])
+    world.history.note("barred", host=host)
+
+
+def post_fatal(world: World, rng: random.Random, host: str) -> None:
+    post_id, api = uuid.uuid4().hex, world.api
+    world.wait(
+        "a fatal record to be acknowledged",
+        lambda: api.post_lines(rng.choice(api.nodes), post_id, host, [FATAL]) == 200,
+    )
