@@ -83,7 +83,11 @@ def no_sound_host_stays_aside(run: Run) -> Iterator[str]:
     # Of two members that disagree, nothing says which is the sound one.
     mismatched = any(hit.fault.kind == "collective_mismatch" for hit in run.faults.values())
     for host, why in run.state.aside.items():
-        if why.standing == "evicted" or (why.standing == "suspect" and mismatched):
+        ambiguous = (j.verdict.hosts for j in run.judgements if j.verdict.outcome == "ambiguous")
+        is_suspect = why.standing == "suspect" or (
+            why.standing == "held" and any(host in hosts for hosts in ambiguous)  # by the breaker
+        )
+        if why.standing == "evicted" or (is_suspect and mismatched):
             continue
         if host not in excused and (sound := _sound(run, host)):
             yield f"{host} is still set aside ({why.standing}) at the end, though {sound}"
@@ -138,6 +142,8 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
         if not faults.is_job_wide(hit.fault):
             if stops_its_hosts(run, hit):
                 until_s = hit.at_s if isinstance(hit.fault, faults.RankCrash) else hit.until_s
+                if isinstance(hit.fault, faults.GpuFatal):  # its record may come after it is lifted
+                    until_s = max(until_s, made.at_s)
                 replicas = served(run, made.before, hit.targets)
                 yield _Stop(replicas, hit.at_s, until_s, isinstance(hit.fault, faults.HostCrash))
         elif isinstance(hit.fault, faults.CommonCause) and hit.fault.mode == "raise":
