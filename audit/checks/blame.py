@@ -54,6 +54,7 @@ def once(record: Record) -> Iterator[str]:
 def recurrence(record: Record) -> Iterator[str]:
     """A rank that is killed as it starts, on one host and then another, is held against neither."""
     stepped = {(note["host"], note["generation"]) for note in record.of("step")}
+    healing = {entry.plan["epoch"] for entry in record.planned if entry.plan["scope"] == "partial"}
     cleared = {n for entry in record.entries for each in entry.closings for n in each["clears"]}
     for number, ruling in record.incidents.items():
         faults = record.open_faults(ruling.at_s)
@@ -66,6 +67,10 @@ def recurrence(record: Record) -> Iterator[str]:
                 named = record.named_faults(record.incidents[earlier])
                 if any(fault in early and fault["rank"] == rank for fault in named):
                     yield f"incident {earlier} was not cleared, though its error followed the job"
+            same = [fault for fault in kills if fault["rank"] == rank]
+            healers = [f for f in same if f in early and f["generation"] in healing]
+            if len(same) == 2 and same[0] not in early and same[1] in healers:
+                yield f"incident {number} takes a kill in training and one in healing for one error"
         for fault in (f for f in record.named_faults(ruling) if f in early):
             before = early[: early.index(fault)]
             if any(f["rank"] == fault["rank"] and f["target"] != fault["target"] for f in before):

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from audit.checks.record import Record
 from audit.history import Note
-from audit.layout import replica_of
+from audit.layout import replica_of, replicas_at
 
 DEADLINE_S = 60.0
 MAX_STALL_LIMIT_S = 50.0
@@ -58,12 +58,18 @@ def patience(record: Record) -> Iterator[str]:
 
 
 def promptness(record: Record) -> Iterator[str]:
-    """A dead process or a fatal record gets its plan with its verdict, unless plans are paused."""
-    paused = False
+    """A dead process or a fatal record gets its plan with its verdict, unless plans are paused.
+
+    A host whose replicas are all parked has no rank to end. `places` sees that none starts there.
+    """
+    paused, parked = False, set()
     for entry in record.entries:
         paused = {"Pause": True, "Resume": False}.get(entry.record["type"], paused)
+        if entry.plan:
+            parked = parked - set(entry.plan["replicas"]) | set(entry.plan["parked"])
         for finding in entry.record.get("verdict", {}).get("findings", ()):
-            holds_a_place = not set(finding["hosts"]).isdisjoint(entry.before)
-            due = finding["rule"] == "fatal_record" and holds_a_place and not paused
+            places = [place for place, host in enumerate(entry.before) if host in finding["hosts"]]
+            has_ranks = any(replicas_at(record.job, place) - parked for place in places)
+            due = finding["rule"] == "fatal_record" and has_ranks and not paused
             if due and not entry.plan and not entry.record["held"]:
                 yield f"slot {entry.slot} convicts {finding['hosts']}, with no plan and no reason"

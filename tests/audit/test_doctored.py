@@ -81,6 +81,10 @@ LIES = {
     "once: epochs [1, 2]": lambda d: d.plan(4, **SECOND_ANSWER),
     "recurrence: but none did": lambda d: d.finding(**FOLLOWED),
     "recurrence: 1 was not cleared": lambda d: d.kill_twice(FOLLOWED, clears=[]),
+    "recurrence: one in healing": lambda d: (
+        d.kill_twice(FOLLOWED, clears=[1]),
+        d.add("step", **OLD_RANK),
+    ),
     "recurrence: blames spare0": lambda d: d.kill_twice(SPARE_BLAMED, clears=[]),
     "replay: other bytes": lambda d: d.change("replay", output=d.last("replay")["output"] + " "),
     "replay: not the ledger's": lambda d: d.change("incident", bundle="other"),
