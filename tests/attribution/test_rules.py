@@ -52,6 +52,13 @@ def test_a_fault_after_a_symptom_is_a_root_that_explains_nothing(scene):
     assert (finding.hosts, finding.explains, finding.waiting_ranks) == (("h2",), (), 0)
 
 
+@pytest.mark.parametrize(("step", "healing"), [(8, False), (0, True)])
+def test_a_death_is_one_of_healing_only_if_the_process_had_no_state(scene, step, healing):
+    scene.view = View(number=2, epoch=1, regroup=2, healing=(1,), generations={1: 1})
+    scene.fault(2, "killed", signature="signal 9", generation=1, step=step)
+    assert scene.verdict().findings[0].failure.healing == healing
+
+
 def test_a_fenced_generations_crash_convicts_nobody(scene):
     scene.view = View(number=1, epoch=1, regroup=1, generations={1: 1})
     scene.fault(2, "killed")

@@ -112,11 +112,15 @@ def _judge_death(case: Case, event: Event, cause: str) -> None:
 
 
 def _controls_of(case: Case, rank: int) -> list[int]:
-    """Its twins. With none in sight, the rest of its replica."""
+    """Its twins. With none in sight, the rest of its replica too.
+
+    An unchanged script is about to end, so it cannot wait for a twin's report to come.
+    """
     facts, twins = case.facts, case.controls.twins(rank)
-    if any(not case.reach.is_unseen(facts.host(twin)) for twin in twins):
+    may_report = (t for t in twins if facts.job.elastic or facts.positions[t])
+    if any(not case.reach.is_unseen(facts.host(twin)) for twin in may_report):
         return twins
-    return facts.topology.ranks_of(facts.topology.replica(rank))
+    return [*twins, *facts.topology.ranks_of(facts.topology.replica(rank))]
 
 
 def _survivor(case: Case, dead: Position) -> Position | None:

@@ -35,7 +35,9 @@ def failure_of(facts: Facts, event: Event) -> Failure | None:
         return None
     if not (at := position_in(event, fault.ranks[0])):
         return None
-    raised, healing = fault.cause == "exception", facts.heals(at.rank)
+    # The view cannot tell, since a replica sits out as soon as one of its processes dies.
+    healing = at.generation > facts.view.lineage and (at.joining or not at.step)
+    raised = fault.cause == "exception"
     # A rank that heals acts in no view, and may give one that is older than its own process.
     view = event.snapshot.view if healing and event.snapshot else at.view
     return _counted(
