@@ -75,10 +75,10 @@ them on two nodes. None ended differently in a way that the manual does not stat
 that evaluated for a minute and then finished: the job ended before the calm that `resumed` needs, so
 the last word was the accusation. A stalled rank whose script ends with status 0 has now resumed.
 
-A replica had been seen restarted 11 times for one error in `join()`. Eleven variants were tried. Ten
-were parked after two to four restarts, since repeats of a healing rank had been counted meanwhile. The
+A replica had been seen restarted 11 times for one error in `join()`. Fourteen variants were tried.
+Thirteen were parked after two or three restarts, since repeats of a healing rank had been counted meanwhile. The
 guess that errors with ever-changing words would escape that count was wrong: strikes bound those. The
-eleventh never ended. Its replacement exited on a network error, so it was a victim with no root, had
+last never ended. Its replacement exited on a network error, so it was a victim with no root, had
 no verdict, and with no spare no retry; the others waited for it at the loop's end.
 
 | Option | Why, or why not |
