@@ -87,5 +87,7 @@ no verdict, and with no spare no retry; the others waited for it at the loop's e
 | Let the loop end without a healing replica | In a long job the replica would still stay out, in silence |
 | Retry from exits alone, with nobody blamed, and stop after three (chosen) | It is how a failed life already ends: a verdict gets its time, but nothing depends on one |
 
-The first version waited for as long as the rules suspected a host. With two ranks in a replica, one
-waits on the dead one, and that suspicion was still open after 138 s. So the wait is bounded at 65 s.
+The first version still never ended with two ranks in a replica. The guess was an open suspicion, so
+the wait for one was bounded at 65 s. That bound stays, but it was not the cause: a healing rank
+reports a view older than its own process, and the roster discards such reports. An exit is now read
+by generation alone.

@@ -7,6 +7,7 @@ from firstfault.job.spec import Timing
 from firstfault.recovery import records
 from firstfault.recovery.ending import INQUIRY_WAIT_S, VERDICT_WAIT_S
 from firstfault.recovery.upkeep import Upkeep
+from firstfault.wire.messages import Duty, Heartbeat
 from tests.recovery.test_ending import Pair
 from tests.recovery.test_planner import verdict
 
@@ -14,7 +15,10 @@ from tests.recovery.test_planner import verdict
 def retry_after(job, upkeep, suspected, wait_s):
     def after(seconds):
         job.now_s += seconds
-        job.say(0, "down")
+        # A rank that heals may report a view that is older than its own process.
+        duty = Duty(0, job.state.view.generation(0), "down", view=0, step=0)
+        beat = Heartbeat(1, job.state.slot, 1, 0, (duty,), True)
+        job.roster.hear("h0", beat, job.state.view.lineage, job.now_s)
         job.say(1, "training", 20)
         return upkeep.next_record(suspected, Now(mono_s=job.now_s, wall_ns=0))
 

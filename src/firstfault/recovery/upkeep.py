@@ -110,7 +110,7 @@ class Upkeep:
         state, view, now_s = self._state, self._state.view, now.mono_s
         keys = [(replica, state.since.get(replica, 0)) for replica in view.healing]
         self._healing_since_s = {key: self._healing_since_s.get(key, now_s) for key in keys}
-        dead = (key for key in keys if "down" in self._phases(key[0]).values())
+        dead = (key for key in keys if self._hosts_down(key[0]))
         self._dead_since_s = {key: self._dead_since_s.get(key, now_s) for key in dead}
         frozen = state.paused or state.job.policy.observe_only or view.stopping
         if frozen or not (view.parked or view.healing):
@@ -131,8 +131,8 @@ class Upkeep:
             # never heal, so it needs neither a deadline nor a spare to be worth starting again.
             dead_s = now_s - self._dead_since_s.get(key, now_s)
             if dead_s >= (INQUIRY_WAIT_S if rules_have_it else VERDICT_WAIT_S):
-                down = [host for host, phase in self._phases(replica).items() if phase == "down"]
-                retry = Planner(state, supply, {}).for_dead_healing(replica, self._movable(down))
+                down = self._movable(self._hosts_down(replica))
+                retry = Planner(state, supply, {}).for_dead_healing(replica, down)
             elif stuck and supply.spares and not rules_have_it:
                 retry = Planner(state, supply, {}).for_stalled_healing(replica, stuck)
             else:
@@ -158,6 +158,16 @@ class Upkeep:
         late = self._movable(h for h, phase in self._phases(replica).items() if phase != "ready")
         lost = [host for host in late if self._roster.silent_s(host, now_s) >= deadline_s]
         return lost or (late if healing_s >= SLOW_HEALING * deadline_s else [])
+
+    def _hosts_down(self, replica: int) -> list[str]:
+        """An exit counts in whichever view it is reported, as a rank that heals acts in none."""
+        beats, current = self._roster.beats, (replica, self._state.view.generation(replica))
+        return [
+            host
+            for host in self._phases(replica)
+            for duty in (beats[host].duties if host in beats else ())
+            if duty.phase == "down" and (duty.replica, duty.generation) == current
+        ]
 
     def _movable(self, hosts: Iterable[str]) -> list[str]:
         """Replacing a host that also serves a live replica would restart that one too."""
