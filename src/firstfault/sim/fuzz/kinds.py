@@ -48,7 +48,7 @@ def _late_record(draft: Draft) -> Lasting:
 
 def _mismatch(draft: Draft) -> Lasting | None:
     """Of two members that disagree, nothing says which is wrong."""
-    if not draft.job.elastic and draft.job.tp == draft.job.dp == 1:
+    if draft.job.tp == draft.job.dp == 1:
         return None  # a pipeline alone has no collective to disagree in
     drawn, topology = _on_rank("collective_mismatch")(draft), draft.topology
     rank = topology.ranks_at(draft.job.hosts.index(drawn.hosts[0]))[drawn.fault["gpu"]]
