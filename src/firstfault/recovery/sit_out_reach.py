@@ -31,6 +31,32 @@ MAX_TARGETS = 256  # at a time; more would bury a coordinator that is merely beh
 MAX_TRIES = 64  # hosts looked at for each witness
 OUTAGE_HOSTS = 4  # so many agents do not stall at once while others run
 STEPS_TO_SERVE = 2  # the first may have been decided before the host fell silent
+FALSE_ALARMS = 16  # in one heartbeat period; so many show that heartbeats are being held up
+MAX_SLACK_S = 8.0
+SLACK_HALF_LIFE_S = 5.0
+
+
+class _Slack:
+    """How much longer to wait for a heartbeat, while overdue hosts keep turning out to be there.
+
+    Probing is work too. Without this, a coordinator that is behind would keep itself behind.
+    """
+
+    def __init__(self) -> None:
+        self.extra_s = 0.0
+        self._alarms = 0
+        self._counted_from_s = self._changed_at_s = -inf
+
+    def on_false_alarm(self, period_s: float, now_s: float) -> None:
+        if now_s - self._counted_from_s > period_s:
+            self._alarms, self._counted_from_s = 0, now_s
+        self._alarms += 1
+        if self._alarms == FALSE_ALARMS:
+            self.extra_s, self._changed_at_s = min(2 * self.extra_s + period_s, MAX_SLACK_S), now_s
+
+    def relax(self, period_s: float, now_s: float) -> None:
+        if now_s - self._changed_at_s > SLACK_HALF_LIFE_S:
+            self.extra_s, self._changed_at_s = max(0.0, (self.extra_s - period_s) / 2), now_s
 
 
 class Reach:
@@ -39,6 +65,7 @@ class Reach:
         self._heard_at_s: OrderedDict[str, float] = OrderedDict()  # longest silent first
         self._unheard: dict[str, int] = {}  # host -> the job's step when it last gave any sign
         self._last_heard_s: dict[str, float] = {}  # of those; earliest first
+        self._slack = _Slack()
         self._unplugged: dict[str, None] = {}
         self._probes: dict[str, tuple[Probe, ...]] = {}  # by prober
         self._asked_at_s: dict[str, float] = {}  # by target
@@ -52,7 +79,7 @@ class Reach:
     def wake_at(self) -> float:
         """When the next heartbeat will be overdue."""
         first_s = next(iter(self._heard_at_s.values()), inf)
-        return first_s + OVERDUE_BEATS * self._roster.timing.heartbeat_s
+        return first_s + OVERDUE_BEATS * self._roster.timing.heartbeat_s + self._slack.extra_s
 
     @property
     def is_quiet(self) -> bool:
@@ -68,9 +95,9 @@ class Reach:
         """Returns whether it tells of a host that cannot be reached."""
         self._heard_at_s[host] = now_s
         self._heard_at_s.move_to_end(host)
-        if self._unheard:
-            self._unheard.pop(host, None)
+        if self._unheard.pop(host, None) is not None:
             self._last_heard_s.pop(host, None)
+            self._slack.on_false_alarm(self._roster.timing.heartbeat_s, now_s)
         if beat.unplugged:
             self._unplugged[host] = None
         elif self._unplugged:
@@ -87,6 +114,7 @@ class Reach:
 
     def look(self, now_s: float) -> list[Send]:
         """Brings `cut_off` up to date, and returns the asks for the probes that it needs."""
+        self._slack.relax(self._roster.timing.heartbeat_s, now_s)
         while self.wake_at <= now_s:
             host, heard_at_s = self._heard_at_s.popitem(last=False)
             self._unheard[host], self._last_heard_s[host] = self._roster.step, heard_at_s
@@ -200,7 +228,7 @@ class Reach:
             for witness in islice(self._witnesses(target, hosts), WITNESSES):
                 asks.setdefault(witness, []).append(target)
                 self._asked_at_s[target] = now_s
-        return [Send(witness, Ask(probe=tuple(probed))) for witness, probed in asks.items()]
+        return [Send(witness, Ask(check=tuple(probed))) for witness, probed in asks.items()]
 
     def _witnesses(self, target: str, hosts: list[str]) -> Iterator[str]:
         """They are spread over the job, and every coordinator picks the same ones."""

@@ -75,7 +75,7 @@ class GapFiller:
         return not any(known.covers(batch) for known in (self._held, *self._expired))
 
     def lacking(self, inventory: Inventory) -> Holdings:
-        return self._less_known(Holdings(inventory))
+        return self._less_known(self._held.lack_of(inventory))
 
     def _less_known(self, wanted: Holdings) -> Holdings:
         for known in (self._held, *self._expired):

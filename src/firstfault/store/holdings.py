@@ -54,6 +54,21 @@ class Holdings:
         index = bisect_right(edges, batch.first)
         return index % 2 == 1 and batch.first + batch.count <= edges[index]
 
+    def lack_of(self, inventory: Inventory) -> Holdings:
+        """Its streams, less those that lie inside the first run held here.
+
+        That is nearly all of them, and this is several times faster than `discard`.
+        """
+        lacking, held = Holdings(), self._edges
+        lacking._edges = {
+            stream: list(theirs)
+            for stream, theirs in inventory.streams
+            if not (
+                theirs and (own := held.get(stream)) and own[0] <= theirs[0] <= theirs[-1] <= own[1]
+            )
+        }
+        return lacking
+
     def count(self) -> int:
         """How many events."""
         return sum(sum(edges[1::2]) - sum(edges[::2]) for edges in self._edges.values())

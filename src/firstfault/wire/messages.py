@@ -161,6 +161,7 @@ class Ask(Struct, frozen=True, array_like=True, gc=False, tag="ask"):
     report: bool = False  # report now, if a rank has moved since the latest snapshot
     watch: bool = False  # for a while, let no report wait for its turn; `report` implies it
     refresh: bool = False  # report now even if nothing has moved, for the ages
+    check: tuple[str, ...] = ()  # probe these too, but an answer is told only in heartbeats
 
 
 class Ack(Struct, frozen=True, array_like=True, gc=False, tag="ack"):

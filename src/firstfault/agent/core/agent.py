@@ -151,6 +151,8 @@ class Agent:
             for host in (*message.relay, *message.probe):
                 if host != self._settings.host:
                     self._prober.ask(host, host in message.relay, now.mono_s)
+            for host in message.check:
+                self._prober.ask(host, False, now.mono_s, is_check=True)
             if message.report or message.watch:
                 self._reporter.watch(now.mono_s)
             if message.report:

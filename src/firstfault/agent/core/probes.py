@@ -30,7 +30,9 @@ Result = Literal["answered", "refused", "silent"]
 
 
 class _Target:
-    def __init__(self) -> None:
+    def __init__(self, is_check: bool) -> None:
+        # Nobody has asked for it as evidence, and it has not failed. So no report tells of it.
+        self.is_check = is_check
         self.asked_at_s = -inf
         self.relay_asked_at_s = -inf
         self.ping_at_s = -inf
@@ -60,12 +62,15 @@ class Prober:
     def silent(self) -> frozenset[str]:
         return frozenset(host for host, each in self._targets.items() if each.result == "silent")
 
-    def ask(self, host: str, relay: bool, now_s: float) -> None:
+    def ask(self, host: str, relay: bool, now_s: float, *, is_check: bool = False) -> None:
         target = self._targets.get(host)
         if target is None:
             if len(self._targets) >= MAX_TARGETS:
                 return
-            target = self._targets[host] = _Target()
+            target = self._targets[host] = _Target(is_check)
+            self._first_results_due |= not is_check
+        elif target.is_check and not is_check:
+            target.is_check, target.result, target.ping_at_s = False, None, -inf
             self._first_results_due = True
         if relay:
             if not self._lasts(target.relay_asked_at_s, now_s):
@@ -111,7 +116,7 @@ class Prober:
             lingers |= target.recovered_at_s is not None
             if not lingers and not self._lasts(target.asked_at_s, now_s):
                 del self._targets[host]
-                report |= target.result is not None
+                report |= target.result is not None and not target.is_check
                 continue
             if target.ping_at_s <= now_s:
                 relay = self._lasts(target.relay_asked_at_s, now_s)
@@ -125,7 +130,7 @@ class Prober:
             report |= self._age(target, now_s)
         return report
 
-    def results(self, now_s: float) -> tuple[Probe, ...]:
+    def results(self, now_s: float, *, with_checks: bool = False) -> tuple[Probe, ...]:
         return tuple(
             Probe(
                 host,
@@ -134,7 +139,7 @@ class Prober:
                 recovering=target.recovered_at_s is not None,
             )
             for host, target in sorted(self._targets.items())
-            if target.result
+            if target.result and (with_checks or not target.is_check)
         )
 
     def _lasts(self, asked_at_s: float, now_s: float) -> bool:
@@ -175,7 +180,9 @@ class Prober:
             target.confirm_at_s = since_s + self.timing.settle_s + PAST_S
         target.result, target.since_s, target.crossed = result, since_s, 0
         target.relayed = ()  # a host that has stopped answering may have moved on
-        if self._first_results_due and all(other.result for other in self._targets.values()):
+        if target.is_check and result != "answered":
+            target.is_check, changed = False, True
+        if self._first_results_due and all(t.result or t.is_check for t in self._targets.values()):
             self._first_results_due = False
             return True
         return changed

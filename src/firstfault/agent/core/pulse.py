@@ -80,7 +80,7 @@ class Pulse:
             refusal=refusal,
             checkpoint_folder=max([at.checkpoint_folder for at in published], default=0),
             unplugged=bool(self._ports.down_at_s),
-            probes=self._prober.results(now_s),
+            probes=self._prober.results(now_s, with_checks=True),
             overheard=tuple(
                 Overheard(host, theirs, now_s - at_s) for host, (theirs, at_s) in overheard.items()
             ),
