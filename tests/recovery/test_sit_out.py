@@ -147,7 +147,7 @@ def test_an_unheard_host_needs_silent_probes_and_a_rank_that_is_late_for_it(
     if is_waited_on:
         site.rank(3, HERE, "inside", for_s=1.0)
     assert site.after(1.0) == ()
-    assert [ask.message.probe for ask in site.asks] == [("h2",)] * 3
+    assert [ask.message.check for ask in site.asks] == [("h2",)] * 3
     site.probes("h2", result)
     assert site.after() == out
 

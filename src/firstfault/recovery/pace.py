@@ -20,6 +20,7 @@ class _Seen(Struct):
     lineage: int
     step: int
     at_s: float
+    took_s: float = 0.0  # by a host's own clock, which no backlog of heartbeats distorts
 
 
 class StepTime(Struct, frozen=True):
@@ -45,10 +46,11 @@ class Pacer:
             at_s = now_s - (duty.stepped_s if duty.step else duty.least_still_s)
             if last is None or last.lineage != view.lineage or duty.step > last.step:
                 self._learn()
-                seen.append(_Seen(view.lineage, duty.step, at_s))
+                seen.append(_Seen(view.lineage, duty.step, at_s, duty.took_s))
             elif duty.step == last.step:
                 # Time in transit only ever makes a step look later. With no steps, any move counts.
                 last.at_s = min(last.at_s, at_s) if duty.step else max(last.at_s, at_s)
+                last.took_s = last.took_s or duty.took_s
 
     def pace(self, now: Now) -> Pace | None:
         if not self._seen:
@@ -70,12 +72,13 @@ class Pacer:
         """The latest step's time is as good as it will get, once the next is heard of."""
         if len(self._seen) > 1:
             before, after = self._seen[-2], self._seen[-1]
-            if before.lineage == after.lineage and before.at_s > self._disturbed_s:
-                self._usual_s.append(_took_s(before, after))
+            if before.lineage == after.lineage and before.at_s > self._disturbed_s and after.took_s:
+                self._usual_s.append(after.took_s)
 
 
 def _took_s(before: _Seen, after: _Seen) -> float:
-    return max(0.0, after.at_s - before.at_s) / max(1, after.step - before.step)
+    between_s = max(0.0, after.at_s - before.at_s) / max(1, after.step - before.step)
+    return after.took_s or between_s
 
 
 def _wall_ns(at_s: float, now: Now) -> int:

@@ -12,6 +12,7 @@ from firstfault.recovery.state import JobState
 from firstfault.wire.messages import PAST_STEP, Duty, Late
 
 Spot = tuple[int, int]  # a step, and a point in it
+MAX_TWINS = 48  # spread evenly over the view, so that a look does not grow with the job
 
 
 class _Shard(NamedTuple):
@@ -75,7 +76,8 @@ class Twins:
         state, topology = self._state, self._state.topology
         spots, replicas, usual_s = [], set(), 0.0
         lulls_s: dict[Spot, float] = {}
-        for replica in state.view.members(state.job):
+        members = state.view.members(state.job)
+        for replica in members[:: -(-len(members) // MAX_TWINS) or 1]:
             rank = topology.rank(replica, number)
             part = self._heard.part_at(replica, topology.place(rank))
             if part is None or not _has_a_say(state, part.duty, rank):

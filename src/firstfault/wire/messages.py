@@ -67,6 +67,7 @@ class Duty(Struct, frozen=True, array_like=True, gc=False):
     usual_s: float = 0.0  # their longest stillness in a typical step, but for waits across replicas
     computed_s: float = 0.0  # the longest that one of them computed for in `step`; 0 if not known
     long_passes_s: tuple[float, ...] = ()  # one's latest spells of computing, if all were long
+    took_s: float = 0.0  # how long `step` took on this host's own clock; 0 if not known
 
 
 class Overheard(Struct, frozen=True, array_like=True, gc=False):

@@ -153,6 +153,7 @@ def _duty(replica: int, generation: int, processes: list[Process], now_s: float)
         most_still_s=now_s - min(moves_s),
         between_steps=any(at.between_steps for at in published),
         stepped_s=now_s - max([at.stepped_at_s or now_s for at in published if at.step == step]),
+        took_s=processes[0].step_took_s() if published[0].step == step else 0.0,
     )
 
 

@@ -52,6 +52,15 @@ class Process:
         self.stall = 0  # 1 stalled, 2 overdue, 3 expired
         self.stalled_as: RankState | None = None  # its state when `stall` was last reported
         self.words = LastWords()
+        self._stepped = (0, 0.0, 0.0)  # the latest step that was seen, when, and how long it took
+
+    def step_took_s(self) -> float:
+        """The mean, if several steps were applied between two looks; 0 until two have been seen."""
+        (step, at_s, _), now = self._stepped, self.progress
+        if now.step != step and now.stepped_at_s:
+            took_s = (now.stepped_at_s - at_s) / (now.step - step) if 0 < step < now.step else 0.0
+            self._stepped = now.step, now.stepped_at_s, took_s
+        return self._stepped[2]
 
     @property
     def state(self) -> RankState:
