@@ -88,7 +88,9 @@ def test_one_peer_repairs_a_lost_disk_once_it_covers_for_the_absent():
     group.absent = {"c2"}
     group.lives = group.lives | excusing("c2", list(group.disks), group.lives)
     group.start()
+    assert group.repairs["c1"].covered() == ""
     group.settle()
+    assert [group.repairs[name].covered() for name in ("c0", "c1")] == ["c2", "c2"]
     group.disks["c0"].clear()
     group.start("c0")
     group.settle()

@@ -64,6 +64,7 @@ class StoreStatus(Struct, frozen=True, kw_only=True):
     hosts: int = 0  # connected now
     refusals: int = 0  # connections ended for a bad frame or a forbidden message
     unrepaired: tuple[str, ...] = ()  # coordinators that may lack acknowledged events of this share
+    covered: str | None = None  # by a gateway: the excused coordinator that a majority covers for
 
 
 class Status(Struct, frozen=True):

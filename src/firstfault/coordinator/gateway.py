@@ -74,7 +74,8 @@ class Gateway:
         while True:
             self._carry_out(self._repair.tick())
             status = self._shelf.status(len(station.hosts), station.network.refusals)
-            self._parent.send(frame(replace(status, unrepaired=self._repair.unrepaired())))
+            unrepaired, covered = self._repair.unrepaired(), self._repair.covered()
+            self._parent.send(frame(replace(status, unrepaired=unrepaired, covered=covered)))
             await asyncio.sleep(REPORT_GAP_S)
 
     def _on_grant(self, grant: Grant) -> None:

@@ -75,7 +75,7 @@ class Server:
         self._grant = Grant(False, {})
         # A gateway says nothing until it has read its files, and is not repaired meanwhile.
         self._reports = {
-            folder: StoreStatus(folder=folder, unrepaired=config.names)
+            folder: StoreStatus(folder=folder, unrepaired=config.names, covered="")
             for folder in map(bulk_folder, range(len(me.bulk_ports)))
         }
         self._gateways = [

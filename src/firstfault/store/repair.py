@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from firstfault.effects import Now, Send
 from firstfault.store.core import Effect, EvidenceStore
 from firstfault.store.holdings import Inventory
-from firstfault.wire.lives import Lives, are_enough, excusal, show_one_moment
+from firstfault.wire.lives import Lives, are_enough, excusal, excused, show_one_moment
 
 Worth = tuple[int, bool, int, int]
 
@@ -53,10 +53,23 @@ class Repair:
         self._copying: dict[str, Stock] = {}
         self._copied: dict[str, Stock] = {}
         self._covers = 0
+        self._peers_cover: dict[str, tuple[int, int]] = {}  # peer -> its life, and what it covered
 
     def unrepaired(self) -> tuple[str, ...]:
         """The coordinators, this one included, that are not known to be repaired."""
         return tuple(name for name in (self._name, *self._peers) if not self._is_repaired(name))
+
+    def covered(self) -> str:
+        """The excused coordinator, once a majority covers for it. Only then may one restart."""
+        lives = self._store.lives
+        covering = 1 + len(self._peers) - len(self._not_covering())
+        is_covered = self._is_content() and 2 * covering > 1 + len(self._peers)
+        return excused(lives) if is_covered else ""
+
+    def _not_covering(self) -> list[str]:
+        lives = self._store.lives
+        life = excusal(lives)
+        return [p for p in self._peers if life and self._peers_cover.get(p) != (lives.get(p), life)]
 
     def on_grant(self, lives: Mapping[str, int], caught_up: bool, waived: tuple[str, ...]) -> None:
         life = lives[self._name] if caught_up else 0
@@ -71,7 +84,9 @@ class Repair:
         self._judge()
         content = self._is_content()
         holds = {peer: stock.worth for peer, stock in self._copying.items()}
-        asked = self.unrepaired() if content else self._peers
+        asked = (
+            dict.fromkeys([*self.unrepaired(), *self._not_covering()]) if content else self._peers
+        )
         return [Send(peer, Survey(self._life, content, holds.get(peer))) for peer in asked]
 
     def on_message(self, peer: str, message: RepairMessage, now: Now) -> list[Effect]:
@@ -89,7 +104,7 @@ class Repair:
 
     def _on_stock(self, peer: str, stock: Stock, now: Now) -> list[Effect]:
         if stock.repaired:
-            self._repaired[peer] = stock.life
+            self._repaired[peer], self._peers_cover[peer] = stock.life, (stock.life, stock.covers)
         if self._is_content():
             return []
         first = self._copying.get(peer)

@@ -49,6 +49,9 @@ class Reports:
     def see(self, seen: calls.Status, now_s: float) -> None:
         self.live, self.quorum, self.stores = seen.live, seen.quorum, seen.stores
         self.seen_at_s = now_s
+        # The ledger covers for it first. A restart is safe only once the bulk lane does too.
+        if any(store.covered not in (None, seen.quorum.excused) for store in seen.stores):
+            self.quorum = replace(seen.quorum, excused="")
 
     @property
     def repaired(self) -> bool:
