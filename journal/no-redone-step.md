@@ -82,8 +82,11 @@ nothing planted. It forked. A rank slept through its sitting out and its admissi
 that dropped it was seen through by one rank alone, which decided the step and was then replaced. No
 survivor had completed that regroup, so the sleeper had a say, and the step was discarded. The earlier
 protocol had the same rule, and its test had no control either. The coordinators never admit a replica
-that has not heard that it is out, but safety should not rest on that. A claim now also says who was
-out of each regroup that its rank entered and did not see through.
+that has not heard that it is out, but safety should not rest on that. My first cure had each claim say
+who was out of the regroups that its rank had entered. That forked too, with an admission at once: one
+settlement knew of the exclusion and a later one did not, so they decided differently. What a rank's say
+rests on must be the same in every settlement. So the view itself now says when each replica was last
+admitted, and a rank works out its own exclusion. That also replaced the cure in the table's first row.
 
 ## An overlap that hid lost time
 

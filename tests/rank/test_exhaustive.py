@@ -87,18 +87,18 @@ def test_it_takes_a_forgery_without_the_fence(monkeypatch):
     caught("forgery", 2, 1, 1, 1)
 
 
-def test_it_forks_when_a_rank_that_missed_its_own_sitting_out_has_a_say(monkeypatch):
-    changes = [("sit out", 2), ("admit", 2), ("restart", 0)]
-    explored(3, 1, 1, 3, only=changes)
-    monkeypatch.setattr(regroup, "with_a_say", lambda claims: [c for c in claims if c.regroups])
-    caught("fork", 3, 1, 1, 3, only=changes)
-
-
-def test_it_forks_when_a_rank_that_missed_its_own_sitting_out_says_that_it_trains(monkeypatch):
-    changes = [("sit out", 0), ("admit at once", 0), ("restart", 1)]
-    explored(2, 1, 2, 3, only=changes)
-    monkeypatch.setattr(core.Driver, "trained", property(lambda self: self._state.trained))
-    caught("fork", 2, 1, 2, 3, only=changes)
+@pytest.mark.parametrize(
+    ("size", "changes"),
+    [
+        ((3, 1, 1, 3), [("sit out", 2), ("admit", 2), ("restart", 0)]),
+        ((2, 1, 2, 3), [("sit out", 0), ("admit at once", 0), ("restart", 1)]),
+    ],
+    ids=["it has a say", "it says that it trains"],
+)
+def test_it_forks_when_a_rank_cannot_tell_that_it_has_sat_out(monkeypatch, size, changes):
+    explored(*size, only=changes)
+    monkeypatch.setattr(core.Driver, "_has_sat_out_since", lambda self, view: False)
+    caught("fork", *size, only=changes)
 
 
 def test_it_gets_stuck_when_a_skipped_view_is_not_rebuilt(monkeypatch):

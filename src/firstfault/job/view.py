@@ -28,6 +28,7 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     healing: tuple[int, ...] = ()  # replicas that run, and catch up, but do not train yet
     parked: tuple[int, ...] = ()  # replicas with no processes, for want of a host
     admitted: tuple[int, ...] = ()  # replicas that train now, and did not in view `regroup`
+    returned: dict[int, int] = {}  # replica -> the view that last admitted it, if any has
     generations: dict[int, int] = {}  # replica -> generation, where that is not `lineage`
     moved: dict[int, str] = {}  # place -> holder ("" if vacant), where that is not the first
     stopping: bool = False  # checkpoint at the next step boundary, then exit

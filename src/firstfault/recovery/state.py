@@ -166,7 +166,10 @@ class JobState:
             case records.Admit():
                 healing = _without(self.view.healing, record.replicas)
                 admitted = _with(self.view.admitted, record.replicas)
-                self._next_view(record.at_once, healing=healing, admitted=admitted)
+                returned = self.view.returned | dict.fromkeys(record.replicas, self.view.number + 1)
+                self._next_view(
+                    record.at_once, healing=healing, admitted=admitted, returned=returned
+                )
                 self.since.update(dict.fromkeys(record.replicas, self.view.number))
             case records.Healed():
                 self.unproven.difference_update(record.replicas)

@@ -87,7 +87,6 @@ class Driver:
         self._absence: Absence | None = None
         self._word: Word | None = None
         self._early: list[Message] = []
-        self._may_have_sat_out = False  # in a view that it skipped, until a regroup tells
 
     @property
     def routes(self) -> Routes:
@@ -110,7 +109,7 @@ class Driver:
     @property
     def trained(self) -> bool:
         """Whether the coordinators may count on its replica to hold the state."""
-        return self._state.trained and not self._may_have_sat_out
+        return self._state.trained
 
     @property
     def checkpoint(self) -> Checkpoint | None:
@@ -297,7 +296,6 @@ class Driver:
     def _learn(self, view: View, told_host: str = "") -> None:
         if view.number <= self.latest.number:
             return
-        self._may_have_sat_out |= view.regroup > self.latest.number + 1
         self.latest, out = view, self._exchange.effects
         self.fence.learn(view)
         out.append(effects.Learned(view))
@@ -371,14 +369,13 @@ class Driver:
     def _regroup(self, stepping: Stepping) -> None:
         left, state = self._stepping, self._state
         blocked_on = (self.awaits() or left.may_lack()) if self._script.is_parked else ()
-        if self._claims:
-            view = self.view
-            state.left_out += tuple((view.regroup, r) for r in view.healing + view.parked)
         left.abort()
         self._stepping, self.phase, self._claims = stepping, "regrouping", None
         self._exchange.enter(self.view.number)
         if self.view.trains(self.replica):
             self._absence = None
+            if self._has_sat_out_since(left.routes.view):
+                state.regroups, state.trained = (), False
             state.regroups += (self.view.regroup,) if state.regroups else ()
             if self._script.waits != "start":  # or a twin's process may not be there to hear it
                 stepping.form()
@@ -389,6 +386,10 @@ class Driver:
             self._absence.was_blocked_on(blocked_on, left.routes.view)
         self._absence.learn(self.latest)
         self._absence.ask()
+
+    def _has_sat_out_since(self, view: View) -> bool:
+        """It may have skipped every view that left it out."""
+        return self.view.returned.get(self.replica, NOTHING) > view.number
 
     def _settle(self) -> None:
         if self._claims is None:
@@ -401,7 +402,7 @@ class Driver:
         settlement: Settlement | None = self._claims.advance(self._exchange, settle)
         if settlement is None:
             return
-        self._claims, self._may_have_sat_out = None, False
+        self._claims = None
         self._script.follow(settlement, self.replica)
         if self._absence:
             self.phase, self._absence.settled, self._state.trained = "out", True, False

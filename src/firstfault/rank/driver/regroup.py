@@ -9,7 +9,6 @@
 
 from collections import defaultdict
 from collections.abc import Collection
-from itertools import chain
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -47,8 +46,6 @@ class Claim(Struct, frozen=True, array_like=True):
     trained_laps: int  # the same, when the job last trained. A new process begins there
     heard_step: int  # the job's, as a twin told it
     checkpoint: Checkpoint | None
-    # For each earlier regroup that it did not see through: its number, and a replica that was out.
-    left_out: tuple[tuple[int, int], ...] = ()
 
     @property
     def prepared(self) -> Mark:
@@ -79,18 +76,9 @@ class Settlement(Struct, frozen=True, array_like=True, omit_defaults=True, tag=T
 
 
 def with_a_say(claims: Collection[Claim]) -> list[Claim]:
-    """The holders, less those that were dropped from a view without hearing of it.
-
-    Such a rank lacks a regroup that another saw through. Or only a rank that is now gone saw that
-    regroup through, and may have decided a step in it; then those that entered it know who was out.
-    """
+    """The holders, less any whose process started too late to know that it had been dropped."""
     latest = max((claim.regroups[0] for claim in claims if claim.regroups), default=NOTHING)
-    last_out = {replica: number for number, replica in sorted(chain(*(c.left_out for c in claims)))}
-    return [
-        claim
-        for claim in claims
-        if latest in claim.regroups and last_out.get(claim.replica, NOTHING) <= claim.regroups[0]
-    ]
+    return [claim for claim in claims if latest in claim.regroups]
 
 
 def decide(claims: Collection[Claim]) -> Mark:

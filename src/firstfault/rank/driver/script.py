@@ -79,7 +79,6 @@ class Script:
             trained_laps=max(self.trained_laps, heard.laps if heard else 0),
             heard_step=heard.step if heard else 0,
             checkpoint=self.saves.complete,
-            left_out=state.left_out,
         )
 
     def follow(self, settlement: Settlement, replica: int) -> None:
@@ -88,7 +87,7 @@ class Script:
         is_aligned = state.prepared == settlement.mark and settlement.mark.step == 0
         if state.held and (state.prepared == goal or is_aligned):
             self.decide(state.held, settlement.stop)
-        state.held, state.left_out = None, ()
+        state.held = None
         is_there = state.decided == goal != NOWHERE
         self._begins_again = replica in settlement.again and is_there and not state.fresh
         self.saves.learn(settlement.checkpoint)

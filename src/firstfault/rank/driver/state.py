@@ -25,7 +25,6 @@ class State:
         self.stop = False  # the last step's vote said so
         self.had_joiner = False  # in the last step
         self.regroups: tuple[int, ...] = ()  # as in a claim; a rank with any is a *holder*
-        self.left_out: tuple[tuple[int, int], ...] = ()  # as in a claim
 
     @property
     def prepared(self) -> Mark:
