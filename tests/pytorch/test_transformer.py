@@ -19,13 +19,13 @@ FAULTS = {
     "killed in the passes, and again as it rejoins": ["kill:passes:3:0:3", "kill:copy:2:1:0"],
     "killed in the reduction": ["kill:reduction:2:0:3"],
     "stopped in the reduction": ["stop:reduction:3:0:3"],
-    "hung in the passes": ["hang:passes:2:0:3"],
-}
-MORE_FAULTS = {
-    "stopped in the passes": ["stop:passes:3:0:3"],
     "hung in the reduction": ["hang:reduction:3:0:3"],
-    "stopped as it rejoins": ["kill:passes:3:0:3", "stop:copy:2:1:0"],
     "hung as it rejoins": ["kill:passes:3:0:3", "hang:copy:2:1:0"],
+}
+MORE_FAULTS = {  # for tests/gpu
+    "hung in the passes": ["hang:passes:2:0:3"],
+    "stopped in the passes": ["stop:passes:3:0:3"],
+    "stopped as it rejoins": ["kill:passes:3:0:3", "stop:copy:2:1:0"],
 }
 
 

@@ -130,7 +130,7 @@ class CommitPoint:
     def _obey(self, order: Order) -> Answer | None:
         match order:
             case effects.Reduce() | effects.Align() | effects.Fetch():
-                with suppress(Aborted):
+                with suppress(Aborted), self._runtime.position.busy():
                     return self._work_in_group(order)
             case effects.Differs():
                 self._note_difference(order)
@@ -157,7 +157,7 @@ class CommitPoint:
 
     def _twins_in(self, group: Group) -> Twins:
         if self._twins is None or self._twins.group is not group:
-            self._twins = Twins(group, self._runtime.position.move)
+            self._twins = Twins(group, self._runtime.position.waiting)
         return self._twins
 
     def _snapshot(self) -> Snapshot:
@@ -227,7 +227,12 @@ class CommitPoint:
 
     def _fetch(self, order: effects.Fetch, group: Group) -> Answer | None:
         runtime, self._offer, self.holds_state = self._runtime, None, False
-        fetcher = copying.Fetcher(group.sockets, runtime.mesh.address.host, runtime.position.move)
+        fetcher = copying.Fetcher(
+            group.sockets,
+            runtime.mesh.address.host,
+            runtime.position.move,
+            runtime.position.waiting,
+        )
         pull = Pull(runtime.sender, order.group, fetcher.port, fetcher.key)
         runtime.mesh.send(map(runtime.address, order.donors), pull)
         try:
@@ -251,7 +256,8 @@ class CommitPoint:
     def _may_redo(self, group: Group) -> bool:
         """A replica's passes cannot be interrupted, so all its ranks must run them or none."""
         name = f"redo/{group.number}/{self.course.step}"
-        return self._world.all_arrive(name, lambda: group.is_over)
+        with self._runtime.position.waiting():
+            return self._world.all_arrive(name, lambda: group.is_over)
 
     def _confirm(self) -> None:
         if self._unconfirmed is None:

@@ -17,7 +17,7 @@ import socket
 import struct
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from itertools import count, islice
 from typing import TypeVar
 
@@ -146,8 +146,14 @@ def serve(
 class Fetcher:
     """For the training thread. It writes to tensors only within a call."""
 
-    def __init__(self, sockets: Sockets, host: str, moved: Callable[[], None]) -> None:
-        self._sockets, self._moved = sockets, moved
+    def __init__(
+        self,
+        sockets: Sockets,
+        host: str,
+        moved: Callable[[], None],
+        waiting: Callable[[], AbstractContextManager[None]] = nullcontext,
+    ) -> None:
+        self._sockets, self._moved, self._waiting = sockets, moved, waiting
         self._listener = sockets.add(bind(Address(host, 0)))
         self._lines: dict[int, tuple[_Line, Manifest]] = {}
         self.port, self.key = self._listener.getsockname()[1], secrets.token_bytes(32)
@@ -167,7 +173,8 @@ class Fetcher:
             for part in parts:
                 lines[stream][0].receive_pieces(_part(tensors, part, len(lines)), self._moved)
 
-        _side_by_side(take, lines)
+        with self._waiting():
+            _side_by_side(take, lines)
         return Snapshot(manifest, tensors)
 
     def confirm(
@@ -175,13 +182,15 @@ class Fetcher:
     ) -> Snapshot | None:
         """None if the first donor has this digest, and otherwise that donor's state."""
         line = self._lines[0][0]
-        differs = line.receive_value(int) != digest
+        with self._waiting():
+            differs = line.receive_value(int) != digest
         line.send_value(differs)
         if not differs:
             return None
         manifest = line.receive_value(Manifest)
         tensors = manifest.allocate(reusable())
-        line.receive_pieces(snapshot.pieces(tensors), self._moved)
+        with self._waiting():
+            line.receive_pieces(snapshot.pieces(tensors), self._moved)
         return Snapshot(manifest, tensors)
 
     def close(self) -> None:
@@ -189,7 +198,8 @@ class Fetcher:
             sock.close()
 
     def _accept(self) -> None:
-        sock = self._sockets.add(self._listener.accept()[0])
+        with self._waiting():
+            sock = self._sockets.add(self._listener.accept()[0])
         try:
             sock.settimeout(GREETING_S)
             _fill(sock, greeting := memoryview(bytearray(_NUMBER.size)))

@@ -65,6 +65,7 @@ class Loop:
             raise RefusalError("put the body of the training loop inside `with step:`")
         self._finish_attempt()
         while self._is_warm and not (point.holds_state or self.is_over):
+            self._runtime.position.end_passes()
             self._runtime.position.move(between_steps=False)
             self._follow(point.offer(None), has_read=False)
         if self.is_over or point.course.step >= total:

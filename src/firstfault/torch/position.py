@@ -6,7 +6,8 @@ holds the runtime's lock.
 """
 
 import time
-from contextlib import AbstractContextManager
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager
 from typing import Any
 
 from msgspec.structs import replace
@@ -28,7 +29,7 @@ class Position:
         self._said: dict[str, Any] = {"state": "loading"}  # in place of the watcher's fields
         self._enqueued_before = self._driver_moves = 0
         self._moved_at_s = 0.0
-        self._is_in_passes = False
+        self._is_in_passes = self._is_busy = False
         self._computed_s = self._computed_before_s = 0.0
         publisher.hand_over(driver.topology.ranks_of(driver.replica), self._take)
 
@@ -36,7 +37,10 @@ class Position:
         """Sets fields of `Progress` that the watcher cannot know."""
         with self._lock:
             self._said |= fields
-            if self._driver_moves != self._driver.moves:
+            # The driver takes a thread that works at the commit point, or runs a step again, to be
+            # waiting. But then its views are no moves of this thread, which is ready for nothing.
+            works = self._is_in_passes or self._is_busy
+            if self._driver_moves != self._driver.moves and not works:
                 self._driver_moves, self._moved_at_s = self._driver.moves, time.monotonic()
             if watched := self._watched:
                 own = replace(
@@ -49,8 +53,16 @@ class Position:
                 if watched.state == "failed":
                     own = replace(own, state="failed")
                 whole = self._driver.progress(own)
-                if self._is_in_passes:  # the driver takes a joiner that computes to be waiting
-                    whole = replace(whole, pending=own.pending, awaits=(), enqueued=own.enqueued)
+                if works:
+                    state = own.state if whole.state in ("ready", "failed") else whole.state
+                    whole = replace(
+                        whole,
+                        state=state,
+                        noticed=own.noticed,
+                        pending=own.pending,
+                        awaits=(),
+                        enqueued=own.enqueued,
+                    )
                 self._client.publish(whole)
 
     def move(self, **fields: Any) -> None:
@@ -62,6 +74,21 @@ class Position:
         """A move, from a place that is passed very often."""
         if self._watched and time.monotonic() - self._watched.moved_at_s > TICK_S:
             self._tracker.move()
+
+    @contextmanager
+    def busy(self, is_busy: bool = True) -> Iterator[None]:
+        """For the thread's own work at the commit point, in which it waits on nobody."""
+        before, self._is_busy = self._is_busy, is_busy
+        self.move()
+        try:
+            yield
+        finally:
+            self._is_busy = before
+            self.move()
+
+    def waiting(self) -> AbstractContextManager[None]:
+        """For a wait on twins within that work."""
+        return self.busy(False)
 
     def begin_passes(self) -> None:
         self.move(state="running", between_steps=False)

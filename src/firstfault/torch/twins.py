@@ -2,6 +2,7 @@
 
 import struct
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
 
 import torch
 
@@ -13,13 +14,13 @@ FIRST_WIDTH = 256
 
 
 class Twins:
-    def __init__(self, group: Group, moved: Callable[[], None]) -> None:
-        self.group, self._moved = group, moved
+    def __init__(self, group: Group, waiting: Callable[[], AbstractContextManager[None]]) -> None:
+        self.group, self._waiting = group, waiting
         self._width = FIRST_WIDTH
 
     def wait_for(self, number: int) -> None:
-        self.group.wait_for(number)
-        self._moved()
+        with self._waiting():
+            self.group.wait_for(number)
 
     def exchange(self, data: bytes) -> list[bytes]:
         """Every twin's bytes, in the group's order.
@@ -33,7 +34,7 @@ class Twins:
             padded = bytearray((_LENGTH.pack(len(data)) + data)[: self._width].ljust(self._width))
             whole = torch.empty(len(group.ranks), self._width, dtype=torch.uint8)
             part = torch.frombuffer(padded, dtype=torch.uint8)
-            group.wait_for(group.gather(whole, part))
+            self.wait_for(group.gather(whole, part))
             rows = list(whole.numpy())
             ends = [_LENGTH.size + _LENGTH.unpack_from(row)[0] for row in rows]
             fitted, self._width = max(ends) <= self._width, max(ends) * 9 // 8 + FIRST_WIDTH
