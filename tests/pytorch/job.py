@@ -52,7 +52,7 @@ def cue(step):
 def try_other_collectives():
     group, mine = job.pipeline_group, torch.tensor([float(job.stage)])
     stages = [torch.empty(1) for _ in range(group.size())]
-    gathering = dist.all_gather(stages, mine, group=group, async_op=True)
+    gathering = dist.all_gather(stages, mine.clone(), group=group, async_op=True)
     dist.broadcast(mine, group=group, group_src=group.size() - 1)
     dist.barrier(group=group)
     gathering.wait()
