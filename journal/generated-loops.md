@@ -36,6 +36,7 @@ that it trained from, and that must be one that the replay has reached.
 | 12 | The same, with the warm-up | 4 | Four found no free ports on a crowded machine, and four met the warm-up that the oracle did not know. Two of those also had a real error: a joiner that arrived at an epoch's end ran off the end of its script |
 | 240 | `77adb70` | 236 | One never ended: a twin that waited at an epoch's end showed no wait, so it was no control for a rank that had raised. Two lost an export when the replica that leads died between epochs; a deputy now stands in. One was the harness's own error |
 | 300 | `7e5b785`, with more kinds of fault and loop | 300 | |
+| 120 | `1d5663d`, after further changes to the driver and `firstfault.torch` | 120 | |
 
 ## Does it notice?
 
