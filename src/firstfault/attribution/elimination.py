@@ -47,15 +47,16 @@ def inside_operations(case: Case, circle: int) -> None:
         # A peer that has only just finished may have sent what they wait for.
         peers = (facts.positions[rank] for rank in sink.finished)
         settled = all(peer and (facts.held(peer) or peer.state == "ready") for peer in peers)
-        noted = [host for host in hosts if facts.snapshots[host].noted]
         if not (settled and _paths_are_open(case, hosts)):
             case.suspect(hosts, f"stuck in {name_op(sink.op)}")
-        elif noted:
-            for host in noted:
-                case.claim(with_noted_record(case, _stuck_claim(case, sink, (host,), 0.0)))
         elif all(map(facts.overdue, sink.waiters)):
             timeout_s = min(waiter.timeout_s for waiter in sink.waiters)
-            case.claim(_stuck_claim(case, sink, hosts, facts.timing.overdue_after_s(0, timeout_s)))
+            limit_s = facts.timing.overdue_after_s(0, timeout_s)
+            noted = [host for host in hosts if facts.snapshots[host].noted]
+            for host in noted:
+                case.claim(with_noted_record(case, _stuck_claim(case, sink, (host,), limit_s)))
+            if not noted:
+                case.claim(_stuck_claim(case, sink, hosts, limit_s))
         else:
             case.want_ages.update(hosts)
             case.suspect(hosts, f"stuck in {name_op(sink.op)}")

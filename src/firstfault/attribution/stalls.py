@@ -104,26 +104,27 @@ def _judge(case: Case, at: Position, idle: list[Position], control: Position) ->
     waiter = case.controls.waiter(at.rank)
     window_s = case.controls.own_stall_s(at)
     limit_s = facts.timing.overdue_after_s(at.usual_s, waiter.timeout_s if waiter else 0.0)
-    noted = facts.snapshots[host].noted if not at.between_steps else None
     if at.state in ("ready", "loading") and waiter:  # until then, the others were no further
         window_s = min(window_s, waiter.still_s)
     elif at.state == "finished" and waiter and waiter.state == "failed":
         limit_s = 0.0
     elif at.state == "terminated" and facts.bundle.ended_s.get(host, inf) >= facts.timing.settle_s:
         limit_s = 0.0  # by then, a signal for the whole job would have reached the others
-    elif noted:
-        limit_s = min(limit_s, facts.timing.stopped_after_s(at.usual_s))
     if (window_s < limit_s and not facts.bundle.final) or not (waiter or facts.job.elastic):
         case.want_ages.add(host)
         case.suspect([host], f"rank {at.rank} waits on nobody")
         return
     hung = [at, *(each for each in idle if each is not at and facts.overdue(each))]
     claim = _hung(case, hung, control, window_s, limit_s)
+    noted = facts.snapshots[host].noted and not at.between_steps
     case.claim(with_noted_record(case, claim) if noted else unless_recurring(facts, claim, at))
 
 
 def with_noted_record(case: Case, claim: Claim) -> Claim:
-    """A fatal record that was kept as a note explains why its host's ranks have stopped."""
+    """A fatal record that was kept as a note explains why its host's ranks have stopped.
+
+    It never shortens the stall limit: the device may be another job's, and the pause a sound one.
+    """
     host = claim.hosts[0]
     if not (noted := case.facts.snapshots[host].noted):
         return claim

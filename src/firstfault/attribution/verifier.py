@@ -124,7 +124,7 @@ def _stall(finding: Finding, proof: Proof, evidence: Evidence) -> None:
         covering = [p for p in named if p.still_s - allowance * p.allowed_s >= proof.window_s]
         require(covering, "no rank was still for the whole window")
         root = max(covering, key=lambda position: position.still_s - position.allowed_s)
-        if root.state not in _EXITED and not report.noted:
+        if root.state not in _EXITED:
             waiter = evidence.witness(proof.waiter, "waiter") if proof.waiter else root
             require(proof.limit_s >= _limit_s(evidence, waiter), "its limit is too short")
         if root.pending and root.view >= evidence.view.regroup and root.state not in _EXITED:
