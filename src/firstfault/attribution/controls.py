@@ -51,9 +51,12 @@ class Controls:
         return [twin for twin in self._training(self._facts.topology.shard(rank)) if twin != rank]
 
     def twin_ahead(self, at: Position) -> Position | None:
-        """A twin that got past this point, on a host where nothing has crashed."""
-        twin = self._furthest(self._facts.topology.shard(at.rank))
-        return twin if twin and progress(twin) > progress(at) and twin.rank != at.rank else None
+        """A twin that got past this point, on its own host or on one where nothing has crashed."""
+        facts, shard = self._facts, self._facts.topology.shard(at.rank)
+        here = facts.positions_on(facts.host(at.rank))
+        beside = (p for p in here if facts.topology.shard(p.rank) == shard and p.state == "running")
+        twins = (self._furthest(shard), *(p for p in beside if not p.joining))
+        return next((twin for twin in twins if twin and progress(twin) > progress(at)), None)
 
     def ask(self, ranks: Sequence[int]) -> None:
         """Asks where a few of these are, of those that may have moved."""

@@ -148,8 +148,8 @@ def _control_may_come(case: Case, dead: Position, known_s: float) -> bool:
     if not facts.job.elastic:
         return bool(others)
     controls = _controls_of(case, dead.rank)
-    is_open = others or case.claims or not facts.past_limit(known_s)
-    return case.controls.may_move(controls) or bool(is_open and case.controls.twins(dead.rank))
+    twins_may = case.controls.twins(dead.rank) and (case.claims or not facts.past_limit(known_s))
+    return case.controls.may_move(controls) or bool(others or twins_may)
 
 
 def record_claim(

@@ -33,6 +33,8 @@ def idle_ranks(case: Case) -> None:
     by_host: dict[str, list[Position]] = {}
     for position in () if graph.is_winding_down() else graph.idle:
         # A rank that has done its part holds up only those that ask more of it.
+        if position.state == "failed" and facts.heals(position.rank):
+            continue  # a victim of whatever its replica sits out for
         if position.state not in ("finished", "ready") or position.rank in graph.blocking:
             by_host.setdefault(facts.host(position.rank), []).append(position)
     unreachable = {host for hosts, _ in case.open_ends() for host in hosts}

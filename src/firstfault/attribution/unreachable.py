@@ -56,7 +56,8 @@ def silent_hosts(case: Case) -> None:
     windows_s = {host: _silent_s(case, host) for host in silent if host not in case.blamed}
     due = [host for host, window_s in windows_s.items() if facts.past_limit(window_s)]
     ages_s = {host: facts.silences[host].for_s for host in windows_s}
-    newest_s = min(map(ages_s.__getitem__, due), default=0.0) - APART_BEATS * timing.heartbeat_s
+    apart_s = APART_BEATS * timing.heartbeat_s + 1.0  # one with no agent refused once a second
+    newest_s = min(map(ages_s.__getitem__, due), default=0.0) - apart_s
     latest_s = timing.stall_limit_s + TOGETHER_BEATS * timing.heartbeat_s
     company_is_near = all(windows_s[host] < latest_s for host in due) and any(
         newest_s <= ages_s[host] < latest_s for host in windows_s.keys() - due
