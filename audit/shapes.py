@@ -16,6 +16,7 @@ class Shape:
     layout: str = "replica_major"
     swap: str = "replica"
     sit_out: bool = False
+    timeout_s: float = 10
 
     @property
     def hosts(self) -> list[str]:
@@ -30,7 +31,7 @@ class Shape:
         return {
             "job": {**job, "elastic": True, "hosts": self.hosts, "spares": self.spare_hosts},
             # Generous, so that a busy machine is not itself a fault.
-            "timing": {"step_s": 1, "collective_timeout_s": 10, "resync_s": 20},
+            "timing": {"step_s": 1, "collective_timeout_s": self.timeout_s, "resync_s": 20},
             "policy": {"swap": self.swap, "sit_out": self.sit_out, "max_full_restarts": 100},
         }
 
@@ -39,6 +40,8 @@ FULL = (
     Shape("plain", coordinators=5, pp=2, dp=3, spares=3, sit_out=True),
     Shape("shared-hosts", 5, pp=2, dp=4, spares=2, ranks_per_host=2, layout="stage_major"),
     Shape("one-spare", 3, pp=2, dp=3, spares=1, swap="root", sit_out=True),
+    # Its stall limit is 50 s, as a real site's is, so a verdict has only 10 s to spare.
+    Shape("long-time-out", 3, pp=2, dp=3, spares=2, sit_out=True, timeout_s=75),
 )
 SHORT = Shape("short", coordinators=3, pp=1, dp=2, spares=1)
 
