@@ -1,4 +1,4 @@
-"""python -m audit --failures 500 --seed N"""
+"""python -m audit --failures 660 --seed N"""
 
 import argparse
 import collections
@@ -15,7 +15,7 @@ from audit import checks, history, run, shapes
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m audit", description="Check the promises.")
-    parser.add_argument("--failures", type=int, default=500, help="at least this many, in all")
+    parser.add_argument("--failures", type=int, default=660, help="at least this many, in all")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--short", action="store_true", help="one tiny cluster, and quick faults")
     parser.add_argument("--out", type=Path, help="a new folder; by default a temporary one")

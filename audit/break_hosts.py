@@ -21,20 +21,23 @@ ZOMBIE_S = 3
 
 
 class Episodes:
-    """Of every three, one must do without a barred spare, and one has a noted host in the job."""
+    """They begin in turn with a pause, a barred spare and a noted host.
+
+    The rare kinds have fixed turns, so that no run is left without them.
+    """
 
     def __init__(self, world: World) -> None:
         self._world, self._turns = world, itertools.count()
 
     def __call__(self, rng: random.Random) -> None:
-        world, turn = self._world, next(self._turns) % 3
-        if turn == 0 and not world.short:
+        world, turn = self._world, next(self._turns)
+        if turn % 3 == 0 and not world.short:
             _pause_a_rank(world, rng)
-        elif turn == 1 and not world.short:
+        elif turn % 3 == 1 and not world.short:
             records.bar_a_spare(world, rng)
-        elif turn == 2 and not world.short:
+        elif turn % 3 == 2 and not world.short:
             records.note_a_holder(world, rng)
-        _episode(world, rng)
+        _episode(world, rng, recurs=turn % 7 == 3)
 
 
 def _pause_a_rank(world: World, rng: random.Random) -> None:
@@ -48,14 +51,14 @@ def _pause_a_rank(world: World, rng: random.Random) -> None:
     world.history.note("whole")
 
 
-def _episode(world: World, rng: random.Random) -> None:
+def _episode(world: World, rng: random.Random, recurs: bool) -> None:
     """One fault or one operator's restart, and often a second fault during the recovery."""
     hit = list(world.barred)
     endings = []
-    if not world.short and rng.random() < 0.15:
-        _operator_restart(world, rng)
-    elif not world.short and rng.random() < 0.12:
+    if not world.short and recurs:
         _kill_wherever_it_runs(world, rng, hit)
+    elif not world.short and rng.random() < 0.17:
+        _operator_restart(world, rng)
     else:
         endings.append(_strike(world, rng, hit))
     if not world.short and rng.random() < 0.5:
