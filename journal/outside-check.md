@@ -142,3 +142,55 @@ The last of those runs, at `3ef793d`, had these counts. No replacement's rank hu
 | Absent hosts (that returned by themselves) | 15 (15) |
 | Ranks woken after they were replaced | 18 |
 | **Violations** | **0** |
+
+## After the new driver, certificates and excusals
+
+The product gained a step driver, certificates, sit-outs from heartbeats, standings from reasons, costs,
+and coordinators that excuse an absent member. The audit gained seven checks (`certificates`, `follow_ups`,
+`notes`, `bare_majority`, `barred`, `restores` and `costs`) and four kinds of episode: a bare majority that
+restarts in turn, a barred spare, a noted record, and a brief pause. `degraded` needs a step again.
+
+Every run is listed. The machine had 32 cores and other work, so each row gives the range of its load
+average. Runs marked *patient* waited 3 s longer than `status` asked before the first restart of a bare
+majority. That confirmed the cause of the first finding and let the other checks run, but such a run
+does not count as a pass.
+
+| Commit | Seed | Failures | Load | Found |
+|---|---|---|---|---|
+| `0b61fe4` | 2037674084 | 352 | 43 to 67 | The early excusal, which stopped two of three clusters. Moving in a stall. The death in healing |
+| `d0cd5e0` | 179993870, patient | 406 | 55 to 73 | Moving in a stall. The death in healing |
+| `9dc6b27` | 574124069, patient | 406 | 57 to 75 | Moving in a stall. The death in healing. A mistake in `promptness` |
+| `ddc9bdb` | 756361050, patient | 511 | 30 to 53 | The death in healing |
+| `a9cbd36` | 1587335578, patient | 663 | 27 to 125 | A coordinator that starts in a stall |
+| `676439a` | 1689733473 | 670 | 12 to 40 | Nothing |
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| The early excusal: a member of a bare majority restarted as soon as `status` allowed it, voted again, and was never repaired | `status` spoke for the ledger alone. The bulk lane earns its cover a moment later, and needs every member of the majority to do so | Fixed in `44d4614` |
+| Moving in a stall: `degraded` or `training` for up to 2 s, 6 to 11 s after the last step | A new view, or a signal that stopped a waiting rank, restarted that rank's wait | Fixed in `d55b9e1` |
+| A coordinator that starts in a stall said the same | It had never seen a move, so it did not count the job as stalled | Open |
+| The death in healing: a rank killed in training and its successor killed as it started counted as one error, and the first host was cleared | A dead replica now sits out before its verdict, and the rules read "healing" from the view | Fixed in `1d5663d` |
+
+None came from a starved machine: each has a cause in the product.
+
+- Loosening `degraded` had been a mistake. The strict check fired in the first run, and the product could meet it.
+- No check saw the death in healing at first. It turned up in a timeline that was read for another reason.
+  `recurrence` now looks for it, and the first three rows were judged again.
+- `promptness` wanted a plan for a noted host that was convicted after its replica had been parked. That host has
+  no rank to end. The check now wants one whenever any of the host's replicas is not parked.
+- One run of 663 failures drew only one rank that was killed three times, so that episode now has a fixed turn.
+- At a 10 s time-out, the 60 s of `deadline` has 50 s to spare. From the fifth run, a fourth cluster has a
+  real site's stall limit of 50 s.
+
+### Reading the changed tests
+
+Every fault test and checker rule that changed since `714818e` was read by someone who had not changed it.
+Running the old tests on the new code was the quickest way to see which answers had changed. Five were weaker.
+
+| Test | How | Outcome |
+|---|---|---|
+| The step driver's exhaustive model | Its worlds had shrunk, and a planted bug with three replicas had no control without the plant | The control forked. The driver is fixed, and all but the largest world are back |
+| A rank that gave up after a passing cause | The same input now expected blame | The old test is back, and the rule asks how long the rank had waited when it failed |
+| The simulator's deadline | It ran from the stillness that the verdict itself reported | It runs from the simulator's own record |
+| The harm check | Every sit-out earned an allowance, with no cap | One for each incident does |
+| The refusal of an untracked scheduler that is no `LRScheduler` | It went with the search of the heap | A test shows that such a job fails after a swap, and saves nothing |
