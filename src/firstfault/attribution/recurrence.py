@@ -40,10 +40,10 @@ def failure_of(facts: Facts, event: Event) -> Failure | None:
     raised = fault.cause == "exception"
     # A rank that heals acts in no view, and may give one that is older than its own process.
     view = event.snapshot.view if healing and event.snapshot else at.view
-    return _counted(
-        facts,
-        Failure(event.host, at.rank, fault.signature, at.step, at.enqueued, view, healing, raised),
+    failure = Failure(
+        event.host, at.rank, fault.signature, at.step, at.enqueued, view, healing, raised
     )
+    return _counted(facts, replace(failure, warming_up=at.warming_up))
 
 
 def job_error(case: Case) -> None:
@@ -61,10 +61,12 @@ def job_error(case: Case) -> None:
 
 def unless_recurring(facts: Facts, hung: Claim, at: Position) -> Claim:
     """The claim against a hung host, or the one that clears it."""
-    if hung.trouble != "stuck" or at.state != "running":
+    if hung.trouble != "stuck" or not (at.state == "running" or at.warming_up):
         return hung
-    failure = Failure(hung.hosts[0], at.rank, HANG, at.step, at.enqueued, at.view, False, False)
-    failure = _counted(facts, failure)
+    healing = at.warming_up
+    view = facts.view.number if healing else at.view
+    failure = Failure(hung.hosts[0], at.rank, HANG, at.step, at.enqueued, view, healing, False)
+    failure = _counted(facts, replace(failure, warming_up=at.warming_up))
     if recurring := _came_back(facts, failure, hung.links[0]):
         return dataclasses.replace(recurring, may_resume=hung.may_resume)
     return dataclasses.replace(hung, failure=failure)
@@ -125,7 +127,7 @@ def _repeated(facts: Facts, failure: Failure) -> list[Precedent]:
 
 def _is_repeat(facts: Facts, precedent: Precedent, now: Failure) -> bool:
     then, shard = precedent.failure, facts.topology.shard
-    if not precedent.this_job or not (now.raised or then.healing == now.healing):
+    if not precedent.this_job or not (now.raised or then.in_step == now.in_step):
         return False
     if then.rank == now.rank and not precedent.trained_since:
         return True

@@ -152,7 +152,7 @@ def _hung(
     if first.state in STOPPED:
         trouble = "crashed"
         what = "was terminated" if first.state == "terminated" else "exited early"
-    elif first.state == "loading":
+    elif first.state == "loading" and not first.warming_up:
         what = "never finished loading"
     elif all(position.between_steps for position in hung):
         trouble = "between_steps"

@@ -55,6 +55,11 @@ class Failure(Struct, frozen=True):
     earlier: tuple[int, ...] = ()  # the incidents in which it came before
     repeats: int = 0  # how often in a row it has come back with no progress between
     followed_rank: bool = False  # it came back in the same rank, and not at the same step
+    warming_up: bool = False  # it was healing, but in a step's passes
+
+    @property
+    def in_step(self) -> bool:
+        return self.warming_up or not self.healing
 
 
 class Link(Struct, frozen=True, omit_defaults=True):

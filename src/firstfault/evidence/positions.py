@@ -68,6 +68,7 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     # The other members were last known to move then.
     apart_s: float = 0.0
     joining: bool = False  # it waits for a step whose passes it has not run, so it is no control
+    warming_up: bool = False  # it is `loading`, but runs a step's passes, and so meets their errors
 
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):

@@ -38,3 +38,4 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     computed_s: float = 0.0  # in all, inside steps: not waiting in operations, nor between steps
     step_computed_s: float = 0.0  # the same, for the step that it last applied
     joining: bool = False  # it waits with no gradient for the job's next step
+    warming_up: bool = False

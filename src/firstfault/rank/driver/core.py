@@ -246,6 +246,7 @@ class Driver:
             noticed=own.noticed or state == "failed",
             trained=self.trained,
             joining=joining,
+            warming_up=(own.state, state) == ("running", "loading") and not self._script.waits,
             stepped_at_s=stepped_at_s,
             checkpoint=self.checkpoint,
             refused=self.fence.refused,
