@@ -41,3 +41,27 @@ symptoms. [docs/performance.md](../docs/performance.md) has the figures with all
 ## What was left
 
 TLS handshakes in the deciding process, which [fronts](fronts.md) took over.
+
+## The same loop, a third time
+
+Dropping a replica from heartbeats alone passed every virtual run, where a coordinator's work takes no time. On
+45 machines all five deciding processes sat at 100% of a core for the first two minutes, and again later.
+
+The urgent store showed why: up to 24,000 `probe` reports in ten seconds, of 2 kB each, with no fault anywhere.
+A coordinator that was 0.75 s behind took 256 hosts for overdue, and asked three others to probe each. Every first
+result, and every probe that lapsed, made an urgent report. Reading those kept it behind. The job trained on, and
+the verdicts were right, but the hang's came after 113 s.
+
+| Change | Why |
+|---|---|
+| A probe for sitting out makes no report unless it fails | Its result already rides in the prober's heartbeat |
+| A coordinator waits longer for heartbeats while many overdue hosts turn out to be there | It covers every cause of lateness. Timing by when a front read the message would have missed a full tunnel |
+| Stores skip the streams that they plainly hold before comparing inventories | It was 8% of the deciding process |
+
+They went in together, since one run costs 55 core-hours. With them there were under 250 probe reports in any ten
+seconds, the deciding process took a third to two thirds of a core, and the hang was named in 51 s.
+
+That second run showed two more things. A look for stopped replicas gathered all 191 twins of 128 shards, which was
+15% of the process; it now takes 48. And an incident that had cost 2 s was shown as 28 s. The usual step had been
+learned from heartbeats' arrival times while a backlog was draining, so 10.3 s steps read as 6. Hosts now say how long
+a step took on their own clocks.
