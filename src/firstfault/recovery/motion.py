@@ -35,8 +35,10 @@ class Motion:
                 continue  # it may only have entered a view that this coordinator has yet to learn
             if duty.phase == "training" or (duty.phase == "loading" and not view.under_way):
                 # Each new view starts a wait across replicas afresh, which ends no stall.
-                was_stalled = inf > now_s - self.moving_at_s > job.timing.settle_s
-                if duty.moving and (stepped or not (was_stalled and duty.waits_across)):
+                # A coordinator that has just started may have started during one.
+                was_stalled = now_s - self.moving_at_s > job.timing.settle_s
+                seen_to_step = stepped and bool(self._steps)
+                if duty.moving and (seen_to_step or not (was_stalled and duty.waits_across)):
                     self.moving_at_s = now_s
                 if now_s - duty.least_still_s > self.moved_at_s:
                     self.moved_at_s = now_s - duty.least_still_s

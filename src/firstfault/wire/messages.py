@@ -123,6 +123,9 @@ def _expand(hosts: str) -> tuple[str, ...]:
     return tuple(hostlist.expand(hosts))
 
 
+GROWING = ("moved", "generations", "returned")  # of a view; within a lineage no key is removed
+
+
 class Orders(Struct, frozen=True, array_like=True, gc=False, tag="orders"):
     """What the ledger adds up to, for an agent. A higher `slot` supersedes a lower."""
 
@@ -137,8 +140,8 @@ class Orders(Struct, frozen=True, array_like=True, gc=False, tag="orders"):
     released: dict[str, int]  # host -> `slot` when an operator last cleared its fatal records
     hlc: int
     ledger: int = 0  # tells this ledger from any other, whose slots and generations mean nothing
-    # If set, `released` and the view's `moved` and `generations` have only what has changed since
-    # this slot. Those three grow with every swap, and every host is sent them at each record.
+    # If set, `released` and the view's GROWING tables have only what has changed since this
+    # slot. They grow with every swap, and every host is sent them at each record.
     amends: int = 0
 
     def after(self, held: "Orders | None") -> "Orders | None":
@@ -148,9 +151,8 @@ class Orders(Struct, frozen=True, array_like=True, gc=False, tag="orders"):
         if held is None or held.ledger != self.ledger or held.slot < self.amends:
             return None
         old, new = held.view, self.view
-        view = replace(
-            new, moved=old.moved | new.moved, generations=old.generations | new.generations
-        )
+        tables = {name: getattr(old, name) | getattr(new, name) for name in GROWING}
+        view = replace(new, **tables)
         return replace(self, view=view, released=held.released | self.released, amends=0)
 
 

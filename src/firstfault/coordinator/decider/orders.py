@@ -6,7 +6,7 @@ had. An agent that holds nothing as recent ignores them, and its next heartbeat 
 
 from collections import deque
 from collections.abc import Iterable, Mapping
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -15,7 +15,7 @@ from firstfault.job.view import View
 from firstfault.recovery import records
 from firstfault.recovery.records import Record
 from firstfault.recovery.state import JobState
-from firstfault.wire.messages import Heartbeat, Orders, PackedJob
+from firstfault.wire.messages import GROWING, Heartbeat, Orders, PackedJob
 
 IN_FLIGHT_S = 0.1  # a heartbeat this soon after an announcement may have crossed it
 AMENDED_RECORDS = 3  # so an agent that missed two in a row can still use the next
@@ -85,11 +85,13 @@ class Dispatcher:
         if self._amendment is None or self._amendment.slot != self._state.slot:
             whole, since = self._orders(with_job=False), self._recent[0][0]
             view, earlier = whole.view, [view for _, view in self._recent]
-            moved = _changed(view.moved, [each.moved for each in earlier])
-            generations = _changed(view.generations, [each.generations for each in earlier])
+            tables: dict[str, Any] = {
+                name: _changed(getattr(view, name), [getattr(each, name) for each in earlier])
+                for name in GROWING
+            }
             amendment = replace(
                 whole,
-                view=replace(view, moved=moved, generations=generations),
+                view=replace(view, **tables),
                 released={host: slot for host, slot in whole.released.items() if slot > since},
                 amends=since,
             )
@@ -129,6 +131,5 @@ class Dispatcher:
 
 
 def _changed(now: Mapping[int, _V], earlier: list[Mapping[int, _V]]) -> dict[int, _V]:
-    """Within a lineage no key is ever removed."""
     changed = {key for each in earlier for key, _ in now.items() - each.items()}
     return {key: now[key] for key in sorted(changed)}

@@ -36,8 +36,8 @@ def _spells(run: Run) -> list[list[Reported]]:
 def _lie(run: Run, spell: list[Reported]) -> str:
     condition = spell[0].condition
     if condition in SAYS_TRAINING:
-        worst = max(spell, key=lambda report: report.still_s - _usual_s(run, report.at_s))
-        if worst.still_s > _usual_s(run, worst.at_s) + NEWS_S:
+        worst = max(spell, key=lambda report: report.still_s - _usual_s(run, report))
+        if worst.still_s > _usual_s(run, worst) + NEWS_S:
             when = f"at {worst.at_s - run.zero_s:.1f} s"
             return f"said {condition!r} {when}, when no rank had moved for {worst.still_s:.0f} s"
     elif condition in ("stalled", "starting"):
@@ -49,12 +49,17 @@ def _lie(run: Run, spell: list[Reported]) -> str:
     return ""
 
 
-def _usual_s(run: Run, at_s: float) -> float:
-    """Until a host has seen its ranks take steps, it has only the figure that it was told."""
+def _usual_s(run: Run, report: Reported) -> float:
+    """Until a host has seen its ranks take steps, it has only the figure that it was told.
+
+    An unchanged script shows no steps, so it must be seen to run for as long as that figure.
+    """
     true_s, told_s = run.scenario.timing.step_s, run.job.timing.step_s
-    at_s -= run.zero_s
+    at_s = report.at_s - run.zero_s
     starts_s = [made.at_s for made, _ in run.plans if made.at_s <= at_s]
     since_s = max(starts_s) + run.job.timing.resync_s if starts_s else 0.0
     times_s = [step.at_s for step in run.steps]
     is_new = bisect_right(times_s, at_s) - bisect_left(times_s, since_s) <= USUAL_STEPS
+    if not run.job.elastic:
+        is_new = is_new or at_s - report.still_s - since_s <= told_s + USUAL_STEPS * true_s
     return USUAL_STEPS * (max(true_s, told_s) if is_new else true_s)
