@@ -3,6 +3,7 @@ import re
 import ssl
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from types import SimpleNamespace
 
 import httpx
 import pytest
@@ -11,10 +12,12 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from firstfault.config.cluster import load_config
 from firstfault.coordinator.api.models import STALE_HEADER
+from firstfault.coordinator.api.status import unrepaired
 from firstfault.coordinator.api.tokens import read_tokens
 from firstfault.coordinator.calls import StoreStatus
 from firstfault.evidence.batch import unseal
 from firstfault.job.spec import CAUTIOUS_TIMING, NO_TIMER_S
+from firstfault.ledger.status import Standing
 from firstfault.recovery import records
 from firstfault.store.segments import Segments
 from tests.attribution.scene import Scene
@@ -134,6 +137,13 @@ def test_a_voting_coordinator_is_not_healthy_until_repaired(http, ledger):
     until(lambda: not warnings())
     assert http.get("/healthz").status_code == 200
     assert http.get("/v1/events?cursor=end").json()["missing"] == 0
+
+
+def test_nobody_is_told_to_wait_for_the_repair_of_a_coordinator_that_is_down():
+    states = {"c0": "unreachable", "c1": "voting", "c2": "voting", "c3": "catching_up"}
+    quorum = SimpleNamespace(members=[Standing(n, state, 0, None) for n, state in states.items()])
+    stores = [StoreStatus(folder="bulk-0", unrepaired=("c0", "c1"))]
+    assert unrepaired(quorum, stores) == ["c1", "c3"]
 
 
 def test_a_retried_action_counts_once(http, ledger):

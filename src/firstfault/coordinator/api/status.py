@@ -68,9 +68,13 @@ def status(
 
 
 def unrepaired(quorum: Quorum, stores: Sequence[StoreStatus]) -> list[str]:
-    """The coordinators that are not known to have held every acknowledged event since starting."""
+    """The coordinators that are up, and not known to have held every acknowledged event since.
+
+    One that is down already counts as lost, and waiting does not repair it.
+    """
     names = {name for store in stores for name in store.unrepaired}
-    return [m.name for m in quorum.members if m.name in names or m.state == "catching_up"]
+    up = (m for m in quorum.members if m.state != "unreachable")
+    return [m.name for m in up if m.name in names or m.state == "catching_up"]
 
 
 def _condition(state: JobState, live: Live | None) -> Condition:
@@ -242,7 +246,7 @@ def _notes(
             found.append(f"Coordinator {member.name} is not voting: {cause}.")
     if quorum and quorum.excused:
         found.append(f"The others cover for {quorum.excused}, so one at a time can restart.")
-    if quorum and (names := [n for n in unrepaired(quorum, stores) if n != quorum.excused]):
+    if quorum and (names := unrepaired(quorum, stores)):
         found.append(
             f"Do not take down another coordinator: {', '.join(names)} may still lack"
             " acknowledged events."
