@@ -163,16 +163,21 @@ does not count as a pass.
 | `ddc9bdb` | 756361050, patient | 511 | 30 to 53 | The death in healing |
 | `a9cbd36` | 1587335578, patient | 663 | 27 to 125 | A coordinator that starts in a stall |
 | `676439a` | 1689733473 | 670 | 12 to 40 | Nothing |
+| `b109a05` | 1162786918 | 666 | 18 to 56 | A coordinator that starts in a stall |
+| `fa72c2f` | 615190624 | 667 | 14 to 40 | Nothing |
 
 | Finding | Cause | Outcome |
 |---|---|---|
 | The early excusal: a member of a bare majority restarted as soon as `status` allowed it, voted again, and was never repaired | `status` spoke for the ledger alone. The bulk lane earns its cover a moment later, and needs every member of the majority to do so | Fixed in `44d4614` |
 | Moving in a stall: `degraded` or `training` for up to 2 s, 6 to 11 s after the last step | A new view, or a signal that stopped a waiting rank, restarted that rank's wait | Fixed in `d55b9e1` |
-| A coordinator that starts in a stall said the same | It had never seen a move, so it did not count the job as stalled | Open |
+| A coordinator that starts in a stall said the same | It had never seen a move, so it did not count the job as stalled | Fixed in `193c96f` |
 | The death in healing: a rank killed in training and its successor killed as it started counted as one error, and the first host was cleared | A dead replica now sits out before its verdict, and the rules read "healing" from the view | Fixed in `1d5663d` |
 
 None came from a starved machine: each has a cause in the product.
 
+- One verdict, at `676439a`, took 61.0 s by the wall clock, for a replacement's rank that was stopped as it loaded. Such a
+  rank is named once a peer has waited 50 s for it. The majority was away for 22.5 s of that time, until 2.7 s before
+  the verdict, so `deadline` passed.
 - Loosening `degraded` had been a mistake. The strict check fired in the first run, and the product could meet it.
 - No check saw the death in healing at first. It turned up in a timeline that was read for another reason.
   `recurrence` now looks for it, and the first three rows were judged again.
