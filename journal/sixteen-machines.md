@@ -70,7 +70,8 @@ These are as found. None was changed as part of the trial.
    trial went by the word of those that had not yet restarted. `4641e9d` changes the warning, and was not tried here.
 2. **Each swap was charged one replica-step too many:** 52 in all, against 45. `_count_copying` in
    `recovery/costs.py` assumes that a joiner adds nothing to the step in which it copies. A real one
-   runs that step, and its batch counts.
+   runs that step, and its batch counts. A simulated one joins with zeros, so the test that holds the
+   figure against the simulator passes. The ledger cannot tell them apart, so the fix is to make them join alike.
 3. **A healthy DDP job looked stalled just after each of its seven starts.** Agents reported a stall
    about 1.8 s into an early step. `status` twice said that the job waited on three sound hosts, and listed them
    as suspects. No verdict followed. `Rhythm` times its first round from the start of the process, so
