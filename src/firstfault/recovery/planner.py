@@ -1,7 +1,8 @@
 """Plans: which replicas restart, on which hosts, and when the whole job has to.
 
-The restart set is the closure of the roots' replicas over rigid groups, and nothing else. A
-full restart always carries a typed reason. A plan that cannot be made yet is a `Hold`.
+The restart set is the closure of the roots' replicas over rigid groups and over the barred hosts
+that they share, and nothing else. A full restart always carries a typed reason. A plan that cannot
+be made yet is a `Hold`.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
@@ -212,7 +213,7 @@ class Planner:
         moving = self._state.replicas_on(self._roots) | set(map(self._topology.replica, stalled))
         hit = moving.union(dead, self._replicas_that_failed(rootless))
         self._roots.update(holders)
-        replicas = self._topology.closure(hit.difference(self._view.parked))
+        replicas = self._restart_set(hit)
         if not replicas:
             return None
         if escalation := self._escalation(replicas):
@@ -233,6 +234,16 @@ class Planner:
         stopped = self._topology.closure(hopeless) & replicas
         placement.parked.update(stopped)
         return replace(self._plan(placement, replicas, trigger, reason), stopped=bool(stopped))
+
+    def _restart_set(self, hit: set[int]) -> set[int]:
+        """No replica restarts on a barred host, and one that leaves takes all its replicas down."""
+        replicas: set[int] = set()
+        while more := hit.difference(self._view.parked, replicas):
+            replicas |= self._topology.closure(more)
+            places = places_of(self._topology, replicas)
+            holders = {self._view.holder(self._job, place) for place in places}
+            hit = self._state.replicas_on(holders & self._barred)
+        return replicas
 
     def _replicas_that_failed(self, findings: Iterable[Finding]) -> set[int]:
         return {self._topology.replica(each.failure.rank) for each in findings if each.failure}
