@@ -62,6 +62,18 @@ ride with the plan, and a separate `Close` exists only for what comes later.
   `init_process_group` was invisible. With that published, "never" is right again: a restart rarely
   mends storage, and the operator is paged at 50 s. An elastic job still restarts at its time-out,
   as 0.1.0 documents, since it can declare its pauses.
+- **A verdict resumed only as a whole.** The fuzzer found two silent hosts in one verdict. One came back
+  and trained for seven minutes, and was swapped with the other at the time-out. The other's plan
+  waited that long too, as the evidence no longer bore out the whole verdict. The same flaw
+  quarantined a late starter that was named beside a hung host. Closing the verdict and ruling again
+  would have called a host that is still out "resumed", and restarted its clock. So each root now
+  resumes by itself, and plans are made for those that are left. That plan came at 159 s, not 602 s.
+- **A retry could take a host from under other replicas.** A broken host served all four replicas, and
+  its full restart was held for a spare. The retry of one replica that had died while healing vacated
+  the host's place, as the host was barred. The verdict then concerned no running replica and closed,
+  nothing held the job any more, and it was ended as failed. Stopping all retries during a hold would
+  also stop those of unrelated replicas. Instead, every restart set is closed over its barred hosts,
+  so that retry is the same full restart, and is held like it.
 
 ## The breaker's numbers
 

@@ -9,12 +9,15 @@
 | Alive, so perhaps saving, and the plan is costly | At its group's time-out |
 
 Waiting as long as the plan would cost never loses more than twice what foresight would. Until then,
-a root that moves again closes its incident as resumed. Waits are timed on this coordinator's own
-clock, so its restart can only lengthen one.
+each root that moves again drops out of its verdict, and the last closes the incident as resumed.
+Waits are timed on this coordinator's own clock, so its restart can only lengthen one.
 """
 
-from dataclasses import dataclass
+from collections.abc import Iterable
+from dataclasses import dataclass, field
 from math import inf
+
+from msgspec.structs import replace
 
 from firstfault.attribution.case import Case, Claim
 from firstfault.attribution.verdict import Finding, Verdict
@@ -35,7 +38,7 @@ CALM_SETTLES = 2  # a new view hides a standing fault for up to one settle time
 @dataclass
 class _Watch:
     since_s: float
-    suspected_at_s: float
+    suspected_at_s: dict[str, float] = field(default_factory=dict)  # by root; "" for no host
 
 
 class Holds:
@@ -45,10 +48,32 @@ class Holds:
 
     def look(self, case: Case | None, now_s: float) -> None:
         held = self._state.held()
-        self._watches = {i.number: self._watches.get(i.number, _Watch(now_s, now_s)) for i in held}
+        self._watches = {i.number: self._watches.get(i.number, _Watch(now_s)) for i in held}
+        suspected = _suspected(case) if held else set()
         for incident in held:
-            if any(_is_open(finding, case) for finding in incident.verdict.findings):
-                self._watches[incident.number].suspected_at_s = now_s
+            for finding in incident.verdict.findings:
+                for root in suspected.intersection(finding.hosts or [""]):
+                    self._watches[incident.number].suspected_at_s[root] = now_s
+
+    def outstanding(self, incident: Incident, now_s: float) -> Verdict:
+        """Its verdict, less the roots that have resumed while others have not."""
+        verdict, state = incident.verdict, self._state
+        if incident.restarted:  # a new process's moves are not the root's
+            return verdict
+        watch = self._watches.get(incident.number, _Watch(now_s))
+        back = {
+            host
+            for host in verdict.hosts
+            if self._is_calm(watch, [host], now_s)
+            and watch.since_s < self._roster.all_moved_at_s(host, now_s) < inf
+            and state.replicas_on([host]).isdisjoint(state.sitting)
+        }
+        for finding in verdict.findings:
+            if has_record(finding) or finding.outcome != "attributed":
+                back.difference_update(finding.hosts)  # moving does not clear these
+        if not back or back.issuperset(verdict.hosts):
+            return verdict
+        return _without(verdict, back, state)
 
     def closing(self, now_s: float) -> Close | Dismiss | None:
         """For the held verdicts whose trouble is over. A new process's moves are not the root's."""
@@ -77,7 +102,7 @@ class Holds:
         """Whether the root itself has moved, and the job with it, and nothing points at it."""
         state, roster, verdict = self._state, self._roster, incident.verdict
         watch = self._watches[incident.number]
-        calm = now_s - watch.suspected_at_s >= CALM_SETTLES * roster.timing.settle_s
+        calm = self._is_calm(watch, watch.suspected_at_s, now_s)
         if not calm or any(map(has_record, verdict.findings)):
             return False
         moved_at_s = [roster.all_moved_at_s(host, now_s) for host in verdict.hosts]
@@ -88,6 +113,11 @@ class Holds:
             and (seen or roster.is_moving(now_s))
             and own.isdisjoint(state.sitting)
         )
+
+    def _is_calm(self, watch: _Watch, roots: Iterable[str], now_s: float) -> bool:
+        at_s = (watch.suspected_at_s.get(root, watch.since_s) for root in roots)
+        calm_s = now_s - max(at_s, default=watch.since_s)
+        return calm_s >= CALM_SETTLES * self._roster.timing.settle_s
 
     def has_timed_out(self, number: int, verdict: Verdict, case: Case | None, now_s: float) -> bool:
         """Whether a whole time-out has really passed. A rank may give up sooner, on an error."""
@@ -202,7 +232,24 @@ def _has_expired(claim: Claim) -> bool:
 
 def _is_open(finding: Finding, case: Case | None) -> bool:
     """Whether any claim or lead still points where it did."""
-    ends = [hosts for hosts, _ in case.open_ends()] if case else []
-    if not finding.hosts:
-        return () in ends
-    return any(not set(hosts).isdisjoint(finding.hosts) for hosts in ends)
+    return not _suspected(case).isdisjoint(finding.hosts or [""])
+
+
+def _suspected(case: Case | None) -> set[str]:
+    """The hosts that a claim or lead points at, and "" if one points at no host."""
+    return {root for hosts, _ in (case.open_ends() if case else ()) for root in hosts or [""]}
+
+
+def _without(verdict: Verdict, hosts: set[str], state: JobState) -> Verdict:
+    places, place_of = {state.places.get(host) for host in hosts}, state.topology.place
+    findings = tuple(
+        replace(
+            finding,
+            hosts=tuple(host for host in finding.hosts if host not in hosts),
+            ranks=tuple(rank for rank in finding.ranks if place_of(rank) not in places),
+        )
+        for finding in verdict.findings
+        if not (finding.hosts and hosts.issuperset(finding.hosts))
+    )
+    left = tuple(host for host in verdict.hosts if host not in hosts)
+    return replace(verdict, hosts=left, findings=findings)

@@ -121,7 +121,7 @@ class Incidents:
 
     def _agenda(self, new: dict[int, Verdict], case: Case | None, now: Now) -> _Agenda:
         state, holds, now_s = self._state, self._holds, now.mono_s
-        verdicts = {incident.number: incident.verdict for incident in state.held()} | new
+        verdicts = {each.number: holds.outstanding(each, now_s) for each in state.held()} | new
         hopeless = {n for n, each in verdicts.items() if holds.is_hopeless(n, each, case, now_s)}
         timed_out = {n for n in hopeless if holds.has_timed_out(n, verdicts[n], case, now_s)}
         supply = self._supply(case, now)
