@@ -34,6 +34,14 @@ def test_a_first_step_may_take_as_long_as_the_job_says():
     assert Rank().usual_s() == (10.0, 0.0)
 
 
+def test_a_long_start_does_not_make_a_round_of_the_first_operation():
+    rank = Rank(elastic=False)
+    rank.at = Progress(0, 0, 0, "loading", (), {}, 0.0)
+    rank.move(30.0, 0)
+    rank.train(0.01, 0.01)
+    assert rank.usual_s() == (10.0, 0.0)
+
+
 def test_computing_and_waiting_are_learned_apart():
     rank = Rank()
     for _ in range(3):

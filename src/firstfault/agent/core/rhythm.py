@@ -69,6 +69,8 @@ class Rhythm:
     def moved(self, before: Progress, after: Progress, still_s: float) -> None:
         """The rank was seen at `before`, and `still_s` after that move it had got to `after`."""
         if before.state == "running" and not before.allowed_s:
+            if not self._longest_s:  # starting up is no part of a round
+                self._round_began_s = after.moved_at_s - still_s
             kind, usual_s = kind_of(before), self._usual_s.get(kind_of(before), 0.0)
             if kind in self._longest_s or len(self._longest_s) < MAX_KINDS:
                 self._longest_s[kind] = max(still_s, self._longest_s.get(kind, 0.0))
@@ -91,7 +93,7 @@ class Rhythm:
         if self._longest_s and self._ends_round(before, after):
             if self._is_whole:
                 self._rounds.append(self._longest_s)
-            self._longest_s, self._round_began_s, self._is_whole = {}, after.moved_at_s, True
+            self._longest_s, self._is_whole = {}, True
             self._usual_s = {
                 kind: median_low([each.get(kind, 0.0) for each in self._rounds])
                 for kind in set[str]().union(*self._rounds)

@@ -52,14 +52,16 @@ def _lie(run: Run, spell: list[Reported]) -> str:
 def _usual_s(run: Run, report: Reported) -> float:
     """Until a host has seen its ranks take steps, it has only the figure that it was told.
 
-    An unchanged script shows no steps, so it must be seen to run for as long as that figure.
+    An unchanged script shows no steps, so it must be seen to run for as long as that figure. And
+    nothing tells a pause that comes within each such time from a part of one long step.
     """
     true_s, told_s = run.scenario.timing.step_s, run.job.timing.step_s
     at_s = report.at_s - run.zero_s
     starts_s = [made.at_s for made, _ in run.plans if made.at_s <= at_s]
     since_s = max(starts_s) + run.job.timing.resync_s if starts_s else 0.0
     times_s = [step.at_s for step in run.steps]
-    is_new = bisect_right(times_s, at_s) - bisect_left(times_s, since_s) <= USUAL_STEPS
+    has_only_told = bisect_right(times_s, at_s) - bisect_left(times_s, since_s) <= USUAL_STEPS
     if not run.job.elastic:
-        is_new = is_new or at_s - report.still_s - since_s <= told_s + USUAL_STEPS * true_s
-    return USUAL_STEPS * (max(true_s, told_s) if is_new else true_s)
+        has_only_told |= at_s - report.still_s - since_s <= told_s + USUAL_STEPS * true_s
+        has_only_told |= any(pause.every_steps * true_s <= told_s for pause in run.scenario.pauses)
+    return USUAL_STEPS * (max(true_s, told_s) if has_only_told else true_s)
