@@ -3,7 +3,8 @@ VENV := .venv
 BIN := $(VENV)/bin
 
 # A small real job keeps about four cores busy while its ranks import torch.
-JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+# nproc would answer with OMP_NUM_THREADS.
+JOBS ?= $(shell echo $$(( ($$(env -u OMP_NUM_THREADS nproc) + 3) / 4 )))
 
 .PHONY: demo test test-slurm lint
 
