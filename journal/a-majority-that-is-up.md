@@ -85,3 +85,10 @@ restart from the other's cover and forget that it had let it back. A core in the
 Four seconds was chosen. It is the best of the three on the mixed schedules at both sizes, and the wait that it
 adds ends when a partition heals, where the one that it removes needed an operator.
 
+
+## Whom to wait for
+
+On real machines with two of five dead, a restarted coordinator said both that one at a time could restart and that
+no other should be taken down. It warned of every peer that it did not know to be repaired, and a new life never
+learns that of a dead one. We had exempted only the excused one, which was a guard for one case. The warning is now
+about coordinators that are up, since waiting repairs no other, and the exemption is gone.

@@ -76,6 +76,10 @@ These are as found. None was changed as part of the trial.
    about 1.8 s into an early step. `status` twice said that the job waited on three sound hosts, and listed them
    as suspects. No verdict followed. `Rhythm` times its first round from the start of the process, so
    slow imports end that round among the first operations, and the usual stillness is learned as almost nothing.
+   A round now begins with its first noted stillness. That is held by a unit test, and was not tried on these machines again.
+   The spurious short round had also been hiding something: a script that evaluates for 70 s every three
+   0.5 s steps has the pause in every round, so it is learned as usual, and `status` says `training` for over 20 s of it.
+   With no step numbers, nothing tells that from one 71 s step. The checker now allows such a script its told step.
 4. **A job that resumed while there was no quorum was charged until the quorum returned,** 9 s too
    long. A script with no step numbers has only the ledger's entries to time it by.
 5. **A complete checkpoint was never recorded.** Its writer lost power 2 s after saving step 100, and
