@@ -165,6 +165,7 @@ does not count as a pass.
 | `676439a` | 1689733473 | 670 | 12 to 40 | Nothing |
 | `b109a05` | 1162786918 | 666 | 18 to 56 | A coordinator that starts in a stall |
 | `fa72c2f` | 615190624 | 667 | 14 to 40 | Nothing |
+| `51ba6ab` | 642808618, two clusters at a time | 669 | 2 to 23 | One late verdict, while the machine stood still. See below |
 
 | Finding | Cause | Outcome |
 |---|---|---|
@@ -173,7 +174,7 @@ does not count as a pass.
 | A coordinator that starts in a stall said the same | It had never seen a move, so it did not count the job as stalled | Fixed in `193c96f` |
 | The death in healing: a rank killed in training and its successor killed as it started counted as one error, and the first host was cleared | A dead replica now sits out before its verdict, and the rules read "healing" from the view | Fixed in `1d5663d` |
 
-None came from a starved machine: each has a cause in the product.
+None of those four came from a starved machine: each has a cause in the product.
 
 - One verdict, at `676439a`, took 61.0 s by the wall clock, for a replacement's rank that was stopped as it loaded. Such a
   rank is named once a peer has waited 50 s for it. The majority was away for 22.5 s of that time, until 2.7 s before
@@ -186,6 +187,38 @@ None came from a starved machine: each has a cause in the product.
 - One run of 663 failures drew only one rank that was killed three times, so that episode now has a fixed turn.
 - At a 10 s time-out, the 60 s of `deadline` has 50 s to spare. From the fifth run, a fourth cluster has a
   real site's stall limit of 50 s.
+
+### The run at `51ba6ab`
+
+It has one violation, so it is not a pass. At the stall limit of 50 s, a dead host was named after 106.0 s, or 95.6 s
+with outages of the majority left out. The evidence points at the machine, and not at the product.
+
+- In that time the audit noted nothing at all for 7.8 s and then for 43.8 s, in both clusters at the same moments.
+  A shell loop that read the load every 10 s, and shared nothing with the run, lost 8 s and 43 s then too.
+- Without those gaps the wait was 54.4 s, outages included. The verdict's certificate has a window of 50.0 s.
+- Nobody was blamed for the gaps, though the longer one was four times the other cluster's time-out.
+
+We did not find why the machine stopped. `deadline` was left as it is, and makes no allowance for this.
+
+| | Seed 642808618 |
+|---|---|
+| Failures | 669 |
+| of coordinators (with a torn, corrupt, old or empty disk) | 337 (98) |
+| of hosts, ranks and spares | 111 |
+| of agents and their links | 221 |
+| Outages of the majority | 67 |
+| Bare majorities (restarts in them; verdicts after such a restart) | 11 (30; 22) |
+| Posted events acknowledged, and read back from every coordinator | 68,703 |
+| Storm lines written | 446,880 |
+| Operators' requests committed | 1,231 |
+| Verdicts replayed and verified (unattributed) | 78 (5) |
+| Plans (full restarts) | 86 (11) |
+| Settled costs read | 33,585 |
+| Spares barred; records noted | 15; 13 |
+| Sit-outs | 40 |
+| Absent hosts (that returned by themselves) | 21 (21) |
+| Ranks woken after they were replaced | 17 |
+| **Violations** | **1** |
 
 ### Reading the changed tests
 
