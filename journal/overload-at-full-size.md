@@ -65,3 +65,23 @@ That second run showed two more things. A look for stopped replicas gathered all
 15% of the process; it now takes 48. And an incident that had cost 2 s was shown as 28 s. The usual step had been
 learned from heartbeats' arrival times while a backlog was draining, so 10.3 s steps read as 6. Hosts now say how long
 a step took on their own clocks.
+
+## What is left of the lost time
+
+| Run | Dead GPU | Dead host | Hang | Whole run | Usual step |
+|---|---|---|---|---|---|
+| The second run above, 45 machines; two coordinators' disks read back | 2.08 | 1.26 | 0.64 | 4.25 | 10.26 |
+| `4641e9d`, 45 machines | 1.12 | 0.61 | 0.60 | 2.69 | 10.23 |
+| `51ba6ab`, 83 machines | 0.63 | 0.28 | 0.97 | 2.76 | 10.18 |
+
+Times are in seconds. Between the first two, a rejoin stopped growing each order, fewer twins were gathered, and
+much else changed, so no one change can claim the gain.
+
+We guessed that the rest was the simulator's: 630 rank processes share eight cores with the storm that they
+emit. So the third run spread the same load over twice the machines. That halved the dead GPU's figure, which is
+still over the 0.5 s that we wanted. But the total did not fall, so the guess is at most half right. No step of that
+run was more than 0.45 s over the usual one, and the slowest was the first, before any fault. Steps between the
+hang and its rejoin were up to 0.2 s slow each. With one run of each, we cannot tell what of that is ours.
+
+The report made the opposite error to its earlier one: it showed all three incidents as costing nothing. We take
+it that the usual step, learned from steps that were themselves 0.1 to 0.2 s slow, hid losses of that size.
