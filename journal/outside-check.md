@@ -166,6 +166,7 @@ does not count as a pass.
 | `b109a05` | 1162786918 | 666 | 18 to 56 | A coordinator that starts in a stall |
 | `fa72c2f` | 615190624 | 667 | 14 to 40 | Nothing |
 | `51ba6ab` | 642808618, two clusters at a time | 669 | 2 to 23 | One late verdict, while the machine stood still. See below |
+| `51ba6ab` | 642808618, only the cluster that was late | 165 | 3 to 18 | Nothing |
 
 | Finding | Cause | Outcome |
 |---|---|---|
@@ -199,6 +200,8 @@ with outages of the majority left out. The evidence points at the machine, and n
 - Nobody was blamed for the gaps, though the longer one was four times the other cluster's time-out.
 
 We did not find why the machine stopped. `deadline` was left as it is, and makes no allowance for this.
+That cluster was run once more, with the same seed. The machine did not stop, and the longest wait was 52.3 s.
+That run does not replace the first, whose counts follow.
 
 | | Seed 642808618 |
 |---|---|
