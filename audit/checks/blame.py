@@ -5,10 +5,10 @@ import json
 from collections.abc import Iterator
 
 from audit.checks.record import Record, recurring_ranks
-from audit.checks.timing import stall_limit_s
+from audit.checks.timing import NOTED, stall_limit_s
 from audit.layout import replicas_at
 
-KILLED, NOTED = "rank killed", "fatal record of another GPU"
+KILLED = "rank killed"
 TIMED = ("hang", "stuck_in_operation", "port_down", "silent_host", "unreachable_host", "dead_path")
 
 

@@ -11,6 +11,7 @@ MAX_STALL_LIMIT_S = 50.0
 # A host that is cut off and then paused within three heartbeats is timed from the cut.
 CUT_S = 1.5
 STALLS = ("rank hung", "host frozen, then a zombie", "host dead")
+NOTED = "fatal record of another GPU"
 
 
 def stall_limit_s(record: Record) -> float:
@@ -20,10 +21,11 @@ def stall_limit_s(record: Record) -> float:
 def _answered_s(record: Record, fault: Note) -> float | None:
     """When a verdict named the fault's host, or else a plan replaced the rank."""
     stops = fault["rank"] is not None
+    is_a_note = fault["what"] == NOTED
     replica = stops and replica_of(record.job, fault["rank"])
     for entry in record.entries:
         named = fault["target"] in entry.record.get("verdict", {}).get("hosts", ())
-        named |= not stops and fault["target"] in entry.record.get("noted", ())
+        named |= is_a_note and fault["target"] in entry.record.get("noted", ())
         replaced = stops and entry.plan and entry.plan["epoch"] > fault["generation"]
         if (named and entry.at_s > fault["at_s"]) or (
             replaced and replica in entry.plan["replicas"] + entry.plan["parked"]
