@@ -6,7 +6,14 @@ BIN := $(VENV)/bin
 # nproc would answer with OMP_NUM_THREADS.
 JOBS ?= $(shell echo $$(( ($$(env -u OMP_NUM_THREADS nproc) + 3) / 4 )))
 
-.PHONY: demo test test-slurm lint
+# `make test` uses one release of PyTorch. `make test-torch TORCH=2.16.0` tries another, by default
+# the oldest that is supported. That is also the one which torchtitan 0.2.2 was made for.
+TORCH ?= 2.11.0
+TORCH_VENV := $(VENV)/torch-$(TORCH)
+TORCH_EXTRAS := $(if $(filter 2.11.%,$(TORCH)),torchtitan==0.2.2 "tokenizers<1")
+TORCH_TESTS ?= tests/pytorch tests/run tests/titan
+
+.PHONY: demo test test-torch test-slurm lint
 
 demo: $(VENV)/.installed
 	$(BIN)/firstfault demo
@@ -17,6 +24,9 @@ test: $(VENV)/.installed-test
 	$(BIN)/pytest -q -n auto --maxprocesses 16 -m "not processes and not job"
 	$(BIN)/pytest -q -n $(JOBS) --dist worksteal -m "job and not processes"
 	$(BIN)/pytest -q -m processes
+
+test-torch: $(TORCH_VENV)/.installed
+	$(TORCH_VENV)/bin/pytest -q -n $(JOBS) --dist worksteal -m "not processes" $(TORCH_TESTS)
 
 # It needs root, and Debian's slurm-wlm.
 test-slurm: $(VENV)/.installed-test
@@ -36,5 +46,10 @@ $(VENV)/.installed: pyproject.toml | $(BIN)/pip
 	touch $@
 
 $(VENV)/.installed-test: pyproject.toml | $(BIN)/pip
-	$(BIN)/pip install -q -e ".[test,lint,torch,etcd]"
+	$(BIN)/pip install -q -e ".[test,lint,torch,etcd]" torch==2.13.0
+	touch $@
+
+$(TORCH_VENV)/.installed: pyproject.toml
+	$(PYTHON) -m venv $(TORCH_VENV)
+	$(TORCH_VENV)/bin/pip install -q -e ".[test,torch]" torch==$(TORCH) $(TORCH_EXTRAS)
 	touch $@

@@ -1,4 +1,4 @@
-"""python -m audit --failures 660 --seed N"""
+"""python -m audit --failures 1320 --seed N"""
 
 import argparse
 import collections
@@ -15,9 +15,11 @@ from audit import checks, history, run, shapes
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m audit", description="Check the promises.")
-    parser.add_argument("--failures", type=int, default=660, help="at least this many, in all")
+    parser.add_argument("--failures", type=int, default=1320, help="at least this many, in all")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--short", action="store_true", help="one tiny cluster, and quick faults")
+    names = [shape.name for shape in shapes.FULL]
+    parser.add_argument("--only", nargs="+", choices=names, default=names, help="these clusters")
     parser.add_argument("--out", type=Path, help="a new folder; by default a temporary one")
     parser.add_argument("--judge", type=Path, help="run nothing, and check this earlier run")
     options = parser.parse_args()
@@ -27,7 +29,7 @@ def main() -> int:
         parser.error(f"{options.out} already exists")
     out = (options.out or Path(tempfile.mkdtemp(prefix="firstfault-audit-"))).resolve()
     print(f"Histories, disks and logs are in {out}", flush=True)
-    chosen = (shapes.SHORT,) if options.short else shapes.FULL
+    chosen = [shapes.SHORT] if options.short else [s for s in shapes.FULL if s.name in options.only]
     each, began_s = math.ceil(options.failures / len(chosen)), time.time()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     workers = [

@@ -15,7 +15,7 @@ import msgspec
 from audit.history import History
 from audit.layout import replica_of
 
-TIMEOUT_S = 3.0
+TIMEOUT_S, RETRY_S = 3.0, 120
 STALE = "Firstfault-Stale"
 
 
@@ -24,11 +24,17 @@ def sha(data: bytes) -> str:
 
 
 class Api:
-    def __init__(self, urls: dict[str, str], history: History) -> None:
+    def __init__(
+        self, urls: dict[str, str], history: History, http: httpx.Client | None = None
+    ) -> None:
         self.nodes = list(urls)
         self._urls, self._history = urls, history
-        self._http = httpx.Client(timeout=TIMEOUT_S, trust_env=False)
+        self._http = http or httpx.Client(timeout=TIMEOUT_S, trust_env=False)
         self._records: dict[str, dict[str, Any]] = {}
+
+    def add(self, node: str, url: str) -> None:
+        self._urls[node] = url
+        self.nodes = [*self.nodes, node]
 
     def close(self) -> None:
         self._http.close()
@@ -68,13 +74,17 @@ class Api:
         body = {"request_id": request_id, "actor": "audit", **fields}
         return self._post("action", node, path, body)
 
-    def act(self, verb: str, patience_s: float = 120, **fields: Any) -> int:
+    def change(self, **fields: Any) -> bool:
+        node, body = random.choice(self.nodes), {"actor": "audit", **fields}
+        return self._post("action", node, "/v1/coordinators", body) == 200
+
+    def act(self, verb: str, at: list[str] | None = None, **fields: Any) -> int:
         """Retries under one id at any coordinator, and repeats a success once more."""
-        request_id, deadline_s = uuid.uuid4().hex, time.time() + patience_s
+        request_id, deadline_s = uuid.uuid4().hex, time.time() + RETRY_S
         while time.time() < deadline_s:
-            status = self.act_once(random.choice(self.nodes), verb, request_id, **fields)
+            status = self.act_once(random.choice(at or self.nodes), verb, request_id, **fields)
             if status == 200:
-                self.act_once(random.choice(self.nodes), verb, request_id, **fields)
+                self.act_once(random.choice(at or self.nodes), verb, request_id, **fields)
             if status not in (0, 503):
                 return status
             time.sleep(0.1)
@@ -91,16 +101,21 @@ class Api:
                 slots=status["slot"],
                 stale=STALE in response.headers,
                 condition=status["condition"],
+                members=[each["name"] for each in (status["quorum"] or {}).get("members", ())],
             )
 
     def read_ledger(self, node: str, since: int, final: bool = False) -> int | None:
         """Returns the slot after the last one read. Each distinct value is noted once."""
         sent_s = time.time()
-        if not (response := self.get(node, "/v1/ledger", since=since, wait_s=0)):
-            return None
-        values = [
-            bytes(v) for v in msgspec.msgpack.decode(response.content, type=list[msgspec.Raw])
-        ]
+        values: list[bytes] = []
+        while True:  # An answer is one page, and the final read takes them all.
+            response = self.get(node, "/v1/ledger", since=since + len(values), wait_s=0)
+            if not response:
+                return None
+            page = msgspec.msgpack.decode(response.content, type=list[msgspec.Raw])
+            values += map(bytes, page)
+            if not (final and page):
+                break
         for value in values:
             if sha(value) not in self._records:
                 entry = _decode(value)
@@ -133,8 +148,10 @@ class Api:
         self._history.note("costs", node=node, sent_s=sent_s, stale=stale, costs=costs, final=final)
         return [number for number, _ in costs]
 
-    def verdicts_read(self) -> int:
-        return sum(record["type"] == "Ruling" for record in list(self._records.values()))
+    def verdicts_read(self, host: str | None = None) -> int:
+        """In all, or those that name a host."""
+        verdicts = [each["verdict"] for each in list(self._records.values()) if "verdict" in each]
+        return sum(host is None or host in verdict["hosts"] for verdict in verdicts)
 
     def read_incident(self, node: str, number: int) -> tuple[bytes, bytes] | None:
         """Notes the verdict and the plan, and returns the verdict and its bundle."""

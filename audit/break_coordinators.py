@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from audit import disks
+from audit.cluster import name_of
 from audit.world import World
 
 Undo = Callable[[], None]
@@ -33,20 +34,24 @@ class Episodes:
             rng.choices((minority, outage, rolling, recover), (8, 2, 1, 1))[0](self._world, rng)
 
 
+def minority_of(nodes: list[str]) -> int:
+    return (len(nodes) - 1) // 2
+
+
 def minority(world: World, rng: random.Random) -> None:
     nodes = world.cluster.coordinators
     # The first in the list proposes, so it is hit more often.
-    victims = sorted(set(rng.choices([nodes[0], *nodes], k=len(nodes) // 2)))
+    victims = sorted(set(rng.choices([nodes[0], *nodes], k=minority_of(nodes))))
     hows = {
         node: rng.choice(("damage",) * 4 + ("intact",) * 2 + ("pause", *CUTS)) for node in victims
     }
-    undos = [_break(world, node, how, rng) for node, how in hows.items()]
+    undos = [inject(world, node, how, rng) for node, how in hows.items()]
     time.sleep(rng.uniform(0.2, 2.5))
     for undo in undos:
         undo()
     for node, how in hows.items():
         if how in ("damage", "intact"):
-            _await_repair(world, node)
+            await_repair(world, node)
 
 
 def outage(world: World, rng: random.Random) -> None:
@@ -55,37 +60,37 @@ def outage(world: World, rng: random.Random) -> None:
     victims = rng.sample(nodes, rng.randint(len(nodes) // 2 + 1, len(nodes)))
     kinds = ("intact", "pause", "isolate")
     hows = [
-        rng.choice(("damage", *kinds) if n < len(nodes) // 2 else kinds)
+        rng.choice(("damage", *kinds) if n < minority_of(nodes) else kinds)
         for n in range(len(victims))
     ]
-    undos = [_break(world, node, how, rng) for node, how in zip(victims, hows, strict=True)]
+    undos = [inject(world, node, how, rng) for node, how in zip(victims, hows, strict=True)]
     _hold_outage(world, rng)
     for undo in rng.sample(undos, len(undos)):
         undo()
         time.sleep(rng.random() / 2)
     for node in nodes:
-        _await_repair(world, node)
+        await_repair(world, node)
 
 
 def rolling(world: World, rng: random.Random) -> None:
     """A minority misses some events. Then each disk that has them is damaged, a minority at a
     time, as soon as the product says that the last are repaired."""
     nodes = rng.sample(world.cluster.coordinators, len(world.cluster.coordinators))
-    few = len(nodes) // 2
-    undos = [_break(world, node, "intact", rng) for node in nodes[:few]]
+    few = minority_of(nodes)
+    undos = [inject(world, node, "intact", rng) for node in nodes[:few]]
     time.sleep(rng.uniform(1, 2))
     for first in range(few, len(nodes), few):
-        undos += [_break(world, node, "damage", rng) for node in nodes[first : first + few]]
+        undos += [inject(world, node, "damage", rng) for node in nodes[first : first + few]]
         while undos:
             undos.pop()()
         for node in nodes:
-            _await_repair(world, node)
+            await_repair(world, node)
 
 
 def recover(world: World, rng: random.Random) -> None:
     """All die with intact disks. A bare majority returns, waits, and is told to go on."""
     nodes = rng.sample(world.cluster.coordinators, len(world.cluster.coordinators))
-    undos = [_break(world, node, "intact", rng) for node in nodes]
+    undos = [inject(world, node, "intact", rng) for node in nodes]
     majority = len(nodes) // 2 + 1
     for undo in undos[:majority]:
         undo()
@@ -95,35 +100,36 @@ def recover(world: World, rng: random.Random) -> None:
     # An attempt whose answer was lost may have worked, and the next is then refused.
     world.wait(
         "recover to take effect",
-        lambda: world.api.act("recover") == 200 or world.api.get(nodes[0], "/healthz"),
+        lambda: world.api.act("recover", at=nodes) == 200 or world.api.get(nodes[0], "/healthz"),
     )
     time.sleep(rng.uniform(0.5, 2))
     for undo in undos[majority:]:
         undo()
     for node in nodes:
-        _await_repair(world, node)
+        await_repair(world, node)
 
 
 def dwindle(world: World, rng: random.Random) -> None:
     """Coordinators die one by one, down to a bare majority, which then restarts in turn on old and
     empty disks. It must go on deciding, with no `recover`."""
     nodes = rng.sample(world.cluster.coordinators, len(world.cluster.coordinators))
-    absent, left = nodes[: len(nodes) // 2], nodes[len(nodes) // 2 :]
+    absent, left = nodes[: minority_of(nodes)], nodes[minority_of(nodes) :]
     for node in nodes:
-        _await_repair(world, node)
+        await_repair(world, node)
     with contextlib.ExitStack() as returns:  # Even a run that is stuck is then read back.
         for node in absent:
             time.sleep(rng.uniform(0, 3))
-            returns.callback(_break(world, node, "intact", rng))
+            returns.callback(inject(world, node, "intact", rng))
         from_s = time.time()
         world.wait(f"{left} to excuse one of {absent}", lambda: _excused(world, left, absent))
         excused_s = time.time()
         restarts_s = list(_restart_in_turn(world, left, rng))
-        _await_verdict(world)
+        if world.cluster.shape.has_host_faults:
+            _await_verdict(world)
         times = {"from_s": from_s, "excused_s": excused_s, "restarts_s": restarts_s}
         world.history.note("dwindled", absent=absent, **times)
     for node in absent:
-        _await_repair(world, node)
+        await_repair(world, node)
 
 
 def _restart_in_turn(world: World, nodes: list[str], rng: random.Random) -> Iterator[float]:
@@ -132,17 +138,18 @@ def _restart_in_turn(world: World, nodes: list[str], rng: random.Random) -> Iter
         how = ("old", "empty")[turn] if turn < 2 else rng.choice(disks.DAMAGE)
         has_backup = how in disks.possible(world.cluster.disk(node))
         for each in (how,) if has_backup else ("intact", how):
-            undo = _break(world, node, each, rng)
+            undo = inject(world, node, each, rng)
             _hold_outage(world, rng, most_s=2)
             undo()
             yield time.time()
-            _await_repair(world, node)
+            await_repair(world, node)
             world.api.act("resume")  # Changes nothing, but needs a decision.
 
 
 def _excused(world: World, left: list[str], absent: list[str]) -> bool:
+    names = [name_of(node) for node in absent]
     answers = (world.api.get(node, "/v1/status") for node in left)
-    return all(answer and answer.json()["quorum"]["excused"] in absent for answer in answers)
+    return all(answer and answer.json()["quorum"]["excused"] in names for answer in answers)
 
 
 def _await_verdict(world: World) -> None:
@@ -158,14 +165,16 @@ def _hold_outage(world: World, rng: random.Random, most_s: float = 6) -> None:
     world.history.note("outage", from_s=from_s)
 
 
-def _await_repair(world: World, node: str) -> None:
+def await_repair(world: World, node: str) -> None:
     world.wait(f"{node} to catch up", lambda: world.repaired(node))
 
 
-def _break(world: World, node: str, how: str, rng: random.Random) -> Undo:
+def inject(world: World, node: str, how: str, rng: random.Random) -> Undo:
     cluster = world.cluster
     if how == "damage":
         how = rng.choice(disks.possible(cluster.disk(node)))
+    if how in CUTS and cluster.shape.changes:  # It has no proxy.
+        how = "pause"
     if how in CUTS:
         world.failure(f"coordinator cut, {how}", node)
         ways = _ways(world, node, how)
@@ -178,6 +187,9 @@ def _break(world: World, node: str, how: str, rng: random.Random) -> Undo:
     world.failure(f"coordinator killed, disk {how}", node)
     cluster.kill(node)
     disks.damage(cluster.disk(node), how, rng)
+    trimmed = min(disks.volumes(cluster.disk(n)) for n in cluster.coordinators if n != node)
+    if how in ("old", "empty") and disks.volumes(cluster.disk(node)) < trimmed:
+        world.history.note("behind a trim", node=node, disk=how)
     return lambda: cluster.start(node)
 
 

@@ -18,10 +18,11 @@ PAUSED = "rank paused briefly"
 QUICK = ("gpu fatal", "fatal record from a monitor", "rank killed")
 SLOW = ("rank hung", "host frozen, then a zombie", "host dead")
 ZOMBIE_S = 3
+OUTLIVES_VERDICT_S = 10
 
 
 class Episodes:
-    """They begin in turn with a pause, a barred spare and a noted host.
+    """They begin in turn with a pause and a removed spare, a barred spare, and a noted host.
 
     The rare kinds have fixed turns, so that no run is left without them.
     """
@@ -33,6 +34,8 @@ class Episodes:
         world, turn = self._world, next(self._turns)
         if turn % 3 == 0 and not world.short:
             _pause_a_rank(world, rng)
+            if turn % 7 != 3:  # A rank that is killed wherever it runs needs somewhere to go.
+                records.remove_a_spare(world, rng)
         elif turn % 3 == 1 and not world.short:
             records.bar_a_spare(world, rng)
         elif turn % 3 == 2 and not world.short:
@@ -66,6 +69,8 @@ def _episode(world: World, rng: random.Random, recurs: bool) -> None:
         endings.append(_strike(world, rng, hit))
     for ending in endings:
         ending()
+    if world.removed:
+        world.api.act("spares", hosts=[world.removed.pop()])
     if world.barred:  # A noted host is not listed as aside.
         world.api.act("release", hosts=sorted(world.barred))
         world.barred.clear()
@@ -80,7 +85,7 @@ def disturb(world: World, rng: random.Random) -> None:
     cluster = world.cluster
     host = rng.choice(cluster.hosts)
     time.sleep(rng.uniform(1, 4))
-    if rng.random() < 0.25:
+    if rng.random() < 0.25 and not cluster.shape.changes:
         world.failure("host cut from the coordinators", host)
         ways = {way for c in cluster.coordinators for way in ((host, c), (c, host))}
         cluster.network.cuts |= ways
@@ -137,27 +142,68 @@ def _strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], No
     if how.startswith("host"):
         return _freeze(world, rank, how)
     world.fault(how, rank)
+    if how == "rank hung":
+        return _hang(world, rank)
     if how == "gpu fatal":
         world.cluster.log(rank.host, [records.FATAL])
     if how != "fatal record from a monitor":
-        rank.send(signal.SIGSTOP if how == "rank hung" else signal.SIGKILL)
+        rank.send(signal.SIGKILL)
     else:
         # The ranks are left running: a kill before a delayed post would be a second fault.
         records.post_fatal(world, rng, rank.host)
     return lambda: _await_plan(world, rank)
 
 
+def _hang(world: World, rank: Rank) -> Callable[[], None]:
+    await_end = _stall(world, rank)
+    rank.send(signal.SIGSTOP)
+
+    def wake() -> None:
+        if not await_end():
+            rank.send(signal.SIGCONT)
+
+    return wake
+
+
+def _stall(world: World, rank: Rank) -> Callable[[], bool]:
+    """Returns what waits for the plan, and says whether it came.
+
+    A plan may wait for the time-out. Where that is ten minutes, the stall ends after its verdict.
+    """
+    api, before = world.api, world.api.verdicts_read(rank.host)
+
+    def is_replaced() -> bool:
+        return api.generation_of(rank.rank) > rank.generation
+
+    def await_end() -> bool:
+        if not world.cluster.shape.has_defaults:
+            _await_plan(world, rank)
+            return True
+        world.wait(
+            f"a verdict on {rank.host}, or a plan",
+            lambda: is_replaced() or api.verdicts_read(rank.host) > before,
+        )
+        until_s = time.time() + OUTLIVES_VERDICT_S
+        world.wait("the stall to end", lambda: is_replaced() or time.time() > until_s)
+        if not (replaced := is_replaced()):
+            world.history.note("stall ended", **rank.fields())
+        return replaced
+
+    return await_end
+
+
 def _freeze(world: World, rank: Rank, how: str) -> Callable[[], None]:
     cluster, host = world.cluster, rank.host
     world.agent_locks[host].acquire()
     world.fault(how, rank)
+    await_end = _stall(world, rank)
     cluster.send(host, signal.SIGSTOP)
     frozen = world.ranks.live(host)
     for each in frozen:
         each.send(signal.SIGSTOP)
 
     def thaw() -> None:
-        _await_plan(world, rank)
+        replaced = await_end()
         if how == "host dead":
             for each in frozen:
                 each.send(signal.SIGKILL)
@@ -166,7 +212,8 @@ def _freeze(world: World, rank: Rank, how: str) -> Callable[[], None]:
         else:
             # The ranks wake first, with no agent to tell them of the plan or to kill them.
             for each in frozen:
-                world.history.note("zombie", **each.fields())
+                if replaced:
+                    world.history.note("zombie", **each.fields())
                 each.send(signal.SIGCONT)
             time.sleep(ZOMBIE_S)
             cluster.send(host, signal.SIGCONT)

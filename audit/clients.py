@@ -11,6 +11,7 @@ from audit.world import World
 HARMLESS = "NVRM: Xid (PCI:0000:18:00): 45, pid=1, name=python3, Ch 00000008"
 QUIET_LINES = 40
 BURST_LINES = 4000
+LONG_SLOTS = 2000  # Past this, the start of the ledger is read again less often.
 
 
 class Reader:
@@ -21,10 +22,23 @@ class Reader:
 
     def __call__(self, rng: random.Random) -> None:
         self._api.read_status(self._node)
-        since = 0 if rng.random() < 0.1 else max(0, self._slot - 3)
-        self._slot = self._api.read_ledger(self._node, since) or self._slot
+        since = max(0, self._slot - 3)
+        if rng.random() < 0.1 / (1 + self._slot // LONG_SLOTS):
+            since = rng.choice((0, rng.randint(0, since)))
+        self._slot = max(self._slot, self._api.read_ledger(self._node, since) or 0)
         if rng.random() < 0.2 and (numbers := self._api.read_costs(self._node)):
             self._api.read_incident(self._node, rng.choice([numbers[-1], rng.choice(numbers)]))
+
+
+class Readers:
+    """Reads from one coordinator for each thread, however the list changes."""
+
+    def __init__(self, world: World) -> None:
+        self._world, self._readers = world, {}
+
+    def __call__(self, place: int, rng: random.Random) -> None:
+        for node in self._world.api.nodes[place : place + 1]:
+            self._readers.setdefault(node, Reader(self._world, node))(rng)
         time.sleep(0.15)
 
 
@@ -51,6 +65,16 @@ def post(world: World, rng: random.Random) -> None:
     for _ in range(rng.choice((1, 1, 2))):
         world.api.post_lines(rng.choice(world.api.nodes), post_id, host, lines)
     time.sleep(0.1)
+
+
+def lengthen(world: World, rng: random.Random) -> None:
+    """Fills volumes, so that the coordinators trim their ledgers and take snapshots."""
+    node = rng.choice(world.api.nodes)
+    for _ in range(100):
+        status = world.api.act_once(node, "resume", uuid.uuid4().hex)
+        time.sleep(0.02)
+        if status != 200:
+            return
 
 
 def operate(world: World, rng: random.Random) -> None:

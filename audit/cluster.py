@@ -1,11 +1,15 @@
 """Starts, signals and ends real coordinators and agents.
 
 A cluster has loopback addresses of its own, so a restart finds its ports free. Each process gets
-its own copy of the configuration, in which other parties' ports are those of the proxy.
+its own copy of the configuration, in which other parties' ports are those of the proxy. The ledger
+gives all parties one address for a newcomer, so a cluster whose coordinators change has no proxy.
+
+A coordinator's process is called by its name, and any later process of that name as in `c0+2`.
 """
 
 import contextlib
 import ctypes
+import functools
 import os
 import secrets
 import shutil
@@ -13,7 +17,9 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 from pathlib import Path
+from typing import Any
 
 import psutil
 
@@ -22,10 +28,15 @@ from audit.shapes import Shape, table
 
 FIRSTFAULT = str(Path(sys.executable).with_name("firstfault"))
 TRAIN = Path(__file__).resolve().parent.parent / "examples" / "train.py"
+UNCHANGED = Path(__file__).resolve().with_name("unchanged.py")
 PR_SET_CHILD_SUBREAPER = 36
 PORTS = ("port", "api_port", "urgent_port", "bulk_port")
 
 OWN_GPU = {"FIRSTFAULT_GPU": "0000:3b:00.0"}  # as the fatal records name it
+
+
+def name_of(node: str) -> str:
+    return node.partition("+")[0]
 
 
 class Cluster:
@@ -37,47 +48,84 @@ class Cluster:
         self.hosts = shape.hosts + shape.spare_hosts
         self._net = f"127.{64 + secrets.randbelow(128)}.{secrets.randbelow(256)}"
         self._address = f"{self._net}.1"
+        self._addresses: dict[str, str] = {}
         self.network = Network(self._address)
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._listing = threading.Lock()
+        # Below the ports that the kernel gives out. The store listens on every address.
+        self._master_port = 20_000 + 8 * secrets.randbelow(1000)
         with contextlib.ExitStack() as held:
             self._ports = {
                 name: {key: self._reserve(held) for key in PORTS} for name in self.coordinators
             }
             for name in self.coordinators + self.hosts:
                 (folder / name).mkdir()
-                (folder / name / "firstfault.toml").write_text(self._config(name))
+                self._write_file(name, self.coordinators)
         for host in self.hosts:
             self.kernel_log(host).touch()
+
+    def install(self, name: str) -> str:
+        """Makes room for a new process, whose file lists it beside the other members."""
+        count = sum(name_of(node) == name for node in self._ports)
+        node = f"{name}+{count + 1}" if count else name
+        # On an address of its own, it cannot take the ports of one that is down.
+        self._addresses[node] = f"{self._net}.{100 + len(self._ports)}"
+        self._ports[node] = self._ports["c0"]
+        (self.folder / node).mkdir()
+        self._write_file(node, self._with(node))
+        return node
+
+    def enlist(self, node: str, is_member: bool) -> None:
+        with self._listing:
+            self.coordinators = [each for each in self._with(node) if is_member or each != node]
+
+    def copy_file(self) -> None:
+        for name in self.coordinators + self.hosts:
+            self._write_file(name, self.coordinators)
+
+    def location(self, node: str) -> dict[str, Any]:
+        port, api_port, urgent, bulk = (self._ports[node][key] for key in PORTS)
+        ports = {"port": port, "api_port": api_port, "urgent_ports": [urgent], "bulk_ports": [bulk]}
+        return {"host": self._addresses.get(node, self._address), **ports}
+
+    def _with(self, node: str) -> list[str]:
+        return list({name_of(each): each for each in (*self.coordinators, node)}.values())
+
+    def _write_file(self, reader: str, nodes: list[str]) -> None:
+        draft = self.folder / reader / "draft.toml"
+        draft.write_text(self._config(reader, nodes))
+        draft.replace(draft.with_name("firstfault.toml"))
 
     def _reserve(self, held: contextlib.ExitStack) -> int:
         listener = held.enter_context(socket.create_server((self._address, 0)))
         return listener.getsockname()[1]
 
-    def _config(self, reader: str) -> str:
+    def _config(self, reader: str, nodes: list[str]) -> str:
         parts = []
-        for name in self.coordinators:
-            port, api_port, urgent, bulk = (self._ports[name][key] for key in PORTS)
-            if name != reader:
-                link = self.network.link
-                port, urgent, bulk = (link(reader, name, p) for p in (port, urgent, bulk))
-            ports = {"port": port, "api_port": api_port}
-            ports |= {"urgent_ports": [urgent], "bulk_ports": [bulk]}
-            values = {"name": name, "host": self._address, "data": str(self.disk(name)), **ports}
+        for node in nodes:
+            values = {"name": name_of(node), "data": str(self.disk(node)), **self.location(node)}
+            if node != reader and not self.shape.changes:
+                link = functools.partial(self.network.link, reader, node)
+                values["port"] = link(values["port"])
+                values |= {key: [link(*values[key])] for key in ("urgent_ports", "bulk_ports")}
             parts.append(table("[[coordinator]]", values))
         checkpoints = str(self.folder / "checkpoints")
         train = [str(TRAIN), "--checkpoints", checkpoints, "--steps", "1000000", "--pause", "0.15"]
+        if self.shape.script == "unchanged":
+            train = [str(UNCHANGED), checkpoints]
         tables = self.shape.tables() | {
             "network.addresses": {h: f"{self._net}.{n}" for n, h in enumerate(self.hosts, 2)},
             "agent": {
                 "command": [sys.executable, "-u", *train],
                 "data": str(self.folder / "agents"),
+                "master_port": self._master_port,
                 "kernel_log": str(self.kernel_log(reader)),
             },
         }
         return "\n".join(parts + [table(f"[{name}]", keys) for name, keys in tables.items()])
 
     def url(self, name: str) -> str:
-        return f"http://{self._address}:{self._ports[name]['api_port']}"
+        return "http://{host}:{api_port}".format(**self.location(name))
 
     def disk(self, name: str) -> Path:
         return self.folder / name / "data"
@@ -91,11 +139,11 @@ class Cluster:
             file.write("".join(line + "\n" for line in lines).encode())
 
     def start(self, name: str) -> None:
-        role = ["coordinator", "--name"] if name in self.coordinators else ["agent", "--host"]
+        role = ["coordinator", "--name"] if name in self._ports else ["agent", "--host"]
         config = self.folder / name / "firstfault.toml"
         with (self.folder / name / "output.log").open("ab") as output:
             self._processes[name] = subprocess.Popen(
-                [FIRSTFAULT, *role, name, "--config", str(config)],
+                [FIRSTFAULT, *role, name_of(name), "--config", str(config)],
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,

@@ -18,7 +18,7 @@ def damage(disk: Path, how: str, rng: random.Random) -> None:
         if how == "old":
             shutil.copytree(backup, disk)
     elif how in ("torn", "corrupt"):
-        for path in sorted(disk.rglob("*.log")):
+        for path in sorted([*disk.rglob("*.log"), *disk.rglob("*.snapshot")]):
             data = bytearray(path.read_bytes())
             if data and how == "torn":
                 del data[-rng.randint(1, min(len(data), 2000)) :]
@@ -26,6 +26,10 @@ def damage(disk: Path, how: str, rng: random.Random) -> None:
                 for _ in range(4):
                     data[rng.randrange(len(data))] ^= 0xFF
             path.write_bytes(data)
+
+
+def volumes(disk: Path) -> int:
+    return len(list(disk.glob("ledger/*.log")))
 
 
 def possible(disk: Path) -> list[str]:

@@ -15,6 +15,7 @@ from audit.history import History
 LOG_NAME = re.compile(r"rank-(\d+)-g(\d+)\.log")
 EPOCH = re.compile(r"firstfault: epoch (\d+)")
 STEP = re.compile(r"firstfault: metric step=(\d+) batches=(\d+)")
+PLAIN_STEP = re.compile(r"step (\d+) has state (\w+)")
 DIGEST = re.compile(r"stage (\d+) slice 0 of replica \d+, step (\d+): (\w+)")
 
 
@@ -82,9 +83,12 @@ class Ranks:
         for line in whole.decode(errors="replace").splitlines():
             if epoch := EPOCH.match(line):
                 self._epochs[path] = int(epoch[1])
-            elif step := STEP.match(line):
-                what = {"step": int(step[1]), "batches": int(step[2])}
+            elif step := STEP.match(line) or PLAIN_STEP.match(line):
+                # An unchanged script's state stands for the data that it has used.
+                what = {"step": int(step[1]), "batches": step[2]}
                 self._history.note("step", epoch=self._epochs.get(path, 0), **what, **who)
                 self.stepped_at_s[who["rank"], who["generation"]] = time.time()
+            elif line == "has communicated":
+                self._history.note("move", **who)
             elif end := DIGEST.match(line):
                 self._history.note("digest", stage=int(end[1]), state=end.group(2, 3), **who)

@@ -1,4 +1,4 @@
-"""Fatal records and evictions that stop no rank, but keep a host from any new place."""
+"""Fatal records, evictions and removals that stop no rank, but keep a host from any new place."""
 
 import random
 import uuid
@@ -43,6 +43,14 @@ def bar_a_spare(world: World, rng: random.Random) -> None:
             post_fatal(world, rng, host)
     world.wait(f"{host} to be set aside", lambda: host in [row["host"] for row in hosts("aside")])
     world.history.note("barred", host=host)
+
+
+def remove_a_spare(world: World, rng: random.Random) -> None:
+    """Its agent runs on, and is restarted like any other."""
+    ready = (world.api.current("/v1/status") or {}).get("ready_spares", [])
+    if hosts := [host for host in ready if host not in world.barred]:
+        world.removed.add(host := rng.choice(hosts))
+        world.api.act("remove-spares", hosts=[host])
 
 
 def post_fatal(world: World, rng: random.Random, host: str) -> None:

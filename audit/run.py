@@ -13,11 +13,12 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from audit import break_coordinators, break_hosts, clients, history, readback
+from audit import break_coordinators, break_hosts, change_coordinators, clients, history, readback
 from audit.shapes import Shape
 from audit.world import Stuck, World
 
 Round = Callable[[random.Random], None]
+MOST_PROCESSES = 6  # of coordinators at once, with those that are joining or have left
 
 
 def run(shape: Shape, folder: Path, failures: int, seed: int, short: bool) -> None:
@@ -41,7 +42,9 @@ def _drive(world: World, seed: int) -> None:
     world.wait("the job to begin", world.job_is_whole)
     # A first agent skips what its kernel log already holds, so the storm waits for every one.
     world.wait("the spares", lambda: _spares_ready(world))
-    load: dict[str, Round] = {node: clients.Reader(world, node) for node in cluster.coordinators}
+    shape, readers = cluster.shape, clients.Readers(world)
+    places = MOST_PROCESSES if shape.changes else shape.coordinators
+    load: dict[str, Round] = {f"c{n}": partial(readers, n) for n in range(places)}
     load |= {f"poster{n}": partial(clients.post, world) for n in range(3)}
     load |= {"operator": partial(clients.operate, world), "storm": clients.Storm(world)}
     faults: dict[str, Round] = {
@@ -49,6 +52,11 @@ def _drive(world: World, seed: int) -> None:
         "faults1": break_hosts.Episodes(world),
         "faults2": partial(break_hosts.disturb, world),
     }
+    if shape.changes:
+        load |= {f"lengthen{n}": partial(clients.lengthen, world) for n in range(3)}
+        faults["faults0"] = change_coordinators.Episodes(world)
+    if not shape.has_host_faults:
+        del faults["faults1"]
     with _repeating(world, load, seed), _repeating(world, faults, seed):
         while not world.enough():
             time.sleep(0.1)
@@ -58,9 +66,11 @@ def _drive(world: World, seed: int) -> None:
 
 
 def _finish(world: World) -> None:
+    world.api.nodes = world.cluster.coordinators or world.api.nodes
     if not world.stuck.is_set():
         world.api.act("resume")
         world.wait("the job to be whole at the end", world.job_is_whole)
+        world.history.note("stopping")
         world.api.act("stop")
         world.wait("every rank to end", lambda: not world.ranks.live())
         world.history.note("finished")

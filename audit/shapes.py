@@ -4,6 +4,8 @@ import json
 from dataclasses import dataclass
 from typing import Any
 
+DEFAULT_TIMEOUT_S = 600
+
 
 @dataclass(frozen=True)
 class Shape:
@@ -17,6 +19,15 @@ class Shape:
     swap: str = "replica"
     sit_out: bool = False
     timeout_s: float = 10
+    script: str = "elastic"  # or "unchanged"
+    has_host_faults: bool = True
+    # Its coordinators are added, moved and retired, and its ledger grows long enough to be trimmed.
+    changes: bool = False
+
+    @property
+    def has_defaults(self) -> bool:
+        """Its file has no `[timing]`, so its time-out is longer than the audit waits."""
+        return self.timeout_s == DEFAULT_TIMEOUT_S
 
     @property
     def hosts(self) -> list[str]:
@@ -28,10 +39,12 @@ class Shape:
 
     def tables(self) -> dict[str, dict[str, Any]]:
         job = {key: getattr(self, key) for key in ("pp", "dp", "ranks_per_host", "layout")}
+        job |= {"elastic": self.script == "elastic"}
+        # Generous, so that a busy machine is not itself a fault.
+        timing = {"step_s": 1, "collective_timeout_s": self.timeout_s, "resync_s": 20}
         return {
-            "job": {**job, "elastic": True, "hosts": self.hosts, "spares": self.spare_hosts},
-            # Generous, so that a busy machine is not itself a fault.
-            "timing": {"step_s": 1, "collective_timeout_s": self.timeout_s, "resync_s": 20},
+            "job": {**job, "hosts": self.hosts, "spares": self.spare_hosts},
+            "timing": {} if self.has_defaults else timing,
             "policy": {"swap": self.swap, "sit_out": self.sit_out, "max_full_restarts": 100},
         }
 
@@ -42,6 +55,10 @@ FULL = (
     Shape("one-spare", 3, pp=2, dp=3, spares=1, swap="root", sit_out=True),
     # Its stall limit is 50 s, as a real site's is, so a verdict has only 10 s to spare.
     Shape("long-time-out", 3, pp=2, dp=3, spares=2, sit_out=True, timeout_s=75),
+    Shape("changing", 3, pp=2, dp=3, spares=3, sit_out=True, changes=True),
+    Shape("defaults", 3, pp=2, dp=3, spares=3, sit_out=True, timeout_s=600),
+    Shape("unchanged", 3, pp=1, dp=4, spares=3, sit_out=True, timeout_s=600, script="unchanged"),
+    Shape("healthy", 3, 2, 3, 1, sit_out=True, timeout_s=600, has_host_faults=False, changes=True),
 )
 SHORT = Shape("short", coordinators=3, pp=1, dp=2, spares=1)
 

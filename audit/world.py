@@ -21,8 +21,16 @@ class Stuck(Exception):
 class World:
     def __init__(self, shape: Shape, folder: Path, failures: int, short: bool) -> None:
         self.history = History(folder / "history.jsonl")
-        self.history.note("goal", failures=failures, needs=[] if short else ["dwindled", "barred"])
         self.cluster = Cluster(shape, folder)
+        needs = ["dwindled"] * bool(shape.coordinators) + ["barred"] * shape.has_host_faults
+        needs += ["departed", "behind a trim"] * shape.changes
+        self.history.note(
+            "goal",
+            failures=failures,
+            needs=[] if short else needs,
+            coordinators=self.cluster.coordinators,
+            is_healthy=not shape.has_host_faults,
+        )
         urls = {name: self.cluster.url(name) for name in self.cluster.coordinators}
         self.api = Api(urls, self.history)
         self.ranks = Ranks(folder / "agents", self.history)
@@ -33,6 +41,7 @@ class World:
         self.agent_locks = {host: threading.Lock() for host in self.cluster.hosts}
         # Hosts that are not to be released yet.
         self.barred: set[str] = set()
+        self.removed: set[str] = set()  # from the pool, for one episode
         self._goal = failures
         self._failures: list[str] = []
 

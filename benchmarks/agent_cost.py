@@ -28,7 +28,7 @@ from firstfault.job.view import View
 from firstfault.wire.credentials import write_credentials
 from firstfault.wire.frames import frame
 from firstfault.wire.messages import Ack, Heartbeat, Orders, PackedJob
-from firstfault.wire.network import Accept, Network
+from firstfault.wire.network import Allowed, Network
 from firstfault.wire.peers import Address, Peer
 
 QUIET_S, STORM_LINES, FAULTS = 30, 500_000, 100
@@ -45,8 +45,8 @@ import itertools, time
 from firstfault.rank.client import RankClient
 from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.rank.progress import Progress
-from firstfault.rank.seat import Seat
-client = RankClient(Seat.from_environment())
+from firstfault.rank.run_folder import Assignment
+client = RankClient(Assignment.from_environment())
 for tick in itertools.count():
     client.publish(Progress(0, tick // 20, tick, "running", (), {"tp@0:8:1": tick},
                             time.monotonic(), trained=True, gpu="0000:3b:00"))
@@ -90,7 +90,7 @@ class Coordinators:
             urgent, bulk = [
                 await network.listen(
                     Address("127.0.0.1", 0),
-                    {"host": Accept(Heartbeat | Batch)},
+                    {"host": Allowed(Heartbeat | Batch)},
                     lambda connection, message, name=name: self.hear(name, connection, message),
                 )
                 for _ in range(2)

@@ -1,4 +1,4 @@
-"""What many small posts cost a gateway: its CPU while more come, and the repair of a lost disk.
+"""What many small posts cost a gateway: its CPU as more come, a lost disk's repair, and paging.
 
 It starts three real coordinators whose disks already hold the posts, one stream each.
 
@@ -6,6 +6,7 @@ It starts three real coordinators whose disks already hold the posts, one stream
 """
 
 import shutil
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -30,6 +31,17 @@ def post(number: int) -> Posted:
     return Posted(f"post-{number}", "h0", (f"temperature is {number}",))
 
 
+def paging(url: str) -> str:
+    sizes, cursor, more, began_s = list[int](), "", True, time.monotonic()
+    with httpx.Client(timeout=PATIENCE_S) as client:
+        while more:
+            page = client.get(f"{url}/v1/events", params={"limit": 5000, "cursor": cursor}).json()
+            sizes.append(len(page["events"]))
+            cursor, more = page["cursor"], page["more"]
+    median, rate = statistics.median(sizes), sum(sizes) / (time.monotonic() - began_s)
+    return f"{len(sizes)} pages, median {median:,.0f} events, {rate:,.0f} a second"
+
+
 def main(posts: int, folder: Path) -> None:
     tables = [{"name": f"c{n}", "port": FIRST_PORT + 20 * n} for n in range(3)]
     path = folder / "firstfault.toml"
@@ -37,7 +49,7 @@ def main(posts: int, folder: Path) -> None:
     config = load_config(path)
     made = [posting.batches(posting.events(post(n), 0, 0, 1))[0] for n in range(posts)]
     for table in config.coordinators:
-        shard = table.data / bulk_folder(table.shard("h0"))
+        shard = table.data / bulk_folder(table.location.shard("h0"))
         segments = Segments(shard, BULK_SEGMENT_BYTES, 1 << 40, 1e6)
         for start in range(0, posts, 100):
             segments.append(made[start : start + 100])
@@ -80,6 +92,8 @@ def main(posts: int, folder: Path) -> None:
         took_s = trickle_until_healthy(urls[2])
         held = EvidenceReader(config.coordinators[2].data).holdings("bulk").count()
         print(f"repaired after {took_s:.1f} s, with {held:,} of {sent:,} events")
+        for name, url in (("a peer", urls[0]), ("the repaired one", urls[2])):
+            print(f"paging at {name}: {paging(url)}")
     finally:
         for process in running:
             process.terminate()

@@ -6,11 +6,14 @@
 Or give it the file of `benchmarks.staged_cluster`, which has data of any size and no load.
 
 Commands are timed whole, with Python's start-up. One client asks for routes while another runs
-commands, each in turn with no pause. With --apart, the second begins when the first is done.
+commands, each in turn with no pause, and a third loads the page in Chromium, until it shows the
+incident. With --apart, each begins when the one before is done.
 """
 
 import argparse
+import json
 import os
+import shutil
 import ssl
 import subprocess
 import sys
@@ -24,6 +27,7 @@ from pathlib import Path
 from statistics import median
 
 import httpx
+from playwright.sync_api import sync_playwright
 
 from firstfault.cli.connect import EXIT_ATTENTION, connect
 from firstfault.config.cluster import load_config
@@ -33,12 +37,12 @@ from firstfault.coordinator.api.tokens import strongest_token
 ROUTES = (
     "/", "/v1/status", "/v1/grid", "/v1/layout", "/v1/incidents", "/v1/incidents/1",
     "/v1/incidents/1/ordering", "/v1/incidents/1/bundle", "/v1/hosts", "/v1/hosts/h7",
-    "/v1/history", "/v1/events?role=symptom", "/v1/events?hosts=h7", "/metrics",
+    "/v1/history", "/v1/events?role=symptom", "/v1/events?hosts=h7", "/metrics", "/v1/report",
 )  # fmt: skip
 COMMANDS = (
     "status", "incidents", "explain", "why h7", "hosts", "history", "events --role symptom",
     "events --role hardware", "events --host h7", "events --grep nowhere", "export 1",
-    "export 1 --trace", "replay incident-1", "doctor", "--help",
+    "export 1 --trace", "replay incident-1", "doctor", "--help", "report", "report --incident 1",
 )  # fmt: skip
 
 
@@ -60,6 +64,19 @@ def run(path, folder, command):
         raise RuntimeError(f"{command}: {done.stderr}")
 
 
+def load_page(url, token, for_s):
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        page = browser.new_page(ignore_https_errors=True)
+        page.add_init_script(f"sessionStorage.setItem('token', {json.dumps(token)})")
+
+        def load():
+            page.goto(url)
+            page.wait_for_selector(".verdict")
+
+        return measure({"the page, loaded and drawn": load}, for_s)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("config", type=Path)
@@ -76,19 +93,26 @@ def main():
         with suppress(Unreachable):
             incidents = len(client.incidents())
     http = httpx.Client(base_url=f"http://{client.endpoints[0]}", trust_env=False)
+    token = strongest_token(credentials) if credentials else ""
     if credentials:
         trust = ssl.create_default_context(cafile=credentials / "ca.pem")
-        headers = {"Authorization": f"Bearer {strongest_token(credentials)}"}
+        headers = {"Authorization": f"Bearer {token}"}
         http = httpx.Client(
             base_url=f"https://{client.endpoints[0]}",
             verify=trust,
             headers=headers,
             trust_env=False,
         )
-    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(2 - options.apart) as pool:
+    at_once = 1 if options.apart else 3
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(at_once) as pool:
         routes = {r: lambda r=r: http.get(r, timeout=30).raise_for_status() for r in ROUTES}
         commands = {command: partial(run, path, folder, command) for command in COMMANDS}
-        for taken in pool.map(partial(measure, for_s=options.for_s), (routes, commands)):
+        clients = (
+            partial(measure, routes),
+            partial(measure, commands),
+            partial(load_page, str(http.base_url), token),
+        )
+        for taken in pool.map(lambda client: client(options.for_s), clients):
             for name, times in taken.items():
                 times.sort()
                 figures = median(times), times[int(len(times) * 0.99)], times[-1]

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from firstfault.job.spec import CAUTIOUS_TIMING, Job
 from firstfault.recovery import records
 from firstfault.recovery.roster import Roster
-from firstfault.recovery.sit_out import SitOuts
+from firstfault.recovery.sit_out.core import SitOuts
 from firstfault.recovery.speeds import Speeds, Timed
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Doing, Duty, Heartbeat, Late

@@ -74,7 +74,7 @@ def clip(model, pipeline_group):
 def run_passes(job, schedule, windows):
     """Only the last stage has a loss."""
     losses = []
-    inputs = [windows[:, :-1]] if job.stage == 0 else []
+    inputs = [windows[:, :-1].contiguous()] if job.stage == 0 else []
     is_last = job.stage == job.pipeline_group.size() - 1
     schedule.step(*inputs, **({"target": windows[:, 1:], "losses": losses} if is_last else {}))
     if losses:

@@ -51,6 +51,8 @@ def main() -> None:
 
     hang = []
     signal.signal(signal.SIGUSR1, lambda *_: hang.append(True))
+    # PyTorch imports more at the first backward pass, which can outlast a short time-out.
+    torch.ones(1, requires_grad=True).backward(torch.ones(1))
     dist.init_process_group("gloo")
     rank, world, stages = dist.get_rank(), dist.get_world_size(), options.stages
     stage = rank % stages

@@ -92,3 +92,12 @@ On real machines with two of five dead, a restarted coordinator said both that o
 no other should be taken down. It warned of every peer that it did not know to be repaired, and a new life never
 learns that of a dead one. We had exempted only the excused one, which was a guard for one case. The warning is now
 about coordinators that are up, since waiting repairs no other, and the exemption is gone.
+
+## The cost of a cover at full size
+
+With two of five killed in a storm at 24,576 ranks, nothing was decided for 10 s, from the moment of the
+excusal. One of the three that were left had its deciding process at a full core for just that long, and a
+bare majority needs every vote. It was not profiled. But while a member copied for a cover, each message and
+each sync unpacked and compared every peer's whole inventory, which takes 1.5 ms at 3,072 hosts. Now only what
+was still lacking is looked at again. That has not been tried at full size, and a second wait in the same run,
+of about 4 s, seems to have had [another cause](a-sit-out-that-never-came.md), which may have added to this one.

@@ -75,3 +75,32 @@ It replays the real code against recorded answers, so a rank can be stopped betw
 no threads. What a rank has read is part of the state, which makes it dear: about 1,500 states a second,
 and two shards with a restart did not finish in 100 s. One world that took 114 s (a rerun that saves and
 then restarts, beside a live job) passed once, and CI keeps it only for a planted bug.
+
+## Writing in the background
+
+`experiments/pytorch/checkpoint_writers.py` has the three.
+
+| Option, for 1.56 GB on a shared machine, 3 runs | Training stops for | Durable after |
+|---|---|---|
+| Write in place | 1.07 to 5.2 s | the same |
+| `torch.distributed.checkpoint.async_save`, with its defaults | 0.24 to 1.02 s | 7.7 to 9.8 s |
+| Copy on eight threads, and write that. Chosen | 0.06 to 0.19 s | 1.2 to 4.8 s |
+
+Writing from the live tensors during the next passes needs no memory, but a pass that changes a weight
+would tear the file unseen. Speed is not the main reason against PyTorch's own format. It commits by a
+collective, which would share the replica's world with the script from another thread; its files are not
+written once, so it gives no fence; and it loads only into state that exists, where a new optimizer has
+none. What it would give is resharding.
+
+A checkpoint used to count only when a vote showed every writer to have saved it, so it was lost with a
+writer that died first. Any rank may now vouch for what it sees in the folder. That made the clearing of
+failed saves a check and then an act again, since a peer may still be writing. So only a rank whose own
+last save failed clears: that checkpoint lacks its shard, and the earlier ones have ended.
+
+## The script's own files
+
+`job.write` asked whether it had been replaced, and then renamed. A test that suspends a writer before
+each of its lines shows the gap. The fence on generations was also the wrong question, since a lead that
+only sat out is not replaced, and still overwrote a later export. Writers now have an order, leave a mark,
+and delete the drafts of earlier writers, so the late rename has no source. Marks beside the file would
+litter the user's folder, so they are in the checkpoint folder. If that is broken, a writer goes by its own view.

@@ -11,7 +11,7 @@ that had checkpointed and exited 0 was blamed. A rolling upgrade would have stru
 | Take a silent exit for a clean one | Rejected. A rank killed by SIGKILL is silent too |
 | Wrap each rank in `sh` | Rejected. A shell gives the same status for exit 137 and for SIGKILL |
 | One waiter for the host | Rejected. It must start ranks on request, so it is a second daemon, with a protocol and upgrades of its own |
-| One waiter for each rank | Chosen. It is a bare interpreter asleep in `waitid`; its memory is in [the agent's costs](../docs/agent.md#cost) |
+| One waiter for each rank | Chosen. It is a bare interpreter asleep in `waitid`; its memory is in [the agent's costs](../docs/performance.md#on-each-host) |
 
 The waiter does not start the rank. The agent's child forks between its own fork and exec; one
 half becomes the rank and the other the waiter. So the rank's start waits for no interpreter, the

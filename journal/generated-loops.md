@@ -37,6 +37,26 @@ that it trained from, and that must be one that the replay has reached.
 | 240 | `77adb70` | 236 | One never ended: a twin that waited at an epoch's end showed no wait, so it was no control for a rank that had raised. Two lost an export when the replica that leads died between epochs; a deputy now stands in. One was the harness's own error |
 | 300 | `7e5b785`, with more kinds of fault and loop | 300 | |
 | 120 | `1d5663d`, after further changes to the driver and `firstfault.torch` | 120 | |
+| 40 | `82c1517`, with the overlap, the rejoin in two waves and background saves | 40 | |
+| 120 | `8dc3b26` | 119 | An export was lost: the lead sat out, came back only to leave, and its deputy took that for a written file. A deputy now looks for the lead's mark |
+| 120 | `01f0cb6` | 120 | |
+| 300 | `d0b7940` | 297 | Two resumed by `job.step` from an epoch's last checkpoint, and a second load unfroze a layer that the next epoch had frozen. One was the oracle's: it asked a step that was run again after a rollback to round as before |
+| 300 | `cdd7201` | 299 | Seed 12088: a replacement that started while its twins were between two loops took the end of the first for the end of its own. It ran the next epoch's lines early, and trained with a layer frozen |
+| 148 | `47135a1` | 147 | Seed 13010, the oracle's. A replica called `sys.exit(0)` at step 28, and all ranks were killed before that step was saved. The job rightly went back to step 27 and stopped at 44, and the oracle took the exit for a second end. An exit now counts as an end only once the job has left the loop, and must still come at a step where the replay stops |
+| 300 | `47135a1` | 299 | Seed 14230: two replicas were replaced at an epoch's end. The second asked the first how many loops had ended, and that one knew only once it had reduced. So the second ran two epochs ahead, with the wrong layer frozen. Every joiner is now told the count |
+| 200, with `--at-ends` | `8a77e7a` | 199 | Seed 15144: the lead took an epoch's last step alone and died before its export. Only a member of the last step could be deputy, so the file was lost. One that joined as the loop ended now can |
+| 300 | `0b7ba3f` | 299 | Seed 16083: a lone replica with no spare was killed three times, further on each time. The third strike quarantined its only host, which ended the job. `run` now keeps such a host, as it already did for an unchanged script |
+| 300 | `faa0963` | 300 | None, of seeds 17000 to 17299. They took 12,794 steps through 487 faults and 169 rejoins |
+
+Since the batch of 240, nearly every real error has come at a loop's end, where only a quarter of the faults
+are drawn. So `--at-ends` draws six short epochs, and puts two to four faults about the end of one.
+
+## Two limits that hid wrong training
+
+| Limit | Options | Taken |
+|---|---|---|
+| A `DataLoader` that is not tracked starts again in a new process, so its replica repeats data | Skip as many batches as it had read, which is right only if its order repeats. Refuse every such loader, which refuses evaluations. Refuse at the swap, which ends a job hours in | Refuse in the third step, if one iterator was read in both steps before, the script never asked for `step.batch`, and `own=` is empty |
+| A joiner applied a change that its donor's passes had already made through `.data`, and that gradient counted | Run its passes again once it is mended, which applies the change twice again. Hash the weights in every step with a replica away, which on a GPU goes through host memory | Hash them before and after the passes of each loop's first attempt. Those that differ are copied at the top of a step, as are those whose version changes |
 
 ## Does it notice?
 

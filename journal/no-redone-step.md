@@ -41,11 +41,10 @@ I first planned a seal from the donor, to say that no optimizer step had overlap
 needless. The donor cannot decide a step without the joiner's vote unless the joiner has been dropped,
 and then the job has moved past the torn state for good. The model tears such copies, and none is used.
 
-The taken option has a weakness that the simulator cannot show. The part of the block before
+The taken option had a weakness that the simulator could not show. The part of the block before
 `reduce()` ran for another step, so a loop that picks its optimizer there by step number applies the
-sum wrongly. The PyTorch shell meets that by running the block after the copy, which is the third row.
-Copies first waited for the group to form, which would have made that pause 1.6 s; they now begin as
-soon as the twins have met.
+sum wrongly. [It has been replaced](the-joiners-first-step.md), and the figures below leave out the
+0.12 s that a rejoin now costs.
 
 ## Who gets the next batch
 
@@ -58,7 +57,7 @@ the step before, which all ranks agree on. That a joiner counts from the step af
 A replica that misses a step loses three: that one, the one that admits it, and the one in which it
 copies. With two replicas and a 6 s freeze, that is worse than waiting. So one that has missed no step
 is admitted by a view that takes effect at once, and its gradient counts. The others then wait for it,
-which with 191 of them costs far more than three replica-steps, so `recovery/comebacks.py` compares
+which with 191 of them costs far more than three replica-steps, so `recovery/sit_out/comebacks.py` compares
 the two costs.
 
 ## What the model found

@@ -114,7 +114,5 @@ hides, but they have not been read.
 A third of the first large batch's inexact answers had one cause. A twin on a host where something has
 crashed was no control, and where a host serves two replicas the only twin is on that very host.
 
-What is left has mostly one shape: a host with no agent, which nothing can tell from a hung one but
-time. Naming it within 60 s and never naming an innocent pull against each other there. The missing
-fact is the rank's own word, by a path that needs no agent. A peer's `check` could carry the answering
-rank's position, since the driver's background thread answers even when the script hangs.
+What was left seemed to have one shape, a host with no agent. [The next round](the-last-wrong-verdicts.md)
+found that this was true of a third of it, and has the later batches.

@@ -52,3 +52,60 @@ Agents use mutual TLS, and operators could have too. But a browser and Prometheu
 ## A picture that lied
 
 The chain was first drawn as a row of boxes, one for each `waits` link. A screenshot of a real hang showed the flaw: two ranks that each waited on the root were drawn one behind the other, an edge that the evidence does not have. It is now a tree, built from each link's `on_rank`.
+
+## What a new operator misread
+
+A model that had seen only the manual worked seventeen classes of incident on a local cluster. Every verdict was
+right, and it still listed thirty faults, nearly all in words. It could not work two classes from the runbook,
+and five only in part. The kinds were these.
+
+| Kind | Example | What changed |
+|---|---|---|
+| True for the author, harmful for the reader | "One at a time can restart" meant that decisions resume afterwards. The reader took a second coordinator down, and lost the quorum | It says what happens meanwhile |
+| The model's terms shown as facts | Survivors "wait for its return" in the graph of obligations, and train on in life | Screens say what the ranks do |
+| Each moment true, the whole false | "Starting. Nothing needs you now" through three restarts that made no step | A second futile restart needs an operator |
+| A baseline that had learned the fault | A slow host cost 0 ms, since its slow steps had become the usual ones | Its charge has its own usual step, from its certificate |
+| No next step | A hung GPU's ticket named no GPU, and nothing to check | Advice goes by the typed kind of trouble, and is rendered when read, so it can improve without changing a verdict |
+| Figures held in one coordinator's memory | Three stages of the response differed between coordinators, and vanished on a restart | Screens show only the three that are in the ledger |
+
+Tests written by the authors had found none of these, since each asserted the sentence that its author meant.
+
+## On a quiet machine
+
+Every earlier figure came from a machine with other work. These are from `benchmarks/operator_reads.py --for-s 20`, from
+the verdict on the dead GPU of `scenarios/tessellate.toml`. The whole job ran on one otherwise idle 32-core AMD EPYC
+machine, which it loads to 32 to 41 by itself. The commits alternated, three runs each, with no TLS. A command has only
+two to four samples in a run. The first pair ran while the machine's host was short of cores.
+
+| Read, in seconds | `8488738` | `77e23f5` |
+|---|---|---|
+| Any route, worst | 0.50 | 0.35 |
+| `status`, each run's median | 0.67, 0.51, 0.71 | 0.29, 0.18, 0.21 |
+| The other short commands and `status`, worst | 1.01 | 0.63 |
+| `export --trace`, worst | 1.51 | 0.68 |
+| `doctor`, each run's worst | 1.13, 0.94, 0.92 | 1.15, 0.84, 0.81 |
+| `events --grep` with no match, each run's median | 4.5, 3.6, 2.2 | 1.5, 0.71, 0.62 |
+| The same, each run's worst | 5.3, 3.7, 2.6 | 1.5, 0.95, 1.6 |
+| The page, each run's worst of 26 to 70 loads | 1.24, 0.97, 0.51 | 1.08, 0.53, 0.97 |
+
+So the target of one second is still missed by an exhaustive search in two runs of three, and by the page and `doctor`
+in one. `doctor` checked the whole file again for each coordinator, and no longer does; that has not been timed. The
+other changes were timed together, so the shares below come from profiles.
+
+- **Start-up.** The API's types imported the rules of blame, for one small type, which was a sixth of a command.
+  Checking the whole configuration with pydantic was about half. A command that only reads now takes just the
+  addresses from the file. An action still checks all of it.
+- **No bytecode.** With `PYTHONDONTWRITEBYTECODE` set, a checkout is compiled again by every command. That may explain
+  part of the 1 to 2.7 s that was seen earlier. Both commits above were compiled first.
+- **Each page of a search waited** up to 0.12 s for a busy deciding process, and a storm has about 70 pages. Only the
+  last one waits now.
+- **The index** was put off until 10 s after a storm, and made no progress while requests kept coming.
+
+| Way to speed up a search of one storm (4.3 s of CPU) | Outcome |
+|---|---|
+| Unpack a record's batches together and search them at once | 0.57 s against 0.65 s for a quarter of it. zstd's own time is the floor, 1.6 s in all |
+| Four threads with `multi_decompress_to_buffer` | Unpacking took 0.95 s against 1.6, with more CPU, and the rest stays serial |
+| Build the index in a child process under `SCHED_IDLE`, in a storm too | Chosen. It replaced the slices and the test for calm |
+
+I had rejected a process because it would take a core in a storm. At idle priority it takes only a core that nothing
+else wants. Under a container's CPU quota it does use some of that quota, which was not measured.

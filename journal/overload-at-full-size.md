@@ -85,3 +85,49 @@ hang and its rejoin were up to 0.2 s slow each. With one run of each, we cannot 
 
 The report made the opposite error to its earlier one: it showed all three incidents as costing nothing. We take
 it that the usual step, learned from steps that were themselves 0.1 to 0.2 s slow, hid losses of that size.
+
+## The same loop at 131,072 ranks
+
+Each earlier fix removed one loop, and the next size found another. So this time we looked for what
+makes any loop possible, and found three things.
+
+| What made it possible | Now |
+|---|---|
+| Silence was timed on the wall clock, while heartbeats sat in a queue | Each front says how far it has read, and silence is counted only up to there |
+| That queue could hold 20 s of stale heartbeats, and then dropped whole runs | A front keeps one heartbeat for each host. A deciding process that is behind hears each host less often |
+| Hosts chose when to report | [Coordinators ask](pulled-or-pushed-reports.md), and count the answers that are on their way |
+
+With only the first and the last, the three faults passed on 36 machines at the first try. Then we
+stalled the whole job on storage. Every heartbeat then tells of eight late ranks, and the deciding
+processes were at 100%, as we expected. Nobody was taken for silent, and the verdict was drafted after
+50.6 s. But it was chosen 10 s later, once the stall had ended, and might never have been.
+
+We had thought of overload as delaying evidence. It also delays the ledger. One turn of the event loop
+took up to a second: half in reading heartbeats, and half in one look for replicas to drop. A record
+needs six such turns in a row across machines, and a proposer that is quiet for 80 ms is outbid.
+
+| Change | Why |
+|---|---|
+| Heartbeats are taken in 2 ms slices | The peers' sockets are read between them |
+| After a long tick, no other starts while the ledger is deciding | No other record could be proposed meanwhile |
+| A look at a crowd of late hosts gets a third of the time, by measurement | Its rest was a formula again, and again wrong on a slower machine |
+
+They went in together. The same stall then had its verdict 51.5 s after the ranks stopped, with the
+deciding processes still at 100%: 32% in looks, 36% in heartbeats and 21% in decoding them.
+
+That first stall's run also killed two coordinators with a GPU. The plan was proposed 0.7 s after the
+record, and took 0.6 s to commit. The harness said 6.4 s, because its own directing process was busy
+for five; the ranks had regrouped long before. That case was not run again.
+
+Rehearsing the stall in virtual time showed a wrong answer that had nothing to do with load. Agents
+notice the end of a shared stall up to a heartbeat apart, so the last of them got a second verdict.
+
+## A million ranks
+
+With 124,992 light drivers on one overloaded machine, the first fault's plan came in a second. But fatal
+records after it waited 13 s for their acks. A plan makes every host's next heartbeat news, and a front's
+backlog was first in, first out, so "never further behind than one pass" was still a long way. A fault's
+own record now goes ahead of the backlog. That was tested on one front, and the run was not repeated.
+
+The harness's five seconds above were its director's. For each host's cue it walked every fault, and every
+host that a fault had struck.

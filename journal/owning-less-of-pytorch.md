@@ -41,9 +41,7 @@ attempt also looked committed although its loss was noise and its sample unused.
 | Drop the attempt with `Interrupted`, and run again | A new process would reach the lines after the block with the block's variables unset |
 | Warm up with one whole attempt, copy at the top of a step, and run it with the others | Chosen. `committed` always means that the batch counted |
 
-The price is that survivors wait for the copy. Sending the parameters first and the optimizer's state
-during the passes would cut that to a third under Adam. It is not built, because some optimizers read
-their state before the passes, and would do so silently wrong.
+The price was that survivors waited for the whole copy. They now wait [only for the weights](a-rejoin-without-a-pause.md).
 
 A replica's collectives cannot be interrupted, so all its ranks must run again or none. They agree
 through one `compare_set` on the replica's store.
@@ -78,3 +76,28 @@ files by default.
 I meant to delete the wrapper round `sys.exit`. But the released manual promises a checkpoint on
 `sys.exit(0)`, and between two steps nothing else shows the status. The wrapper now exists only while a
 loop is open, and only says "certainly 0". Anything unknown, such as `raise SystemExit(...)`, saves nothing.
+
+## An iterator that does not follow its object
+
+A replica that sits out has read a batch that will not count, so its `own` objects are loaded back. A
+generator with a local cursor went on regardless, and that batch was skipped.
+
+| Option | Why it lost, or won |
+|---|---|
+| Always make a new iterator after the load | Many an `__iter__` starts its object afresh, which would repeat half an epoch |
+| Hand out the remembered items again | A script may have changed them in place |
+| Restart the replica whenever the state after the next attempt differs | A running loss in `own=` differs too, so sound loops would pay a restart for each pause |
+| Try the old iterator, and make a new one if its item leaves another state than before | Chosen. It is right for both kinds |
+
+A generator that the script made from a plain function cannot be reached. For that alone, the third
+option applies: it costs a restart, and skips nothing.
+
+## A scheduler that is not tracked
+
+The plan was to refuse a rate that changes while no tracked state accounts for it. But a rate set from
+`step.number`, one that is multiplied in place, and timm's schedulers all look the same from outside, and
+all are sound. Giving one replica a spare attempt at the start would show any untracked count, but a job
+with no fault must train as under DDP. So such a scheduler is made right instead: the numbers that have
+changed, in an object that holds a tracked optimizer and no model, are part of the setup. The heap is
+searched once for each loop (26 ms), and never to refuse. A count in a plain variable is still found only at a
+swap.

@@ -48,7 +48,7 @@ survivor that has finished its backward pass has nothing to compute again.
 The lost replica's batch then has to wait for the next step, so the state lists skipped batches. A
 block that read `members` or averaged early may have baked the old membership in, and is redone.
 The stall after a kill, on a 60 ms step, went from 132 ms (98 to 159, 8 runs) to the figure in
-docs/pytorch.md.
+[a later entry](searches-and-batches.md#stalls-and-pauses-beside-torchft).
 
 ## The cost of a healthy step
 

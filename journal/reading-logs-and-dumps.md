@@ -117,3 +117,82 @@ worker and then only compared.
 Keeping only each operation's latest completed entry cost as much as it saved at 20 entries.
 Reading `pg_status` only when the entries leave a doubt, and not tracing the heap at exit, took
 2.7 s to 2.45 s, with the two versions interleaved. `pickle.loads` alone takes 0.8 s of that.
+
+## Stories crossed with collectors
+
+Incidents written one at a time each test one story in one format. Crossing 21 stories with 24 ways
+of collecting them, with and without NCCL's and torchrun's lines, gave 1,080 cases. On the first
+try 781 were right. Of the 134 that named another host, some named the right one by its
+address or came from a case that made no sense. The rest had five causes:
+
+- Python prints a whole traceback for an exception that it ignores, or that ends only a thread.
+  In a job that finished, that was the only error, so it convicted.
+- MPI's number is a launcher's if mpirun starts torchrun. It is now a task, as Slurm's is.
+- SkyPilot's label has a pid, like Ray's, but of a whole host's command.
+- A collector's stamp came before that of `dmesg -T`, and made an old Xid look new.
+- A caught exception convicted a rank that later timed out, when the real culprit had said nothing.
+
+With those fixed, 36 new incidents about noisy bystanders named an innocent in 9: a fault of a host
+outside the job (2), a victim's own `TimeoutError`, a retried allocation, a deleted pod, a failed
+import before start-up (2), a health check's list of patterns, and source code in a traceback. Two of
+them are now ambiguous, and the rest right. A third batch of 24 named an innocent in 5, all of which
+only mentioned an error: in a warning, a help text, a counter or a configuration. Those are fixed
+too. So about one new kind of noise in five fools the reader, and more should be expected.
+
+Headings and rows of JSON count only in a file that begins with one. A script that prints
+`=== gpt2 ===` would otherwise put all its later lines on a host of that name. A label after an
+arbitrary stamp was rejected for the same reason: that is where loggers put their names.
+
+## Certificates for a dead job
+
+The verifier now checks these verdicts too. Giving every rank a stillness of the longest stall limit
+let the live stall proof, and its check, apply unchanged. It rejected none of 6,460 generated
+incidents. A planted certificate that moved a silent host's blame to a waiter did pass at first,
+since the check asked only whether the host was in the awaited group.
+
+The aim was to delete `postmortem.py`, by restating link errors as probes and missing files as lost
+heartbeats. That was rejected on paper, and not built. The live proofs also need answers that no
+file holds: that both ends of a path answer others, and that a host with no agent is up. Inventing
+them would put false statements in the bundle, and asking `final` at each one would move the same
+rules into the live ones. So seven rules remain, and the verifier has four checks for their
+witnesses.
+
+## Older bundles
+
+Of 826 bundles from the released versions, 12 replayed to another answer. Five had lost a right one.
+Their rules had marked a stuck rank as failed, timed a path by any wait across it, and not waited for
+hosts that fell silent a moment later; one was held back by a wrong earlier verdict. `older.py`
+restates those facts. Timing every silent probe by a wait broke another bundle, whose port had its
+own record. The other seven were wrong or incomplete when stored: four blamed a sound host, and three
+left out one that the simulator had struck. `replay` says which hosts differ.
+
+## Reading a line only once
+
+Labels, restarts and tracebacks had halved the speed. The limit for a line in Python is reading it,
+one translation and one lookup, which the profile puts at about 1 µs. The patterns cost 3 to 5 µs,
+and keeping a note as much again. Most lines differ from an earlier one only in their digits, and
+all but 20 patterns treat digits alike, so a line's *form* fixes where its fields lie.
+
+| Change, in CPU seconds for 400,000 lines on a shared machine | A job's logs | Errors only |
+|---|---|---|
+| Forms in the classifier | 3.6 to 2.6 | 4.3 to 4.0 |
+| The label's place kept with the form | 2.6 to 1.9 | 4.0 to 2.3 |
+| A repeat counted unread (another sample) | 2.5 to 1.7 | 4.2 to 1.8 |
+
+The first two rows looked like enough. On an idle machine and a fresh sample they were still 10%
+behind 714818e, which led to the third. These are the medians of three runs there:
+
+| Input | 714818e | Now |
+|---|---|---|
+| A job's logs | 1.98 s | 1.94 s |
+| Errors only | 3.11 s | 2.20 s |
+| Errors with an address each, so that no form repeats | 5.16 s | 9.62 s |
+| 24,576 ranks' logs | 5.87 s | 4.73 s |
+| 24,576 dumps, on all cores and on one | 1.06 and 3.50 s | 0.94 and 3.58 s |
+| `classify`, a job's logs and errors only | 1.36 and 2.33 s | 0.93 and 1.21 s |
+
+Lines with no repeating form pay for the lookup and for the label's search, and `classify` is about
+a quarter slower on them too. A large job's time is in serial passes over its notes, with a flat
+profile. Joining each process's start-up notes removed a quarter of them; that and 16 workers were not
+timed apart. Half of a dump's time is the unpickler and a fifth is opening and reading the file, so
+one core is where it was.

@@ -32,7 +32,14 @@ Six seemed ample, as a normal distribution would give one alarm in a billion. Re
 tails. One false verdict in 2.1 million host-steps is one every two hours in the large job, so nine
 it is. The speed came back from noticing that long sequences slow *all* stages of a replica: a host
 that stands out from its own replica is far clearer than one that only stands out from its twins.
-The target of six steps is still missed for 1.5 times in a job as uneven as this.
+
+That still took up to 12 steps, and the cause was not doubt, as we had supposed, but size. The host
+stood out at once, but its slowdown was still read beside its twins alone, where one step in ten of
+a host that is 1.5 times slower comes out under 1.32. It waited for a window of ordinary luck. Beside
+its own replica the same figure is 1.43. Reading the size there too gives 5 steps, and at worst 6 or
+7 over six seeds, with no false note in 12.9 million host-steps. The catch is that a peer also looks
+quick if its twins are slow. So a replica's luck counts only up to two of the job's spreads, and not
+at all with five replicas or fewer, where one or two slow hosts set the twins' median.
 
 ## Too slow to be timed
 

@@ -23,8 +23,8 @@ below give each method.
 | Durable ingest, 1 million events a second | 1.03, 1.04 and 1.04 million, of 1.05 offered | Met |
 | The rules, 50 ms | Median 35 ms, worst 39 ms | Met |
 | Exact root, 99.9%; no plan in 24 harmless hours | See [accuracy](../docs/accuracy.md), which uses real timings | The first is missed |
-| A quiet agent, 60 MB and 1% of a core | See [its cost](../docs/agent.md#cost) | Met, without its waiters |
-| Step time, under 1% more | See [step time](../docs/pytorch.md#step-time) | Met for steps over 0.2 s |
+| A quiet agent, 60 MB and 1% of a core | See [its cost](../docs/performance.md#on-each-host) | Met, without its waiters |
+| Step time, under 1% more | See [step time](../docs/performance.md#beside-torchft) | Met for steps over 0.2 s |
 | A coordinator after ten storms, 1 GiB | 822 MiB at `444756b`, before there were fronts. At `e8b0c74`, 721 MiB after two storms with two others frozen | Met |
 | 131,072 ranks within twice these times | [A dead GPU's verdict in 1.0 to 1.6 s; a dead host's in 28 s or more](../docs/performance.md#131072-ranks) | Missed |
 

@@ -43,7 +43,7 @@ is named in 50 s.
 | Start a server at the first connection | No cost for a script without torch, but its import of torch would come after the ranks' in every life |
 | The agent binds the port, and hands it to PyTorch's `TCPStore` in a process beside rank 0 | Chosen. A taken port is an error at once, and early ranks queue on the socket |
 
-The server ends itself, once rank 0 is gone and no agent holds its seat, so nothing leaks if the
+The server ends itself, once rank 0 is gone and no agent holds its assignment, so nothing leaks if the
 launcher is killed.
 
 ## Signals and children

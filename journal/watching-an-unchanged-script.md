@@ -8,7 +8,7 @@ is stopped.
 |---|---|
 | Wrap the functions of `torch.distributed` | Not built. DistributedDataParallel reduces gradients from C++, so the commonest job of all would show no operations |
 | Poll the Flight Recorder from a thread | Not built. A stopped process stops the thread too, and leaves a position up to one poll old, which can name an operation that it had already left |
-| A kernel on each `c10d` operator | Chosen. A short trial showed it seeing DDP's reducer, and that the `Work` it sees is the object that the script later waits on. Its cost is in [docs/run.md](../docs/run.md#how-positions-are-read) |
+| A kernel on each `c10d` operator | Chosen. A short trial showed it seeing DDP's reducer, and that the `Work` it sees is the object that the script later waits on. Its cost is in [docs/performance.md](../docs/performance.md#on-each-host) |
 
 The hook is loaded through `sitecustomize` rather than a runner that imports torch first, because
 scripts set `CUDA_VISIBLE_DEVICES` and thread counts before their own import, and are often started

@@ -15,8 +15,8 @@ held each `Work`, and polled `is_completed` from a thread.
 | `Work.get_future_result` | Chosen for asynchronous operations. PyTorch's watchdog fills in success, time-out or error. It holds no tensor and needs no CUDA call. It is up to 0.1 s late, against stall limits of seconds |
 | An event on the caller's stream | Chosen for blocking operations and replays, which have no Work. It also fires after an abort, so the group's error is read after it, and `abort` itself is wrapped |
 
-With `TORCH_NCCL_BLOCKING_WAIT` there is no watchdog, so no result ever comes. There `wait` blocks as
-Gloo's does, and Gloo's path is used.
+With `TORCH_NCCL_BLOCKING_WAIT` there is no watchdog, so no result ever comes. Only there is the `Work`
+held, until the next sweep after its end.
 
 ## Captures
 
@@ -44,7 +44,7 @@ an identity test tells them apart.
 
 - `torch.compile` compiled our kernel wherever a graph broke at an operation, with warnings that the
   script does not otherwise give. Our frames are now marked to be skipped.
-- A rank's children inherit its seat. One that made a process group of its own, as asynchronous
+- A rank's children inherit its assignment. One that made a process group of its own, as asynchronous
   checkpointing can, would have written over the rank's position. The first to communicate now
   locks the board.
 - Each publication listed every open operation before cutting the list to 16, so its cost grew with
@@ -52,9 +52,46 @@ an identity test tells them apart.
 - A step hint does not reset the count of operations, and the rules ignore it. With hints on rank 0
   alone, that rank was always "ahead" of its twins, and its hang was unattributed.
 
+## Ten microseconds
+
+The second watcher did the same for NCCL as for Gloo: a kernel in the dispatcher, a publication for
+each operation, and a poll of each. Its floor was already over the target. On a backend that does
+nothing, a call took 1.8 µs, and 12 with a Python kernel that only passed it on. Each argument is
+converted on the way in and on the way out.
+
+| Option | Why it lost, or won |
+|---|---|
+| A kernel in C++ | It must be built against each release of PyTorch, whose stable interface has no process groups. No wheel could hold it |
+| PyTorch's own counters, from the Flight Recorder | Free, but one pair of numbers for a whole group, so sends to different peers cannot be told apart |
+| NCCL's profiler plug-in, or a shim under its calls | A stable C interface that sees every caller. It may be the best in the end, but not a line of it can be tried without a GPU |
+| Hide the kernel from Python's calls, by excluding its dispatch key | The key is the one that makes new tensors, as the backend does in some operations |
+| Call the backend straight from Python | Chosen, for seven operations on ordinary tensors, with no mode or profiler on. That is nearly all that FSDP2 and the pipeline schedules call. What C++ issues, as DDP and functional collectives do, still meets the kernel and pays the 10 µs |
+
+The rest came from a change of model. The tracker used to hear of an operation as it was enqueued,
+and take it back if the device turned out not to have reached it. Now the script's thread only puts it
+in a queue between two marks, and the tracker hears of it when the device has come to it. A sweep
+reads a queue from its newest end, so a hundred operations that have ended cost one query, and
+events are used again. Nothing is published but by a sweep, so a position can be 50 ms old.
+
+That also mended a wrong answer that I found by reading. A stalled rank's own watchdog times out too,
+and its operation then counted as failed, so the culprit looked like one more victim. An operation that
+the device never came to now waits on nobody, whatever its watchdog says.
+
+I tried to do with one event, taking each start as the end of the last. But the last operation before
+a pause then never ends, and asking a stream whether it is idle would spoil a capture.
+
+| For one blocking all-reduce, on an idle AMD EPYC (`experiments/watch_floor/`) | µs |
+|---|---|
+| All our Python, the sweeps included, with events and a backend that do nothing | 5.9, from 4.8 to 6.0 over three runs |
+| The dispatcher, which it skips | −1.0 |
+| Two events recorded, and CUDA asked for the stream and whether it captures | not measured |
+
+So the target is met if those four calls take under 5 µs together, which is near what I expect of
+them. `benchmarks/watch_cost.py` will tell. Keeping each operation's record from the garbage collector
+gained 0.9 µs of that. The check that a tensor is ordinary is the dearest part that is left, at 1 µs.
+
 ## What has been checked
 
 The figures at the top are the first watcher's. These paths have been checked against PyTorch's
-source and CUDA's header, against stand-ins on the CPU, and for their names in PyTorch 2.11's CUDA
-build. They have not run on a GPU, so their cost there is not known. On Gloo an operation costs what
-it did: 39 to 57 µs against 36 to 66, where it takes 20 unwatched.
+source and CUDA's header, and against a stand-in stream that runs behind the CPU, on which a stall
+and a hang in a ring each named their one host. They have not run on a GPU.

@@ -43,3 +43,31 @@ only for its stamp.
 no fault. In twelve classes of fault, with a rollback, a parked replica and three coordinator restarts among
 them, the two agree within 0.15 s and on every dropped replica-step. Those runs have even steps. With uneven
 ones the system has no twin, only a mean, and the error is what the steps varied during the incident.
+
+## A figure needs its margin
+
+On the main job, three incidents that the harness put at 0.3 to 1.0 s all read 0. The ledger showed why. The
+usual step was the mean of the job's first three, 10.48 s, and the steps later settled at 10.2. Over the five
+steps of the first incident that drift alone is −1.4 s. The harness has the same problem and hides it the other
+way, by taking the quickest tenth of all steps as normal.
+
+| Option | Why not |
+|---|---|
+| Also learn the usual step from the steps inside an incident | A storm that slows the survivors is a real cost, and would vanish |
+| Add up only the periods that lost time | With uneven steps it reports a loss for every healthy period |
+| Subtract each rank's own computing from its step | In a pipeline, no rank's computing is the critical path |
+| **Say how far off the figure may be** | Chosen. Nobody can know what the job would have done |
+
+The margin is the standard error of "k steps, less k times the mean of n". With two deviations it covered the
+twin run's figure in 51 of 60 runs with uneven passes (dead GPU, hang and rollback; 20 seeds each), since the
+deviation itself came from five steps. With Student's t it covered 56.
+
+A script with no steps was charged until the next entry, so 9 s too long when it moved again during a loss of
+quorum. A stamp now also says for how long the job had been moving.
+
+## A page that never drew
+
+The first browser test against real coordinators found a blank page after a reload. The clock order is fetched
+beside the page, and redraws it on first arrival. Until the first drawing, each attempt forgot that order, and
+when it arrived before the rest, its redraw cancelled the drawing in hand, for ever. The staged API had always
+lost that race. Orders are now kept by ledger and incident, and never forgotten.

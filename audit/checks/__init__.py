@@ -3,7 +3,18 @@
 import collections
 from collections.abc import Callable, Iterator
 
-from audit.checks import blame, costs, evidence, fencing, harm, ledger, plans, progress, timing
+from audit.checks import (
+    blame,
+    costs,
+    evidence,
+    fencing,
+    harm,
+    ledger,
+    members,
+    plans,
+    progress,
+    timing,
+)
 from audit.checks.record import Record
 from audit.history import Note
 
@@ -22,11 +33,13 @@ CHECKS: tuple[Callable[[Record], Iterator[str]], ...] = (
     ledger.actions,
     ledger.quorum,
     ledger.bare_majority,
+    members.membership,
     plans.epochs,
     plans.scope,
     plans.escalation,
     plans.places,
     plans.barred,
+    plans.removals,
     plans.restores,
     plans.paused,
     fencing.starts,
@@ -39,8 +52,10 @@ CHECKS: tuple[Callable[[Record], Iterator[str]], ...] = (
     harm.aside,
     harm.breaker,
     harm.sit_outs,
+    harm.unharmed,
     costs.costs,
     progress.status,
+    progress.hearing,
     progress.completion,
     progress.traffic,
 )
@@ -74,8 +89,12 @@ def counts(notes: list[Note]) -> collections.Counter[str]:
         within = [e for e in record.rulings if note["restarts_s"][0] < e.at_s < note["at_s"]]
         total["bare majorities: verdicts after a restart"] += len(within)
     total["spares barred"] = len(record.of("barred"))
+    total["spares removed"] = len(record.typed("RemoveSpares"))
     total["follow-ups"] = len(record.typed("FollowUp"))
     costs_read = (cost for note in record.of("costs") for _, cost in note["costs"])
     total["settled costs read"] = sum(bool(cost and cost["settled"]) for cost in costs_read)
+    total.update(f"coordinators: {e.record['verb']}" for e in record.typed("Coordinators"))
+    total.update(f"behind a trim: {note['disk']} disk" for note in record.of("behind a trim"))
+    total["stalls that ended after their verdict"] = len(record.of("stall ended"))
     total["zombie ranks"] = len(record.of("zombie"))
     return total

@@ -92,12 +92,15 @@ def replay(record: Record) -> Iterator[str]:
 
 
 def certificates(record: Record) -> Iterator[str]:
-    """Whoever is named has a proof that the verifier accepts, over no less than the job's limit."""
+    """Whoever is named has an evidence chain, and a proof that the verifier accepts, over no less
+    than the job's limit."""
     for note in record.of("replay"):
         if note["code"] or note["error"]:
             yield f"incident {note['number']} does not pass `replay`: {note['error'].strip()}"
     for number, ruling in record.incidents.items():
         for finding in (f for f in ruling.record["verdict"]["findings"] if f["hosts"]):
+            if not any(link["host"] in finding["hosts"] for link in finding["chain"]):
+                yield f"incident {number} names {finding['hosts']} with no chain that shows them"
             if not (proof := finding.get("proof")):
                 yield f"incident {number} names {finding['hosts']} with no proof"
             elif finding["rule"] in TIMED and proof.get("window_s", 0) < stall_limit_s(record):

@@ -41,7 +41,12 @@ def starts(record: Record) -> Iterator[str]:
 
 
 def fencing(record: Record) -> Iterator[str]:
-    """A replaced rank applies nothing in a later epoch, nor past the step then in flight."""
+    """A replaced rank applies nothing in a later epoch, nor past the step then in flight.
+
+    An unchanged script knows no epochs, so its steps are placed by when they were seen.
+    """
+    if record.job and not record.job["elastic"]:
+        yield from _steps_after_a_restart(record)
     first_step: dict[int, int] = {}
     last = {}
     for note in record.of("step") if record.job else ():
@@ -57,12 +62,25 @@ def fencing(record: Record) -> Iterator[str]:
             )
 
 
+def _steps_after_a_restart(record: Record) -> Iterator[str]:
+    newest = 0
+    late: collections.Counter[tuple[int, int]] = collections.Counter()
+    for note in record.of("step"):
+        newest = max(newest, note["generation"])
+        late[note["rank"], note["generation"]] += note["generation"] < newest
+    for (rank, generation), steps in late.items():
+        if steps > 1:
+            yield f"rank {rank} of generation {generation} took {steps} steps beside its successors"
+
+
 def state(record: Record) -> Iterator[str]:
     """All ranks agree on how much data each step used, and twins end with equal state."""
     batches = collections.defaultdict(set)
     lineages = {g: _lineage(record, g) for g in {n["generation"] for n in record.of("step")}}
     for note in record.of("step"):
-        batches[lineages[note["generation"]], note["step"]].add(note["batches"])
+        # An unchanged script is deterministic, so even a restart must come to the same state.
+        lineage = lineages[note["generation"]] if record.job.get("elastic") else 0
+        batches[lineage, note["step"]].add(note["batches"])
     for (lineage, step), counts in batches.items():
         if len(counts) > 1:
             yield f"step {step} of lineage {lineage} forked: batch counts {sorted(counts)}"
@@ -71,7 +89,7 @@ def state(record: Record) -> Iterator[str]:
     )
     for rank, generation, step in (key for key, times in applied.items() if times > 1):
         yield f"rank {rank} of generation {generation} applied step {step} twice"
-    for stage in range(record.job["pp"]) if record.of("finished") else ():
+    for stage in range(record.job["pp"]) if record.of("finished") and record.job["elastic"] else ():
         states = [tuple(n["state"]) for n in record.of("digest") if n["stage"] == stage]
         if len(set(states)) != 1 or len(states) != record.job["dp"]:
             yield f"the twins of stage {stage} end as {states}"

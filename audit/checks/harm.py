@@ -1,33 +1,50 @@
 """Each verdict closes truthfully, and nothing is dropped or set aside without cause."""
 
 import collections
+import itertools
 from collections.abc import Iterator
 
-from audit.checks.record import Record
+from audit.checks.record import Entry, Record
 from audit.layout import replicas_at
 
 # The breaker trips at 2% of the hosts within an hour, and at least four. These jobs are small.
 BREAKER_HOSTS, BREAKER_S = 4, 3600
+RESUMED_S = 10.0  # for the product to see that a root moves again, outages included
+STILL_S = 3.0  # Some fifteen steps. Their times are only known to about a second.
 
 
 def closings(record: Record) -> Iterator[str]:
     """Each incident closes once, except that a replaced one may later be confirmed."""
-    hows = collections.defaultdict(list)
+    hows, closed_s = collections.defaultdict(list), {}
     for entry in record.entries:
         for closing in entry.closings:
             hows[closing["incident"]].append(closing["how"])
+            closed_s[closing["incident"]] = entry.at_s
             if closing["struck"] and closing["how"] != "confirmed":
                 yield f"incident {closing['incident']} strikes a host without being confirmed"
     planned = {number for entry in record.planned for number in entry.plan["incidents"]}
     for number, ruling in record.incidents.items():
         how, findings = hows[number], ruling.record["verdict"]["findings"]
+        # An `End` closes what is still open, and a stall may have ended just before it.
+        if not how and any(_ended_lately(record, ruling, e.at_s) for e in record.typed("End")):
+            continue
         if len(how) != 1 and how != ["replaced", "confirmed"]:
             yield f"incident {number} closed as {how}" if how else f"incident {number} never closed"
         elif how != ["confirmed"] and all(each["rule"] == "fatal_record" for each in findings):
             yield f"incident {number} has a fatal record, and closed as {how}"
-        elif how == ["resumed"] and (number in planned or record.named_faults(ruling)):
-            # No fault of the audit's ends before its ranks have been replaced.
+        elif how == ["resumed"] and (
+            number in planned
+            or not all(record.has_ended(f, closed_s[number]) for f in record.named_faults(ruling))
+        ):
             yield f"incident {number} closed as resumed, though its root never moved again"
+
+
+def _ended_lately(record: Record, ruling: Entry, at_s: float) -> bool:
+    faults = record.named_faults(ruling)
+    return bool(faults) and all(
+        record.has_ended(fault, at_s) and not record.has_ended(fault, at_s - RESUMED_S)
+        for fault in faults
+    )
 
 
 def aside(record: Record) -> Iterator[str]:
@@ -35,7 +52,14 @@ def aside(record: Record) -> Iterator[str]:
     strikes: collections.Counter[str] = collections.Counter()
     absent: set[str] = set()
     returned: set[str] = set()
+    barred: set[str] = set()  # for more than an absence, so that only a release brings them back
     for entry in record.entries:
+        if any(closing["clears"] for closing in entry.closings):
+            barred.clear()  # any of those reasons may have gone
+        barred.update(host for host, why in entry.aside if why["standing"] != "absent")
+        if entry.record["type"] == "Release":
+            absent -= barred.intersection(entry.record["hosts"])
+            barred.difference_update(entry.record["hosts"])
         if entry.record["type"] == "Return":
             absent -= set(entry.record["hosts"])
             returned.update(entry.record["hosts"])
@@ -91,3 +115,24 @@ def sit_outs(record: Record) -> Iterator[str]:
             yield f"slot {entry.slot} sits a replica out, though that is turned off"
         if sound := sorted(set(entry.record["replicas"]) - stopped):
             yield f"slot {entry.slot} sits out {sound}, with no fault: {entry.record['reason']}"
+
+
+def unharmed(record: Record) -> Iterator[str]:
+    """However coordinators and agents fail, a job with no fault keeps its processes and its pace.
+
+    An unchanged script whose only fault is a stall is not restarted before its time-out.
+    """
+    for entry in record.planned:
+        faults = record.stopping_faults(entry.at_s)
+        stalls = [fault for fault in faults if fault["what"] == "rank hung"]
+        if not record.job["elastic"] and entry.plan["trigger"] == "failure" and faults == stalls:
+            yield f"epoch {entry.plan['epoch']} ends a script that could still have gone on"
+    if not record.of("goal")[0].get("is_healthy"):
+        return
+    for entry in record.entries:
+        if entry.plan or entry.record["type"] in ("Ruling", "SitOut", "Regroup", "SetAside"):
+            yield f"slot {entry.slot} has a {entry.record['type']}, in a healthy job"
+    steps_s = [note["at_s"] for note in record.of("step", "stopping")]
+    for last_s, next_s in itertools.pairwise(steps_s):
+        if next_s - last_s > STILL_S:
+            yield f"a healthy job stood still for {next_s - last_s:.1f} s from {last_s:.3f}"

@@ -3,7 +3,7 @@
 import bisect
 import collections
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from audit.checks.record import Record
 from audit.history import Note
@@ -37,12 +37,18 @@ def agreement(record: Record) -> Iterator[str]:
             yield f"{read['node']} ends with {len(read['shas'])} slots, but {seen} were seen"
 
 
-def freshness(record: Record) -> Iterator[str]:
-    """A read that is not marked stale holds all that any client had seen when it began."""
+def floor_at(record: Record) -> Callable[[float], int]:
+    """Gives how many slots some client had seen by a time."""
     seen = _sightings(record)
     floors = [0, *itertools.accumulate((slots for _, slots in seen), max)]
+    return lambda at_s: floors[bisect.bisect_left(seen, (at_s, 0))]
+
+
+def freshness(record: Record) -> Iterator[str]:
+    """A read that is not marked stale holds all that any client had seen when it began."""
+    seen_by = floor_at(record)
     for read in record.of("status"):
-        floor = floors[bisect.bisect_left(seen, (read["sent_s"], 0))]
+        floor = seen_by(read["sent_s"])
         if not read["stale"] and read["slots"] < floor:
             yield f"{read['node']} went back to {read['slots']} slots after {floor} were seen"
 
@@ -51,11 +57,17 @@ def actions(record: Record) -> Iterator[str]:
     """An acknowledged request is in the slot that it was told, and no request is in two."""
     ids = collections.Counter(entry.request_id for entry in record.entries if entry.request_id)
     yield from (f"request {name} is in {n} slots" for name, n in ids.items() if n > 1)
+    statuses = collections.defaultdict(set)
+    for note in record.of("action"):
+        statuses[note["body"]["request_id"]].add(note["status"])
+    for name in (name for name in ids if statuses[name.rpartition("/")[2]] == {409}):
+        yield f"request {name} was refused, and is in the ledger"
     for note in _committed(record):
         told, request_id = note["answer"]["entry"], note["body"]["request_id"]
         value = record.values.get(record.shas.get(told["slot"]))
         # A stop is recorded under an id of the product's own.
-        ours = value and (value["request_id"].endswith(request_id) or told["kind"] == "stop")
+        is_a_stop = note["path"].endswith("/stop") and told["kind"] in ("stop", "end")
+        ours = value and (value["request_id"].endswith(request_id) or is_a_stop)
         if not ours or value["wall_ns"] != told["wall_ns"]:
             yield f"request {request_id} was told slot {told['slot']}, which holds something else"
 

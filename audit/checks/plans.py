@@ -66,16 +66,18 @@ def scope(record: Record) -> Iterator[str]:
 
 
 def escalation(record: Record) -> Iterator[str]:
-    """A full restart has a reason, and the reason is true."""
+    """A full restart is marked as one, and has a true reason. An unchanged script has no other."""
     asked = [note["body"]["request_id"] for note in record.of("action")]
     for entry, parked, healing in _walk(record):
         plan, everyone = entry.plan, set(range(record.job["dp"]))
         if plan["scope"] != "full":
+            if not record.job["elastic"] or set(plan["replicas"]) == everyone:
+                yield f"epoch {plan['epoch']} is a full restart, and is not marked as one"
             continue
         others = everyone - _dependents(record, entry)
         true = {
             "operator": entry.request_id.endswith(tuple(asked)),
-            "closure_is_whole_job": not others,
+            "closure_is_whole_job": not others or not record.job["elastic"],
             "no_live_holder": not others - parked - healing,
             "below_min_replicas": len(others - parked - healing) < record.job["min_replicas"],
             "no_root": any(
@@ -133,10 +135,24 @@ def barred(record: Record) -> Iterator[str]:
         yield f"the fatal record of {fault['target']} at {fault['at_s']:.3f} never set it aside"
 
 
+def removals(record: Record) -> Iterator[str]:
+    """A spare that was removed gets no place, and does not rejoin, until an operator adds it."""
+    removed: set[str] = set()
+    for entry in record.entries:
+        if entry.record["type"] == "RemoveSpares":
+            removed.update(entry.record["hosts"])
+        elif entry.record["type"] == "AddSpares":
+            if not entry.request_id and (back := sorted(removed & {*entry.record["hosts"]})):
+                yield f"slot {entry.slot} adds {back} again, though nobody asked"
+            removed -= set(entry.record["hosts"])
+        if placed := sorted(removed.intersection(entry.after)):
+            yield f"{placed} held a place after being removed from the pool"
+
+
 def restores(record: Record) -> Iterator[str]:
     """A full restart goes on from exactly its plan's checkpoint, and loses none of the ledger's."""
     recorded = 0
-    for entry in record.entries:
+    for entry in record.entries if record.job.get("elastic") else ():
         if entry.record["type"] == "Checkpointed":
             _, recorded = entry.record["checkpoint"]
         elif entry.plan and entry.plan["scope"] == "full":

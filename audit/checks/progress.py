@@ -1,9 +1,12 @@
 """Everything completes once faults stop, and a run that did too little proves nothing."""
 
 import bisect
+import collections
+import itertools
 from collections.abc import Iterator
 
 from audit.checks.record import Record
+from audit.history import Note
 
 # A rank is reported once it has been still for at most 2 s, and a heartbeat takes 0.5 s more.
 # This is twice their sum, which is over twenty of this job's steps.
@@ -23,6 +26,7 @@ LEAST_FOR_EACH_FAILURE = {
     "verdicts replayed": 0.02,
     "rank processes": 0.05,
 }
+NEED_FAULTS = ("plans", "verdicts replayed", "rank processes")
 
 
 def volumes(record: Record) -> dict[str, int]:
@@ -42,16 +46,57 @@ def volumes(record: Record) -> dict[str, int]:
 
 
 def status(record: Record) -> Iterator[str]:
-    """No coordinator says that the job trains while nothing steps, even in a stale answer."""
+    """No coordinator says that the job trains while nothing steps, even in a stale answer, or
+    confirms that it is stalled while it has been stepping all along."""
     steps_s = sorted(note["at_s"] for note in record.of("step"))
+    # An unchanged script's first operations are moves. Until it has stepped, the manual takes a
+    # stillness of `step_s` after one to be usual.
+    moves_s = [note["at_s"] for note in record.of("move")]
+    usual_s = record.job["timing"]["step_s"] if moves_s else 0.0
+    amid_steps = collections.defaultdict(list)
     for read in record.of("status"):
         seen = bisect.bisect(steps_s, read["at_s"] + READING_S)
         last_s = steps_s[seen - 1] if seen else 0.0
+        moved = bisect.bisect(moves_s, read["at_s"] + READING_S)
+        if moved and moves_s[moved - 1] > last_s:
+            last_s = moves_s[moved - 1] + usual_s
         if read["condition"] in ("training", "degraded") and read["sent_s"] - last_s > NOTICED_S:
             yield (
                 f"{read['node']} said {read['condition']} over {NOTICED_S:.0f} s "
                 f"after the last step, which was at {last_s:.3f}"
             )
+        from_s, to_s = _around(read)
+        # Only a record ends `starting`, and that needs a majority.
+        waited = any(from_s < outage["at_s"] < to_s for outage in record.of("outage"))
+        lies = ("stalled", "held", "quiet") + (() if waited else ("starting",))
+        if not read["stale"] and read["condition"] in lies and _is_steady(steps_s, from_s, to_s):
+            amid_steps[read["node"], read["condition"]].append(read["at_s"])
+    for (node, condition), times_s in amid_steps.items():
+        yield f"{node} said {condition} amid steps, {len(times_s)} times from {times_s[0]:.3f}"
+
+
+def hearing(record: Record) -> Iterator[str]:
+    """A coordinator that has been in a quorum for a while does not call a stepping job unheard."""
+    steps_s = sorted(note["at_s"] for note in record.of("step"))
+    confirmed_s, unheard_s = collections.defaultdict(list), collections.defaultdict(list)
+    for read in (note for note in record.of("status") if not note["stale"]):
+        node, (from_s, to_s) = read["node"], _around(read)
+        confirmed_s[node].append(read["at_s"])
+        is_unheard = read["condition"] == "unheard" and _is_steady(steps_s, from_s, to_s)
+        if is_unheard and _is_steady(confirmed_s[node], from_s, read["at_s"]):
+            unheard_s[node].append(read["at_s"])
+    for node, times_s in unheard_s.items():
+        yield f"{node} said unheard amid steps, {len(times_s)} times from {times_s[0]:.3f}"
+
+
+def _around(read: Note) -> tuple[float, float]:
+    """Steps must go on past the answer, as those of ranks that a plan has just ended do not."""
+    return read["sent_s"] - NOTICED_S, read["at_s"] + 2 * READING_S
+
+
+def _is_steady(times_s: list[float], from_s: float, to_s: float) -> bool:
+    during_s = times_s[bisect.bisect(times_s, from_s) : bisect.bisect(times_s, to_s)]
+    return all(b - a < READING_S for a, b in itertools.pairwise([from_s, *during_s, to_s]))
 
 
 def completion(record: Record) -> Iterator[str]:
@@ -65,13 +110,15 @@ def completion(record: Record) -> Iterator[str]:
 
 def traffic(record: Record) -> Iterator[str]:
     goal, done = record.of("goal")[0]["failures"], volumes(record)
+    idle = NEED_FAULTS if record.of("goal")[0].get("is_healthy") else ()
     for name, share in LEAST_FOR_EACH_FAILURE.items():
-        if done[name] < max(1, share * goal):
+        if name not in idle and done[name] < max(1, share * goal):
             yield f"only {done[name]} {name}"
     for kind in record.of("goal")[0]["needs"]:
         if not record.of(kind):
             yield f"no episode left a note of kind {kind}"
     nodes = {note["node"] for note in record.of("status")}
+    nodes -= {note["node"] for note in record.of("departed")}
     ledgers = {note["node"] for note in record.of("ledger") if note["final"]}
     ledgers &= {note["node"] for note in record.of("costs") if note["final"]}
     if unread := nodes - (ledgers & {note["node"] for note in record.of("stored")}):

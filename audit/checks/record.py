@@ -1,5 +1,6 @@
 """A history, and the ledger that its reads add up to, with the job's state at each slot."""
 
+import functools
 import itertools
 import math
 from dataclasses import dataclass
@@ -47,6 +48,7 @@ def recurring_ranks(verdict: dict[str, Any]) -> list[int]:
 class Record:
     def __init__(self, notes: list[Note]) -> None:
         self._notes = notes
+        self.of = functools.cache(self._of)
         self.values = {note["sha"]: note["entry"] for note in self.of("value")}
         self.shas: dict[int, str] = {}
         for read in self.of("ledger"):
@@ -58,7 +60,7 @@ class Record:
         self.rulings = self.typed("Ruling")
         self.incidents = dict(enumerate(self.rulings, 1))
 
-    def of(self, *kinds: str) -> list[Note]:
+    def _of(self, *kinds: str) -> list[Note]:
         return history.of(self._notes, *kinds)
 
     def succeeded(self, *kinds: str) -> list[Note]:
@@ -83,6 +85,11 @@ class Record:
         """The latest open fault of each host that a verdict names."""
         latest = {fault["target"]: fault for fault in self.open_faults(ruling.at_s)}
         return [latest[host] for host in ruling.record["verdict"]["hosts"] if host in latest]
+
+    def has_ended(self, fault: Note, by_s: float) -> bool:
+        """Whether the audit had let this stall go on its way."""
+        ends = (n for n in self.of("stall ended") if fault["at_s"] < n["at_s"] < by_s)
+        return fault["what"] != "host dead" and any(n["host"] == fault["target"] for n in ends)
 
     def _fold(self) -> list[Entry]:
         entries, holders = [], []

@@ -4,7 +4,7 @@
     /tmp/torchft/bin/pip install torch==2.13.0 torchft==0.2.0 opentelemetry-sdk==1.39.1
     python benchmarks/torchft/compare.py /tmp/torchft --signal KILL --timeout 5
 
-Each run starts one-rank replicas, measures the usual step, signals the last replica at a random
+Each run starts one-rank replicas, measures the usual step, kills the last replica at a random
 moment, and waits until a new process has taken its place. A stall is replica 0's longest gap
 between commits, less its usual step. With `--signal none`, only the usual step is measured.
 
@@ -81,7 +81,7 @@ class Trial:
         if self.system != "gloo":
             # "eager" drops any replica that is 0.1 s late, however long the time-out is.
             eager = self.system == "torchft eager"
-            join_ms, heartbeat_ms = (100, 250) if eager else (int(timeout_s * 1000),) * 2
+            join_ms, heartbeat_ms = (100, 250) if eager else (int(timeout_s * 1000), 1000)
             self.spawn(
                 self.options.venv / "bin/torchft_lighthouse", f"--bind=127.0.0.1:{self.port}",
                 "--min_replicas=1", "--quorum_tick_ms=5", f"--join_timeout_ms={join_ms}",
@@ -133,18 +133,19 @@ class Trial:
         victim = self.commits(self.replicas - 1)[-1].pid
         time.sleep(random.uniform(0, step_s))
         fault_s = time.monotonic()
-        os.kill(victim, signal.Signals[f"SIG{self.options.signal}"])
+        os.kill(victim, signal.SIGKILL)
+        if self.system != "firstfault":  # torchft leaves restarting to a scheduler. This is ideal
+            self.start_worker(self.replicas - 1)
         short_s = self.await_commits(1, fault_s, self.replicas - 1)[0].at_s
         for commit in self.await_commits(2, short_s, None)[:2]:
             if commit.members < self.replicas:  # if steps are long, the replica is back by now
                 short_s = commit.at_s
-        if self.system != "firstfault":  # torchft leaves restarting to a scheduler
-            os.kill(victim, signal.SIGKILL)
-            self.start_worker(self.replicas - 1)
         again_s = self.await_commits(5, short_s, self.replicas)[4].at_s
         stall_s, pause_s = max(self.gaps(fault_s, short_s)), max(self.gaps(short_s, again_s))
         lost_s = sum(gap - step_s for gap in self.gaps(fault_s, again_s))
         back_s = self.commits(0, short_s, self.replicas)[0].at_s - fault_s
+        if self.options.gaps:
+            print(*(f"{gap:.3f}" for gap in self.gaps(whole[0].at_s, again_s)))
         peaks = (self.commits(each)[-1].peak_gib for each in range(self.replicas))
         return step_s, stall_s - step_s, pause_s - step_s, lost_s, back_s, max(peaks)
 
@@ -164,14 +165,15 @@ def end(process):
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("venv", type=Path, help="a virtual environment with torchft")
-    parser.add_argument("--signal", choices=["KILL", "STOP", "none"], default="KILL")
+    parser.add_argument("--signal", choices=["KILL", "none"], default="KILL")
     parser.add_argument("--timeout", type=float, default=5.0)
     parser.add_argument("--replicas", type=int, default=4)
-    parser.add_argument("--layers", type=int, default=0, help="of 50 MB each; 0 for a 3 MB model")
+    parser.add_argument("--layers", type=int, default=0, help="of 50 MB each; 0 for a 1 MB model")
     parser.add_argument("--interfaces", default="lo", help="lo,lo gives a Gloo group two threads")
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--idle", type=float, default=0.05, help="seconds, in each step")
     parser.add_argument("--steps", type=int, default=35, help="to find the usual step from")
+    parser.add_argument("--gaps", action="store_true", help="print each step's time")
     systems = ["firstfault", "torchft", "torchft eager", "watched", "gloo"]
     parser.add_argument("--systems", nargs="+", choices=systems, default=systems)
     options = parser.parse_args()

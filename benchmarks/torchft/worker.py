@@ -22,7 +22,7 @@ torch.manual_seed(0)
 if layers := int(os.environ["LAYERS"]):  # each has 50 MB of state under AdamW
     model = nn.Sequential(*(nn.Linear(2048, 2048, bias=False) for _ in range(layers)))
 else:
-    model = nn.Sequential(nn.Linear(256, 512), nn.ReLU(), nn.Linear(512, 256))
+    model = nn.Sequential(nn.Linear(256, 160), nn.ReLU(), nn.Linear(160, 256))
 optimizer = torch.optim.AdamW(model.parameters(), fused=True)
 
 

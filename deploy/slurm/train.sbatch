@@ -74,6 +74,10 @@ await_the_end() {
   until is ended; do
     if is held; then held=$((held + 1)); else held=0; fi
     if ((held == 3)); then return 1; fi
+    if [[ ${agents:-} ]] && ! kill -0 "$agents" 2>/dev/null; then
+      echo "firstfault: giving up: srun has ended, and every agent with it" >&2
+      exit 1
+    fi
     sleep 10
   done
 }
@@ -84,7 +88,8 @@ await_the_end() {
 task() {
   # The job trains on if this script's node is lost. Two others then give up the allocation.
   if ((SLURM_NODEID == 1 || SLURM_NODEID == 2)); then
-    { until is "" && ! is ended; do sleep 1; done; await_the_end; sleep 30; scancel "$SLURM_JOB_ID"; } &
+    # Slurm may kill the sleep first at a normal end, which must not cancel a job that finished.
+    { until is "" && ! is ended; do sleep 1; done; await_the_end; sleep 30 && scancel "$SLURM_JOB_ID"; } &
   fi
   trap ending=1 TERM
   until [[ ${ending:-} ]]; do

@@ -15,8 +15,8 @@ from pathlib import Path
 import uvloop
 from msgspec import Struct
 
+from firstfault.coordinator.endpoint import Endpoint
 from firstfault.coordinator.machine import Alarm, DiskThread, Machine
-from firstfault.coordinator.station import Station
 from firstfault.effects import Broadcast
 from firstfault.ledger.core import Ledger
 from firstfault.ledger.messages import Envelope, Write
@@ -24,7 +24,7 @@ from firstfault.ledger.write_ahead import Effect
 from firstfault.store.logfile import LogFile
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import COORDINATOR_LIMITS
-from firstfault.wire.network import Accept, Connection, Network, bind
+from firstfault.wire.network import Allowed, Connection, Network, bind
 from firstfault.wire.peers import Address, Peer
 
 
@@ -58,7 +58,7 @@ class Server:
         self._disk, self._alarm = DiskThread(), Alarm(self.tick)
         self._calls: list[tuple[Connection, Call, int]] = []
         self.network = Network(Peer("coordinator", name), None)
-        self.station = Station(self.network, members)
+        self.endpoint = Endpoint(self.network, members)
 
     def tick(self) -> None:
         self._carry_out(self._ledger.tick(self._now()))
@@ -78,7 +78,7 @@ class Server:
         ledger, effects, waiting = self._ledger, list(effects), []
         for client, call, ticket in self._calls:
             if ledger.member.is_fresh(ticket) if ticket else call.slot < len(ledger.chosen):
-                values = ledger.chosen[call.slot : None if ticket else call.slot + 1]
+                values = list(ledger.chosen.page(call.slot, 1 << 62 if ticket else 0))
                 client.send(frame(Reply(call.number, values)))
                 ledger.end_read(ticket)
             elif client.open:
@@ -92,7 +92,7 @@ class Server:
                 self._disk.run(partial(self._log.append, effect.records), self._on_written)
             else:
                 names = effect.to if isinstance(effect, Broadcast) else (effect.to,)
-                self.station.send(names, frame(effect.message))
+                self.endpoint.send(names, frame(effect.message))
         self._alarm.no_later_than(ledger.wake_at)
 
 
@@ -105,9 +105,10 @@ async def serve(name: str, data: Path, client_port: int, ports: dict[str, int]) 
     server = Server(name, data, tuple(ports))
     peers = {member: Address("127.0.0.1", port) for member, port in ports.items()}
     sock = bind(peers.pop(name))
-    server.station.serve_peers(peers, Envelope, server.on_peer, _refuse)
-    await server.station.open(sock)
-    accepts = {"host": Accept(Call, COORDINATOR_LIMITS)}
+    server.endpoint.serve_peers(Envelope, server.on_peer, _refuse)
+    server.endpoint.link_to(peers)
+    await server.endpoint.open(sock)
+    accepts = {"host": Allowed(Call, COORDINATOR_LIMITS)}
     await server.network.listen(Address("127.0.0.1", client_port), accepts, server.on_call)
     server.tick()
     await asyncio.Event().wait()

@@ -30,8 +30,12 @@ CLASSES: dict[str, dict[str, Any]] = {
     "a third die": {"kind": "host_crash"},
     "4 s freeze": {"kind": "host_freeze", "for_s": 4.0},
     "15 s freeze": {"kind": "host_freeze", "for_s": 15.0},
-    "late record": {"kind": "gpu_fatal", "report_delay_s": 6.0},
+    # The GPU stops with an operation pending, and its record comes long after the drop.
+    "hang, pending": {"kind": "gpu_fatal", "report_delay_s": 20.0},
+    "a third cut off": {"kind": "switch_down", "for_s": 20.0},  # one host of each, on both networks
+    "second fault": {"kind": "gpu_fatal"},  # and a dead host in the next minute; the cost of both
 }
+COORDINATOR_FAULTS = {"killed": "coord_crash", "frozen": "coord_stall"}
 
 
 def scenario_of(name: str, seed: int, phase: float, options: argparse.Namespace) -> Scenario:
@@ -40,17 +44,25 @@ def scenario_of(name: str, seed: int, phase: float, options: argparse.Namespace)
     if name == "a third die":
         lost = draw.sample(range(REPLICAS), REPLICAS // 3)
         hosts = [f"h{r * options.stages + stage}" for r in lost for stage in range(options.stages)]
-    at_s = (4 + phase) * step_s
+    if name == "a third cut off":
+        hosts = [f"h{r * options.stages}" for r in draw.sample(range(REPLICAS), REPLICAS // 3)]
+    at_s = last_s = (5 - (1 - phase) * options.last_share) * step_s
     faults = [CLASSES[name] | {"target": hosts, "at_s": at_s}]
-    if options.coordinators_lost:
-        faults.append({"kind": "coord_crash", "target": ["leader", "follower"], "at_s": at_s})
+    if name == "second fault":
+        other = (int(hosts[0][1:]) + options.stages) % (REPLICAS * options.stages)
+        last_s += draw.uniform(0, 60)
+        faults.append({"kind": "host_crash", "target": [f"h{other}"], "at_s": last_s})
+    if kind := COORDINATOR_FAULTS.get(options.coordinators):
+        faults.append({"kind": kind, "target": ["leader", "follower"], "at_s": at_s})
     timing = {"step_s": step_s, "collective_timeout_s": 600.0, "resync_s": 10.0}
+    timing |= {"pass_s": options.pass_s} if options.pass_s else {}
     job = {"tp": 2, "pp": options.stages, "dp": REPLICAS, "coordinators": 5}
     tables = {
         "seed": seed,
-        "duration_s": at_s + 65 + 4 * step_s,
+        "duration_s": last_s + 65 + 4 * step_s,
         "job": job | {"spares": 2 * options.stages},
         "timing": timing | {"uneven": options.uneven},
+        "network": {"backoff": True},
         "fault": faults,
     }
     return validate(tables, Scenario)
@@ -67,6 +79,7 @@ def measure(scenario: Scenario) -> dict[str, Any]:
         "dropped": outcome.cost.replica_steps_dropped,
         "drop_s": None if first_s is None else first_s - (scenario.faults[0].at_s or 0.0),
         "needless": len(needless_sit_outs(judged)),
+        "innocents": len(outcome.cost.innocent_hosts),
         "violations": outcome.violations,
     }
 
@@ -77,7 +90,9 @@ def parser() -> argparse.ArgumentParser:
     parser.add_argument("--step", type=float, default=10.0)
     parser.add_argument("--stages", type=int, default=STAGES)
     parser.add_argument("--uneven", type=float, default=0.0)
-    parser.add_argument("--coordinators-lost", action="store_true")
+    parser.add_argument("--pass-s", type=float, help="by default a quarter of a step, up to 1 s")
+    parser.add_argument("--last-share", type=float, default=1.0, help="of the step, for the faults")
+    parser.add_argument("--coordinators", choices=list(COORDINATOR_FAULTS), help="two of the five")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--only", nargs="*", default=list(CLASSES), choices=list(CLASSES))
@@ -85,7 +100,8 @@ def parser() -> argparse.ArgumentParser:
 
 
 def main(options: argparse.Namespace) -> None:
-    print("| Fault | Lost: mean, p99, worst | Until dropped | Replica-steps | Needless | Failed |")
+    counts = "Replica-steps | Needless | Innocents | Failed"
+    print(f"| Fault | Lost: mean, p99, worst | Until dropped | {counts} |")
     # Forked, so that a variant's patch holds in the workers.
     with ProcessPoolExecutor(options.workers, multiprocessing.get_context("fork")) as pool:
         for name in options.only:
@@ -105,6 +121,7 @@ def main(options: argparse.Namespace) -> None:
                 f"{statistics.fmean(drops_s):.2f} s, at most {max(drops_s):.2f}",
                 f"{statistics.fmean(each['dropped'] for each in runs):.1f}",
                 sum(each["needless"] for each in runs),
+                sum(each["innocents"] for each in runs),
                 len(failed),
             )
             print("|", " | ".join(map(str, cells)), "|", flush=True)

@@ -13,7 +13,8 @@ from unittest import mock
 from firstfault.agent.core.rhythm import Rhythm
 from firstfault.agent.core.vitals import Vitals
 from firstfault.config.loading import validate
-from firstfault.recovery import records, sit_out_limits
+from firstfault.recovery import records
+from firstfault.recovery.sit_out import limits
 from firstfault.sim.checker.run import Run
 from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.run import run
@@ -24,9 +25,9 @@ VARIANTS = {
     "a constant": [FORGET_USUAL, FORGET_PAUSES],
     "own history only": [FORGET_PAUSES],
     "twins' pauses only": [FORGET_USUAL],
-    "both, 2 times": [mock.patch.object(sit_out_limits, "STOPPED_FACTOR", 2.0)],
+    "both, 2 times": [mock.patch.object(limits, "STOPPED_FACTOR", 2.0)],
     "both, 4 times (shipped)": [],
-    "both, 8 times": [mock.patch.object(sit_out_limits, "STOPPED_FACTOR", 8.0)],
+    "both, 8 times": [mock.patch.object(limits, "STOPPED_FACTOR", 8.0)],
 }
 JOBS = {
     "uneven passes": {"timing": {"uneven": 0.35}},

@@ -10,7 +10,7 @@ from unittest import mock
 
 from experiments.policies import lost_time
 from firstfault.recovery import records
-from firstfault.recovery.sit_out import SitOuts
+from firstfault.recovery.sit_out.core import SitOuts
 
 _on_detection = SitOuts.next_record
 

@@ -20,7 +20,8 @@ if TYPE_CHECKING:
 
 __all__ = ["checkpointed", "long_section", "step"]
 
-_SEAT_VARIABLE = "FIRSTFAULT_SEAT"  # as in firstfault.rank.seat, which is slower to import
+# As in firstfault.rank.run_folder, which is slower to import.
+_ASSIGNMENT_VARIABLE = "FIRSTFAULT_SEAT"
 _MAX_STEP = 2**63 - 1
 
 _Section = Callable[[float], AbstractContextManager[None]]
@@ -68,10 +69,10 @@ def _publisher() -> "Publisher | None":
 
 @cache
 def _is_watched() -> bool:
-    if _SEAT_VARIABLE not in os.environ:
+    if _ASSIGNMENT_VARIABLE not in os.environ:
         return False
     from pathlib import Path
 
-    from firstfault.rank.seat import Seat, read_job
+    from firstfault.rank.run_folder import Assignment, read_job
 
-    return not read_job(Path(Seat.from_environment().run_dir)).elastic
+    return not read_job(Path(Assignment.from_environment().run_dir)).elastic

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from firstfault.agent.shell.host import HostAgent
 from firstfault.agent.shell.launch import Subprocesses
+from firstfault.agent.shell.rank_processes import RankProcesses
 from firstfault.agent.shell.rendezvous import MASTER_PORTS
 from firstfault.agent.shell.setup import Paths, Seams
 from firstfault.cli.run.local import free_ports
@@ -24,7 +25,7 @@ from firstfault.job.view import View
 from firstfault.wire.credentials import write_credentials
 from firstfault.wire.frames import frame
 from firstfault.wire.messages import Ack, Ask, Heartbeat
-from firstfault.wire.network import Accept, Network
+from firstfault.wire.network import Allowed, Network
 from firstfault.wire.peers import Address, Peer
 from firstfault.wire.tls import CredentialsError
 from tests.agent.driver import JOB, XID_79, orders
@@ -35,9 +36,9 @@ RANK = """
 import os, select, time
 from firstfault.rank.client import RankClient
 from firstfault.rank.progress import Progress
-from firstfault.rank.seat import Seat
+from firstfault.rank.run_folder import Assignment
 from firstfault.evidence.positions import Op
-client = RankClient(Seat.from_environment())
+client = RankClient(Assignment.from_environment())
 pending = (Op("dp@0:4:2", 1, "all_reduce"),)
 client.publish(Progress(0, 0, 1, "running", pending, {}, time.monotonic(), trained=True))
 while True:
@@ -62,7 +63,7 @@ class Cluster:
         if credentials:
             write_credentials(credentials, {"c0": "127.0.0.1"}, ["h0", "h1", "s0"])
         network = Network(Peer("coordinator", "c0"), credentials)
-        accepts = {"host": Accept(Heartbeat | Batch)}
+        accepts = {"host": Allowed(Heartbeat | Batch)}
         self.urgent, self.bulk = [
             await network.listen(Address("127.0.0.1", 0), accepts, self.hear) for _ in range(2)
         ]
@@ -92,6 +93,8 @@ class Cluster:
         folder = self.folder / host
         paths = Paths(folder / "state", folder / "run", folder / "kern.log")
         agent = HostAgent(self.config, host, paths, Subprocesses(self.config, command), seams=seams)
+        # A predecessor's last heartbeat may still be on its way.
+        await until(lambda: self.urgent.to(Peer("host", host)) is None)
         self.beats.pop(host, None)
         await agent.start()
         self.agents.append(agent)
@@ -170,6 +173,27 @@ def test_a_successor_finds_a_rank_that_its_predecessor_had_yet_to_write_down(tmp
             os.kill(pids[1], signal.SIGKILL)
             await until(cluster.faults)
             assert [event.fault.ranks for event in cluster.faults()] == [(1,)]
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize(
+    "dies_in", [RankProcesses, Subprocesses], ids=["no board yet", "a blank board"]
+)
+def test_a_successor_starts_a_rank_that_its_predecessor_only_meant_to(tmp_path, dies_in):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            meant = []
+            with pytest.MonkeyPatch.context() as patch:
+                patch.setattr(dies_in, "start", lambda *rank: meant.append(rank))
+                patch.setattr(RankProcesses, "empty", False)  # a killed agent leaves its run folder
+                agent = await cluster.start("h0")
+                cluster.tell("h0", orders())
+                await until(lambda: len(meant) == 2)
+                agent.close()
+
+            await cluster.train()
+            assert cluster.faults() == []
 
     uvloop.run(scenario())
 

@@ -55,7 +55,7 @@ def test_a_rare_pause_is_remembered_with_its_point_and_does_not_become_usual():
         rank.train(computes_s, 0.1)
     assert rank.usual_s() == (1.0, 0.1)
     assert rank.rhythm.pauses(rank.at, rank.at.moved_at_s)[-1] == Pause(
-        3, 0, 40.0, ago_s=pytest.approx(1.2)
+        3, 0, 40.0, ago_s=pytest.approx(1.2), usual_s=1.0
     )
 
 

@@ -7,6 +7,7 @@ from click.testing import CliRunner
 
 from firstfault.analyze.report import analyze
 from firstfault.cli.main import main
+from tests.analyze import bystanders  # noqa: F401 (it adds to INCIDENTS)
 from tests.analyze.collected import (
     BOOT,
     HOSTS,

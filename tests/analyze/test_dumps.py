@@ -246,6 +246,20 @@ def test_real_gloo_dumps_taken_after_the_time_out(tmp_path):
     assert named(tmp_path / "pickle") == named(tmp_path / "json") == ("attributed", {3})
 
 
+def test_gloo_retires_operations_that_did_not_match(tmp_path):
+    def dump(rank):
+        names = ["gloo:all_reduce", "gloo:broadcast" if rank == 2 else "gloo:all_reduce"]
+        entry = {"process_group": ("0", "default_pg"), "state": "scheduled", "retired": True}
+        entries = [
+            entry | {"record_id": at, "collective_seq_id": at + 1, "profiling_name": name}
+            for at, name in enumerate(names)
+        ]
+        return {"version": "2.10", "entries": entries}
+
+    save(tmp_path, {rank: dump(rank) for rank in range(4)})
+    assert named(tmp_path) == ("attributed", {2})
+
+
 @pytest.mark.parametrize("form", ["a list", "groups by number"])
 def test_the_dumps_of_early_releases(tmp_path, form):
     def dump(rank):

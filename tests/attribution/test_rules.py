@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from firstfault.attribution import bundle as bundles
 from firstfault.attribution.rules import attribute, examine
 from firstfault.attribution.verdict import to_json
-from firstfault.evidence.positions import Op, Outage, Pause
+from firstfault.evidence.positions import Op, Outage, Pause, Position
 from firstfault.job.view import View
 from tests.attribution.scene import BEAT, LONG, PING, SHORT, Scene, dp, recv
 
@@ -79,6 +79,24 @@ def test_an_exception_waits_for_twins_that_are_slow_to_start(scene, state):
     for rank in (0, 4):
         scene.report(rank, state=state, enqueued=0, still_s=3.0)
     assert scene.answer() is None
+
+
+@pytest.mark.parametrize("has_reported", [False, True])
+def test_an_unchanged_scripts_exception_waits_for_twins_that_still_load(scene, has_reported):
+    scene.job = replace(scene.job, elastic=False)
+    scene.fault(2, "exception", signature="RuntimeError", step=0, enqueued=0)
+    for rank in (0, 4) if has_reported else ():
+        scene.report(rank, state="loading", step=0, enqueued=0, still_s=0.5)
+    assert scene.verdict(ended_s={"h2": SHORT}) is None
+    assert scene.verdict(ended_s={"h2": LONG}).outcome == "unattributed"
+
+
+def test_ranks_that_wait_to_meet_a_rank_that_raised_are_its_controls(scene):
+    scene.job = replace(scene.job, elastic=False)
+    scene.fault(2, "exception", signature="RuntimeError", step=0, enqueued=0)
+    for rank in (0, 1, 3, 4, 5):
+        scene.report(rank, Op("join@0:6:1", 1, "init"), state="loading", step=0, enqueued=1)
+    assert scene.answer() == ("attributed", "h2")
 
 
 def test_a_twin_on_a_host_that_is_failing_too_clears_nobody(scene):
@@ -214,7 +232,7 @@ def test_the_survivors_count_as_waiting_on_a_replica_that_sits_out(scene):
 @pytest.mark.parametrize(
     ("probe", "waited_s", "answer"),
     [
-        (REFUSED, LONG, ("attributed", "h2")),
+        (REFUSED, LONG, ("ambiguous", "h2", "h3")),  # a dead GPU on h3 would leave the same waits
         (REFUSED, SHORT, None),
         (ANSWERED, LONG, None),  # its agent will speak for it
     ],
@@ -225,6 +243,48 @@ def test_a_rank_with_no_agent_is_named_if_all_waiting_ends_there(scene, probe, w
     for rank in (0, 4, 1, 5):
         scene.report(rank, dp(rank % 2), still_s=waited_s, probes={"h2": probe})
     assert scene.answer() == answer
+
+
+@pytest.mark.parametrize(
+    ("last", "answer"),
+    [
+        ({"pending": (), "done": {}}, ("attributed", "h2")),
+        ({"pending": (recv(2, 3),), "done": {}}, ("ambiguous", "h2", "h3")),
+        ({"pending": (recv(3, 2),), "done": {"pp@2>3": 17}}, ("attributed", "h3")),
+    ],
+)
+def test_a_hosts_last_report_says_which_side_of_a_wait_is_stuck(scene, last, answer):
+    scene.silence(2, 0.0, last=(Position(2, 0, 0, 8, 5, "running", still_s=3.0, **last),))
+    scene.report(3, recv(2, 3), familiar=True, probes={"h2": REFUSED})
+    for rank in (0, 4, 1, 5):
+        scene.report(rank, dp(rank % 2), probes={"h2": REFUSED})
+    assert scene.answer() == answer
+
+
+def test_a_waiter_that_has_followed_a_view_is_not_suspected_with_a_blind_host(scene):
+    scene.view = View(number=1, regroup=1, healing=(1,), under_way=True)
+    scene.silence(2, 0.0)
+    scene.report(3, recv(2, 3), view=1, familiar=True, probes={"h2": REFUSED})
+    for rank in (0, 4, 1, 5):
+        scene.report(rank, view=1, step=9, still_s=0.0, probes={"h2": REFUSED})
+    assert scene.answer() == ("attributed", "h2")
+
+
+def test_a_hosts_own_report_refines_a_held_verdict_that_suspected_it(scene):
+    held = bundles.Ruled("unseen_root", "ambiguous", ("h2", "h3"), True, incident=4)
+    scene.report(2, enqueued=2)
+    scene.others_wait_on_rank_2()
+    verdict = scene.verdict(ruled=(held,))
+    assert (verdict.hosts, verdict.refines) == (("h2",), 4)
+
+
+def test_most_of_a_small_jobs_hosts_do_not_hang_at_one_point_by_chance(scene):
+    scene.job = replace(scene.job, pp=1, dp=5, hosts=scene.job.hosts[:5])
+    for rank in (0, 1, 2):
+        scene.report(rank, enqueued=0)
+    for rank in (3, 4):
+        scene.report(rank, Op("dp@0:5:1", 9, "all_reduce"))
+    assert scene.answer() == ("unattributed",)
 
 
 @pytest.mark.parametrize(("idle_s", "answer"), [(LONG, ("attributed", "h2")), (SHORT, None)])
@@ -326,6 +386,15 @@ def test_a_pause_that_a_twin_shared_does_not_count(scene, paused_s, answer):
     assert scene.answer() == answer
 
 
+@pytest.mark.parametrize(("waited_s", "answer"), [(0.0, ("h2",)), (LONG, None)])
+def test_a_signal_takes_longer_to_end_a_job_that_is_stuck(scene, waited_s, answer):
+    scene.report(2, dp(0), state="terminated", still_s=2.0 + waited_s)
+    scene.report(0, dp(0), still_s=2.0 + waited_s, enqueued=6)
+    verdict = scene.verdict(ended_s={"h2": 2.0})
+    assert (verdict and verdict.hosts) == answer
+    assert scene.verdict(ended_s={"h2": LONG}).hosts == ("h2",)
+
+
 @pytest.mark.parametrize("cause", ["killed", "device"])
 def test_processes_that_die_alike_on_many_hosts_name_nobody(scene, cause):
     scene.fault(2, cause, signature="segfault", own_words=True)
@@ -373,8 +442,7 @@ def test_a_rank_that_gave_up_after_a_passing_cause_is_not_blamed(scene):
     ],
 )
 def test_a_rank_that_timed_out_on_an_open_path_is_a_root(scene, waited_s, open_s, answer):
-    scene.report(3, recv(2, 3), still_s=waited_s, role="symptom", noticed=True)
-    stuck_receive(scene, ("answered", open_s), state="failed", noticed=True)
+    stuck_receive(scene, ("answered", open_s), state="failed", failed_after_s=waited_s)
     assert scene.answer() == answer
 
 

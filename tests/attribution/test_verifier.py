@@ -12,6 +12,7 @@ from firstfault.attribution import stalls, verifier
 from firstfault.attribution.rules import conclude, examine
 from firstfault.attribution.verdict import Witness, to_json
 from firstfault.cli.main import main
+from firstfault.evidence.positions import Position
 from tests.attribution.scene import LONG, PING, SHORT, Scene, dp, recv
 
 SILENT, ANSWERED, REFUSED = ("silent", LONG + PING), ("answered", 5.0), ("refused", 5.0)
@@ -82,6 +83,17 @@ def test_a_certificate_holds_for_its_root_and_for_no_other_host(build):
 def test_a_missing_control(build):
     verdict = (scene := build()).verdict()
     assert objection(scene, verdict, {"control": None}) == "it has no control"
+
+
+def test_a_wait_on_an_unseen_rank_that_is_not_known_to_have_finished():
+    scene = dead_agent()
+    (silence,) = scene.silences
+    last = Position(2, 0, 0, 8, 5, "running", (recv(3, 2),), {"pp@2>3": 17}, still_s=3.0)
+    scene.silences = [replace(silence, last=(last,))]
+    verdict = scene.verdict()
+    assert verdict.hosts == ("h3",) and objection(scene, verdict) == ""
+    scene.silences = [silence]
+    assert objection(scene, verdict) == "rank 2 is not seen"
 
 
 def test_a_control_that_got_no_further():

@@ -6,10 +6,10 @@ Two replicas of one rank. h0's GPU dies and spare0 takes its place; later an ope
 import json
 
 JOB = {"tp": 1, "pp": 1, "dp": 2, "layout": "replica_major", "ranks_per_host": 1}
-JOB |= {"timing": {"step_s": 1, "collective_timeout_s": 10}}
+JOB |= {"elastic": True, "timing": {"step_s": 1, "collective_timeout_s": 10}}
 JOB |= {"policy": {"sit_out": True, "max_strikes": 3}}
 FINDING = {"rule": "fatal_record", "hosts": ["h0"], "sound_hardware": False}
-FINDING |= {"proof": {"shape": "record"}}
+FINDING |= {"proof": {"shape": "record"}, "chain": [{"host": "h0"}]}
 COST = {"lost_s": 0.5, "replica_steps_dropped": 2, "settled": True}
 
 
@@ -45,14 +45,14 @@ def history():
     def note(kind, at_s, **fields):
         notes.append({"kind": kind, "at_s": at_s, **fields})
 
-    note("goal", 0, failures=1, needs=["dwindled"])
+    note("goal", 0, failures=1, needs=["dwindled"], coordinators=["c0", "c1"], is_healthy=False)
     note("failure", 10, what="gpu fatal", target="h0", rank=0, generation=0, blameworthy=True)
     note("whole", 13)
     note("outage", 25, from_s=20)
     note("dwindled", 35, from_s=14, excused_s=18, restarts_s=[25])
     note("storm", 10, host="h1", first=0, count=100)
     for slot, (at_s, request_id, record) in enumerate(_ledger()):
-        entry = {"record": record, "wall_ns": at_s * 10**9, "request_id": request_id}
+        entry = {"record": record, "wall_ns": at_s * 10**9, "request_id": request_id, "by": "c0"}
         note("value", at_s + 0.5, sha=f"s{slot}", entry=entry)
     told = {"entry": {"slot": 4, "wall_ns": 30 * 10**9, "kind": "replan"}}
     asked = {"path": "/v1/actions/restart", "body": {"request_id": "r"}}
@@ -68,7 +68,8 @@ def history():
     verdict = json.dumps(ruling["verdict"])
     note("replay", 50, number=1, output=verdict, code=0, error="")
     for node in ("c0", "c1"):
-        note("status", 41, sent_s=40, node=node, slots=5, stale=False, condition="training")
+        said = {"condition": "training", "members": ["c0", "c1"]}
+        note("status", 41, sent_s=40, node=node, slots=5, stale=False, **said)
         note("ledger", 50, node=node, since=0, shas=[f"s{n}" for n in range(5)], final=True)
         note("incident", 50, node=node, number=1, verdict=verdict, bundle="b", plan=ruling["plan"])
         note("costs", 50, sent_s=49, node=node, stale=False, costs=[[1, COST]], final=True)

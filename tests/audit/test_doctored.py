@@ -45,6 +45,19 @@ class Doctor:
     def cost_later(self, cost):
         self.add("costs", sent_s=60, at_s=61, costs=[[1, cost and sound.COST | cost]])
 
+    def retire(self, *left):
+        """An operator asks for c1 to be retired, in slot 3."""
+        self.add("action", status=503, body={"request_id": "x", "verb": "retire", "name": "c1"})
+        self.record(3, "Coordinators", members=["members", list(left), 0, {}])
+        self.entry(3).update(request_id="coordinators/x")
+
+    def unchanged(self):
+        self.entry(0)["record"]["job"].update(elastic=False)
+
+    def step_steadily(self):
+        for tenth in range(340, 440, 2):
+            self.add("step", at_s=tenth / 10, step=tenth)
+
     def kill_twice(self, finding, clears):
         """Rank 0 is killed as it starts, on h0 and then on spare0. The second gets `finding`."""
         self.change("failure", what="rank killed")
@@ -91,6 +104,7 @@ LIES = {
     "replay: could not be replayed": lambda d: d.drop("replay"),
     "certificates: does not pass": lambda d: d.change("replay", code=1, error="not proved"),
     "certificates: with no proof": lambda d: d.finding(proof=None),
+    "certificates: with no chain": lambda d: d.finding(chain=[{"host": "h1"}]),
     "certificates: only 9.9 s": lambda d: d.finding(rule="hang", proof={"window_s": 9.9}),
     "follow_ups: slot 1": lambda d: d.record(1, "FollowUp", incident=1),
     "follow_ups: slot 4": lambda d: [d.record(n, "FollowUp", incident=1) for n in (3, 4)],
@@ -99,6 +113,12 @@ LIES = {
     "freshness: went back": lambda d: d.change("status", slots=4),
     "actions: something else": lambda d: d.last("action")["answer"]["entry"].update(slot=3),
     "actions: in 2 slots": lambda d: d.entry(3).update(request_id="restart/r"),
+    "actions: was refused": lambda d: d.change("action", status=409),
+    "membership: into ['c1']": lambda d: d.retire("c1"),
+    "membership: into []": lambda d: d.retire(),
+    "membership: for None": lambda d: (d.retire("c0"), d.drop("action")),
+    "membership: proposed by c1": lambda d: (d.retire("c0"), d.entry(4).update(by="c1")),
+    "membership: confirmed that the coordinators are ['c0', 'c1']": lambda d: d.retire("c0"),
     "quorum: a request": lambda d: d.change("action", sent_s=21, at_s=22),
     "quorum: a post": lambda d: d.change("outage", from_s=2, at_s=3.2),
     "quorum: a read": lambda d: d.change("status", sent_s=21, at_s=22),
@@ -114,12 +134,19 @@ LIES = {
     "escalation: None": lambda d: d.plan(4, escalation=None),
     "escalation: operator": lambda d: d.plan(4, reason=""),
     "escalation: no_live_holder": lambda d: d.plan(4, escalation="no_live_holder"),
+    "escalation: 1 is a full restart": lambda d: d.unchanged(),
+    "escalation: 2 is a full restart": lambda d: d.plan(4, scope="partial"),
     "places: spare0 holds two": lambda d: d.plan(4, moves={"1": "spare0"}),
     "places: quarantined": lambda d: d.plan(4, moves={"1": "h0"}),
     "barred: a place to h0": lambda d: (d.finding(rule="hang"), d.plan(4, moves={"1": "h0"})),
     "barred: a place to spare0": lambda d: d.record(1, "Evict", hosts=["spare0"]),
     "barred: slot 2": lambda d: d.record(1, "SetAside", aside={}, noted={"spare0": "Xid 79"}),
     "barred: never set it aside": lambda d: d.closes(sound.closing(aside={})),
+    "removals: held a place": lambda d: d.record(1, "RemoveSpares", hosts=["spare0"]),
+    "removals: nobody asked": lambda d: (
+        d.record(1, "RemoveSpares", hosts=["spare1"]),
+        d.record(3, "AddSpares", hosts=["spare1"]),
+    ),
     "restores: the ledger holds step 5": lambda d: d.record(3, "Checkpointed", checkpoint=[0, 5]),
     "restores: began with step 1": lambda d: d.plan(4, restore=[0, 5]),
     "paused: epoch 1": lambda d: d.entry(1).update(record={"type": "Pause"}),
@@ -128,7 +155,15 @@ LIES = {
     "starts: does not hold": lambda d: d.change("rank_start", host="h0"),
     "fencing: step 3 in epoch 1": lambda d: d.add("step", step=3, batches=6, epoch=1, **OLD_RANK),
     "fencing: step 4 in epoch 0": lambda d: d.add("step", step=4, batches=8, epoch=0, **OLD_RANK),
+    "fencing: 2 steps beside": lambda d: (
+        d.unchanged(),
+        [d.add("step", step=step, epoch=0, **OLD_RANK) for step in (3, 4)],
+    ),
     "state: forked": lambda d: d.change("step", batches=1),
+    "state: lineage 0 forked": lambda d: (
+        d.unchanged(),
+        [n.update(batches=7) for n in d.notes if n["kind"] == "step" and n["generation"] == 2],
+    ),
     "state: step 1 twice": lambda d: d.add("step"),
     "state: twins": lambda d: d.change("digest", state=["1", "other"]),
     "deadline: only after 61.0 s": lambda d: d.change("failure", at_s=-50),
@@ -136,12 +171,21 @@ LIES = {
     "patience: stall of 1.0 s": lambda d: d.change("failure", what="rank hung"),
     "promptness: no plan": lambda d: d.entry(2)["record"].update(plan=None),
     "closings: never closed": lambda d: d.closes(),
+    "closings: 1 never closed": lambda d: (
+        d.closes(),
+        d.notes.append({"kind": "stall ended", "at_s": 12, "host": "h0"}),
+        d.record(4, "End"),
+    ),
     "closings: closed as ['confirmed', 'confirmed']": lambda d: d.closes(*[sound.closing()] * 2),
     "closings: has a fatal record": lambda d: d.closes(sound.closing("replaced")),
     "closings: without being": lambda d: d.closes(sound.closing("replaced", struck=["h0"])),
     "closings: never moved": lambda d: (d.finding(rule="hang"), d.closes(sound.closing("resumed"))),
     "aside: sound hosts": lambda d: d.closes(sound.closing(struck=["h1"])),
     "aside: never returned": lambda d: d.closes(sound.closing(standing="absent")),
+    "aside: h0 was absent": lambda d: (
+        d.closes(sound.closing(standing="absent")),
+        d.record(3, "Release", hosts=["h0"]),
+    ),
     "aside: first silence": lambda d: d.finding(rule="silent_host"),
     "aside: only 0 earlier strikes": lambda d: d.change("failure", what="rank killed"),
     "aside: logged none": lambda d: d.record(3, "SetAside", aside={}, noted={"h1": "Xid 79"}),
@@ -149,9 +193,36 @@ LIES = {
     "breaker: quarantined after 4": lambda d: d.closes(sound.closing(aside=FIVE_ASIDE)),
     "sit_outs: sits out [1]": lambda d: d.sit_out(1),
     "sit_outs: sits out [0]": lambda d: (d.sit_out(0), d.change("failure", rank=None)),
+    # A joiner, whose copy a plan cuts short.
+    "sit_outs: slot 3 sits out [1]": lambda d: (
+        d.record(1, "Admit", replicas=[1]),
+        d.record(3, "SitOut", replicas=[1], reason="why"),
+    ),
     "sit_outs: turned off": lambda d: (
         d.sit_out(0),
         d.entry(0)["record"]["job"]["policy"].update(sit_out=False),
+    ),
+    "unharmed: could still have gone on": lambda d: (
+        d.unchanged(),
+        d.change("failure", what="rank hung"),
+    ),
+    "unharmed: has a Ruling": lambda d: d.change("goal", is_healthy=True),
+    "unharmed: has a SitOut": lambda d: (d.change("goal", is_healthy=True), d.sit_out(0)),
+    "unharmed: stood still for 4.0 s": lambda d: (
+        d.change("goal", is_healthy=True),
+        d.change("step", at_s=43),
+    ),
+    "status: amid steps": lambda d: (d.step_steadily(), d.change("status", condition="stalled")),
+    "status: said quiet": lambda d: (d.step_steadily(), d.change("status", condition="quiet")),
+    "hearing: said unheard": lambda d: (
+        d.step_steadily(),
+        [d.add("status", sent_s=n / 2 - 0.1, at_s=n / 2) for n in range(68, 82)],
+        d.change("status", condition="unheard"),
+        d.notes.sort(key=lambda note: note["at_s"]),
+    ),
+    "status: which was at 40": lambda d: (
+        d.notes.append({"kind": "move", "at_s": 39.1}),
+        d.change("status", sent_s=45.2, at_s=45.3),
     ),
     "status: said training": lambda d: d.change("status", sent_s=45, at_s=45.1),
     # Just after a plan, whose new view is no step.
@@ -203,6 +274,24 @@ def test_a_released_host_may_have_a_place_again():
     doctor.record(3, "Release", hosts=["h0"])
     doctor.plan(4, moves={"1": "h0"})
     assert not [text for text in checks.violations(doctor.notes) if text.startswith("barred")]
+
+
+@pytest.mark.parametrize("clears", [[], [1]])
+def test_a_release_ends_an_absence_only_beside_a_quarantine_that_stands(clears):
+    doctor = Doctor()
+    doctor.closes(sound.closing(standing="absent"), sound.closing())
+    doctor.record(3, "Close", closings=[sound.closing(aside={}, clears=clears)])
+    doctor.record(4, "Release", hosts=["h0"])
+    found = [text for text in checks.violations(doctor.notes) if "never returned" in text]
+    assert len(found) == len(clears)
+
+
+def test_a_coordinator_may_be_retired():
+    doctor = Doctor()
+    doctor.retire("c0")
+    for note in (note for note in doctor.notes if note["kind"] == "status"):
+        note["members"] = ["c0"]
+    assert checks.violations(doctor.notes) == []
 
 
 def test_every_check_has_a_lie():

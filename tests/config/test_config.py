@@ -108,7 +108,6 @@ def test_coordinators_are_checked_against_each_other():
         {"name": "c3", "port": 9000, "bulk_ports": [9002]},
     ]
     assert set(problems({"coordinator": listed, "job": {"hosts": "h0"}})) == {
-        "coordinator",
         "credentials",
         "coordinator[1].name",
         "coordinator[2].name",

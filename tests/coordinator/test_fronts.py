@@ -2,14 +2,17 @@
 
 import asyncio
 import socket
+import time
 from contextlib import asynccontextmanager
+from itertools import pairwise
 
+import pytest
 import uvloop
 
 from firstfault.config.cluster import Config
 from firstfault.config.loading import validate
-from firstfault.coordinator.front import Front
-from firstfault.coordinator.fronts import Fronts
+from firstfault.coordinator.front import HOSTS_FOR_ROUNDS, IDLE_ROUND_S, RUN_MESSAGES, Front
+from firstfault.coordinator.front_links import FrontLinks
 from firstfault.coordinator.machine import Machine
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import MAX_COORDINATOR_FRAME_BYTES, MAX_HOST_FRAME_BYTES
@@ -24,15 +27,18 @@ BEAT = Heartbeat(7, 0, 0, 0, (), True)
 
 
 class Site:
+    slow_s = 0.0
+
     def __init__(self):
         self.taken, self.told, self.closed, self.lost, self.links = [], [], [], [], []
         self.sock = bind(Address("127.0.0.1", 0))
         self.front = Front(CONFIG, "c0", Machine(), lambda: None)
-        self.fronts = Fronts(1, self.take, lambda: None, self.lost.append)
+        self.fronts = FrontLinks(1, list, self.take, lambda: None, self.lost.append)
 
     def take(self, host, message):
         if message == Heartbeat(13, 0, 0, 0, (), True):
             raise KeyError("a bug")
+        time.sleep(self.slow_s)
         self.taken.append((host, message))
 
     async def host(self, name):
@@ -77,6 +83,22 @@ def test_a_message_for_many_hosts_reaches_each_of_them_once_and_nobody_else():
     uvloop.run(scenario())
 
 
+@pytest.mark.parametrize("hosts", [1, HOSTS_FOR_ROUNDS])
+def test_a_front_says_that_it_has_read_so_far_only_once_it_has_passed_all_that_on(hosts):
+    async def scenario():
+        async with running() as site:
+            links = [await site.host(f"h{index}") for index in range(hosts)]
+            for link in links:
+                link.send(frame(BEAT))
+            await asyncio.sleep(0)
+            await asyncio.sleep(0)  # they have now been written
+            sent_s = time.monotonic()
+            await until(lambda: site.fronts.read_to_s - IDLE_ROUND_S > sent_s)
+            assert len(site.taken) == hosts
+
+    uvloop.run(scenario())
+
+
 def test_a_message_that_cannot_be_handled_costs_only_its_senders_connection():
     async def scenario():
         async with running() as site:
@@ -84,7 +106,50 @@ def test_a_message_that_cannot_be_handled_costs_only_its_senders_connection():
             bad.send(frame(Heartbeat(13, 0, 0, 0, (), True)))
             good.send(frame(BEAT) + frame(fault := batch(lane="urgent", role="hardware")))
             await until(lambda: site.closed and len(site.taken) == 2)
-            assert (site.closed, site.taken) == (["h1"], [("h0", BEAT), ("h0", fault)])
+            assert (site.closed, site.taken) == (["h1"], [("h0", fault), ("h0", BEAT)])
+
+    uvloop.run(scenario())
+
+
+def test_a_deciding_process_that_is_behind_gets_each_hosts_latest_word_and_every_batch():
+    beats = [Heartbeat(7, slot, 0, 0, (), True, code="x" * 50_000) for slot in range(200)]
+
+    async def scenario():
+        async with running() as site:
+            fault, began_s = batch(lane="urgent", role="hardware"), time.monotonic()
+            for beat in beats:  # all in one turn of the loop, so that the other end reads nothing
+                site.front._on_host("h0", beat)
+                site.front._on_host("h1", fault)
+            await until(lambda: site.fronts.read_to_s - IDLE_ROUND_S > began_s)
+            heard = [message for host, message in site.taken if host == "h0"]
+            assert heard[-1] == beats[-1] and len(heard) < len(beats) / 4
+            assert site.taken.count(("h1", fault)) == len(beats)
+
+    uvloop.run(scenario())
+
+
+def test_a_flood_of_heartbeats_leaves_the_event_loop_free_for_the_ledger():
+    async def scenario():
+        async with running() as site:
+            site.slow_s, turns = 0.0002, []
+            for index in range(4000):
+                site.front._on_host(f"h{index}", BEAT)
+            while len(site.taken) < 4000:
+                turns.append(len(site.taken))
+                await asyncio.sleep(0)
+            assert max(after - before for before, after in pairwise(turns)) <= RUN_MESSAGES
+
+    uvloop.run(scenario())
+
+
+def test_a_faults_record_goes_ahead_of_a_backlog_of_heartbeats():
+    async def scenario():
+        async with running() as site:
+            for index in range(20_000):
+                site.front._on_host(f"h{index}", BEAT)
+            site.front._on_host("h0", fault := batch(lane="urgent", role="hardware"))
+            await until(lambda: len(site.taken) > 20_000)
+            assert site.taken[0] == ("h0", fault)
 
     uvloop.run(scenario())
 

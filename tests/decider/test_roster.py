@@ -35,6 +35,14 @@ def test_a_coordinators_own_pause_is_nobodys_silence():
     assert silences(roster, 60.0) == {"h1": pytest.approx(2.0)}
 
 
+def test_a_heartbeat_that_may_be_in_a_queue_has_not_been_missed():
+    roster = roster_that_lost_h1()
+    roster.read_to_s = 0.5
+    assert silences(roster, 10.0) == {}
+    roster.read_to_s = 7.0
+    assert silences(roster, 10.0) == {"h1": 7.0}
+
+
 def test_a_host_that_was_only_cut_off_is_timed_from_its_last_answer():
     roster = roster_that_lost_h1()
     roster.hear_of(Probe("h1", "answered", 5.0), 6.0)

@@ -1,6 +1,7 @@
 """Every data directory in tests/fixtures/ was written by some release, and must still open."""
 
 import json
+import re
 import shutil
 import subprocess
 import sys
@@ -11,14 +12,18 @@ import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
+from benchmarks.restart import client_of, until_healthy_s
 from firstfault.agent.shell.spool import Spool
 from firstfault.attribution import bundle as bundles
+from firstfault.attribution import verifier
 from firstfault.cli.main import main
 from firstfault.coordinator.api.archive import Archive
 from firstfault.coordinator.core import CoordinatorCore
+from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND, READERS, Volumes
 from firstfault.coordinator.machine import Machine
-from firstfault.coordinator.server import LEDGER_FILE, LEDGER_KIND
 from firstfault.evidence.batch import unseal
+from firstfault.ledger.chosen import Trimming
+from firstfault.recovery import records
 from firstfault.sim.bench.cluster import LocalCluster
 from firstfault.store.logfile import LogFile, scan
 from firstfault.store.segments import KIND, URGENT_FOLDER, Segments, bulk_folder
@@ -49,7 +54,7 @@ def test_there_is_one_to_open():
 
 def test_a_coordinator_opens_all_of_it(kept):
     data, batches = kept / "coordinator", {}
-    assert {scan(path, KIND).damage for path in data.glob("*/*.log")} == {"none"}
+    assert {scan(path, KIND).damage for path in data.glob("[ub]*/*.log")} == {"none"}
     for name in (URGENT_FOLDER, bulk_folder(0)):
         with closing(Segments(data / name, 1 << 20, 1 << 30, 3600)) as segments:
             batches[name] = list(segments.recover())
@@ -59,8 +64,39 @@ def test_a_coordinator_opens_all_of_it(kept):
     with closing(LogFile(data / LEDGER_FILE, LEDGER_KIND)) as log:
         assert log.damage == "none"
         stored = {"log": log.take_recovered(), "urgent": batches[URGENT_FOLDER]}
+    volumes = Volumes(data)
+    stored |= {"trimming": Trimming(volumes.end()), "archived": volumes.values}
     core = CoordinatorCore("c0", ("c0",), None, Machine().now(), nonce=1, **stored)
     assert core.decider.state.slot == expected(kept)["entries"]
+    assert (core.members.names, bool(core.members.number)) == (("c0",), "changes" in expected(kept))
+
+
+@pytest.mark.processes
+def test_a_coordinator_starts_on_it_serves_every_record_and_decides(kept, tmp_path):
+    """Its snapshots are of other code by now, and must be passed over."""
+    with LocalCluster(tmp_path, 1, 1, []) as cluster:
+        shutil.copytree(kept / "coordinator", cluster.config.coordinator("c0").data)
+        cluster.start()
+        until_healthy_s(cluster, "c0", 0.0)
+        client, read = client_of(cluster, "c0"), []
+        slot = client.act("pause", reason="after the upgrade").entry.slot
+        while len(read) <= slot:
+            read += [entry.record for entry in client.entries(len(read))]
+        assert [list(row.hosts) for row in client.incidents()] == expected(kept)["roots"]
+        assert not cluster.complaints()
+    assert slot >= expected(kept)["entries"] and read[slot] == records.Pause("after the upgrade")
+    changes = [[each.verb, each.name] for each in read if isinstance(each, records.Coordinators)]
+    assert changes == expected(kept).get("changes", [])
+
+
+def test_the_one_of_0_2_0_has_each_format_that_was_new_in_it():
+    data = FIXTURES / "data-0.2.0" / "coordinator"
+    assert 0 < Volumes(data).end().slot < expected(data.parent)["entries"]
+    assert {path.stem for path in data.glob("ledger/*.snapshot")} == set(READERS)
+    for incident in (archive := Archive(data)).history.state.incidents:
+        evidence = bundles.decode(archive.bundle(incident.number))
+        assert all(finding.proof for finding in incident.verdict.findings)
+        assert not list(verifier.objections(incident.verdict, evidence))
 
 
 def test_an_agent_opens_its_folder(kept):
@@ -92,8 +128,13 @@ def test_each_verdict_is_explained_and_replays_to_the_same_answer(kept):
 
 
 def answer(verdict):
-    """A chain's waits follow the rules that trace it. Its first link is the root's own evidence."""
-    findings = [(each["rule"], each["trouble"], each["chain"][0]) for each in verdict["findings"]]
+    """A chain's totals may be worded anew, but keep their numbers."""
+
+    def fact(link):
+        numbers = {"text": re.findall(r"\d+", link["text"])}
+        return link | numbers if link["kind"] == "symptoms" else link
+
+    findings = [(f["rule"], f["trouble"], list(map(fact, f["chain"]))) for f in verdict["findings"]]
     return verdict["outcome"], verdict["hosts"], verdict["ranks"], findings
 
 

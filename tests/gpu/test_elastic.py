@@ -5,7 +5,7 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from tests.pytorch.test_loops import ENDLESS, assert_trained_rightly, loop, spans  # noqa: E402, F401
-from tests.pytorch.test_transformer import FAULTS, MORE_FAULTS, train  # noqa: E402
+from tests.pytorch.test_transformer import FAULTS, train  # noqa: E402
 from tests.run.conftest import run  # noqa: E402, F401
 
 pytestmark = [
@@ -49,7 +49,12 @@ def test_gradients_cross_replicas_over_nccl_in_order_with_a_side_stream(loop):  
     assert_trained_rightly(job)
 
 
-ALL_FAULTS = {"none": [], **FAULTS, **MORE_FAULTS, "a stalled stream": ["stall:passes:3:0:3"]}
+ALL_FAULTS = {
+    "none": [],
+    **FAULTS,
+    "stall": ["stall:passes:3:0:3", "stall:reduction:2:1:0"],
+    "stop while forming": ["kill:passes:3:0:3", "stop:forming:3:1:0"],
+}
 
 
 @pytest.mark.parametrize("faults", ALL_FAULTS)

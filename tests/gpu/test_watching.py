@@ -13,6 +13,7 @@ pytestmark = [
 ]
 
 NCCL = """
+from firstfault.rank.watch.publisher import publisher
 os.environ.update(NCCL_HOSTID=f"host{RANK}", NCCL_SOCKET_IFNAME="lo", NCCL_IB_DISABLE="1")
 WORLD = int(os.environ["WORLD_SIZE"])
 x = torch.ones(1024, device="cuda")
@@ -25,7 +26,7 @@ def join(**options):
 
 def settle():
     torch.cuda.synchronize()
-    while published().pending:
+    while (at := published()).pending or at.enqueued < publisher().tracker.issued():
         time.sleep(0.01)
 
 def done():
@@ -89,8 +90,9 @@ def test_a_job_that_only_replays_graphs_is_moving(start, body):
         for _ in range(60):
             before = published().moved_at_s
             graph.replay()
+            settle()
             assert published().moved_at_s > before
-            time.sleep(0.2)
+            time.sleep(0.15)
         settle()
         graph.reset()
         dist.destroy_process_group()
@@ -196,6 +198,8 @@ def test_coalesced_operations_and_split_groups_are_followed_to_their_end(start, 
         if RANK:
             store.wait(["seen"])
         work = dist.all_reduce(x, group=split, async_op=True)
+        while not (RANK or published().pending):
+            time.sleep(0.01)
         assert RANK or published().timeout_s == 4000
         store.set("seen", "")
         work.wait()
@@ -220,3 +224,42 @@ def test_a_rank_whose_stream_is_stalled_ahead_of_an_operation_is_named(start):
     )
 
     assert "Verdict: attributed node1:" in until(lambda: job.told("Verdict"))[0]
+
+
+@pytest.mark.parametrize(
+    "wrap", ["torch.nn.parallel.DistributedDataParallel", "fully_shard"], ids=["ddp", "fsdp"]
+)
+def test_a_stream_that_stalls_while_a_model_trains_is_named(start, wrap):
+    job = start(
+        3,
+        f"""
+        from torch.distributed.fsdp import fully_shard
+        join()
+        model = {wrap}(torch.nn.Linear(1024, 64).cuda())
+        optimizer = torch.optim.AdamW(model.parameters())
+        for number in range(10):
+            if (RANK, number) == (2, 4):
+                torch.cuda._sleep(10**11)
+            loss = model(x).square().mean()
+            loss.backward()
+            optimizer.step()
+            loss.item()
+        """,
+        "--collective-timeout=6",
+    )
+    assert "Verdict: attributed node2:" in until(lambda: job.told("Verdict"))[0]
+
+
+def test_a_hang_is_named_when_the_scripts_own_time_out_ends_its_peers(start):
+    job = start(
+        3,
+        """
+        join(timeout=timedelta(seconds=8))
+        if RANK == 2:
+            time.sleep(600)
+        dist.all_reduce(x)
+        torch.cuda.synchronize()
+        """,
+        "--collective-timeout=600",
+    )
+    assert "Verdict: attributed node2:" in until(lambda: job.told("Verdict"))[0]

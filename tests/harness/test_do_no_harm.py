@@ -5,14 +5,16 @@ from msgspec.structs import replace
 
 from firstfault.coordinator.decider.core import Decider
 from firstfault.recovery import records
+from firstfault.recovery.holds import Holds
 from firstfault.recovery.state import Aside, JobState
 from firstfault.sim import history as seen
 from firstfault.sim import outcome
 from firstfault.sim.checker import check
 from firstfault.sim.checker.deadline import late_verdicts
 from firstfault.sim.checker.run import Run
+from firstfault.sim.checker.swaps import swaps_come_in_time
 from firstfault.sim.fuzz.harm import harm_done
-from firstfault.sim.virtual import observer
+from firstfault.sim.virtual import inspector
 from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, scene
 
@@ -136,8 +138,8 @@ def test_a_status_that_never_changes(condition, monkeypatch):
     stall = fault("common_cause", "all", mode="storage_stall", at_s=15, for_s=60)
     scenario = scene(stall, job=SMALL, timing=REAL, duration_s=150)
     assert failed(scenario) == set()
-    status = observer.status
-    monkeypatch.setattr(observer, "status", lambda *of: replace(status(*of), condition=condition))
+    status = inspector.status
+    monkeypatch.setattr(inspector, "status", lambda *of: replace(status(*of), condition=condition))
     assert failed(scenario) == {"status"}
 
 
@@ -178,3 +180,11 @@ def test_a_sit_out_that_costs_more_than_waiting_would_have():
         for each in history
     )
     assert "later than under observe_only" in next(harm_done(Run(scenario, redone)))
+
+
+def test_a_swap_that_is_put_off(monkeypatch):
+    scenario = scene(fault("gpu_hang", "h3", at_s=12), job=SMALL, timing=REAL, duration_s=190)
+    assert not list(swaps_come_in_time(Run(scenario, run(scenario))))
+    monkeypatch.setattr(Holds, "why_wait", lambda *_: "planted")
+    monkeypatch.setattr(Holds, "is_hopeless", lambda self, n, *of: self._held_s(n, of[-1]) > 100)
+    assert "with its spares idle" in next(swaps_come_in_time(Run(scenario, run(scenario))))

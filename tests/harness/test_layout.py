@@ -23,8 +23,10 @@ def test_pipelines_cross_machines_and_coordinators_have_their_own(order):
     for replica in range(8):
         hosts = [scenario.hosts[place] for place in topology.places_of(replica)]
         assert {layout.machine_of[host] for host in hosts} == {4, 5, 6, 7}
-    seats = [(host, gpu) for host in (*scenario.hosts, *scenario.spares) for gpu in range(2)]
-    assert len({layout.rank_endpoint(*seat)[0] for seat in seats}) == len(seats)
+    assignments = [(host, gpu) for host in (*scenario.hosts, *scenario.spares) for gpu in range(2)]
+    assert len({layout.rank_endpoint(*assignment)[0] for assignment in assignments}) == len(
+        assignments
+    )
 
 
 def test_the_system_is_told_nothing_of_the_faults():
@@ -70,6 +72,9 @@ def test_the_benchmark_times_every_fault_that_it_draws():
     result = outcome.conclude(scenario, history)
     assert result.violations == []
     measured = benchmark.samples(scenario, history, result)
-    assert {kind: len(rows["lost time"]) for kind, rows in measured.items()} == dict.fromkeys(
+    assert {kind: len(rows["verdict"]) for kind, rows in measured.items()} == dict.fromkeys(
         benchmark.KINDS, 1
     )
+    lost_s, dropped = zip(*benchmark.charges(scenario, history).values(), strict=True)
+    assert sum(dropped) == result.cost.replica_steps_dropped
+    assert sum(lost_s) == pytest.approx(result.cost.lost_s, abs=0.01)

@@ -42,4 +42,7 @@ def test_no_fence(tmp_path, monkeypatch):
     monkeypatch.setattr(Fence, "refuse", lambda self, sender: "")
     monkeypatch.setattr(checkpoints, "outdated", lambda view, replica, generation: "")
     zombies = {"kind": "stale_rejoin", "target": ["h2", "h3"], "on": "recovered", "of": "gpu"}
-    assert {"fencing", "state"} <= broken_checks(tmp_path, 5.0, GPU, zombies)
+    # A forged gradient goes into a sum only if the true one is not there by then.
+    late = {"kind": "straggler", "target": ["holder:h3"], "factor": 1.5}
+    late |= {"on": "recovered", "of": "gpu"}
+    assert {"fencing", "state"} <= broken_checks(tmp_path, 5.0, GPU, zombies, late)

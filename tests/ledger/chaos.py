@@ -1,7 +1,8 @@
 """Seeded random runs of the whole ledger core, timers included.
 
 Each has a safety phase, in which anything may fail but a majority of disks, then a liveness phase,
-in which nothing fails and every member must commit, learn and read.
+in which nothing fails and every member must commit, learn and read. In three runs of four, the
+ledger is trimmed after every one, two or three values.
 
 Run `python -m tests.ledger.chaos RUNS` for more seeds than the test suite takes.
 """
@@ -12,14 +13,16 @@ import sys
 
 from firstfault.ledger.member import Member
 from firstfault.ledger.messages import Accept, Accepted
-from tests.ledger.cluster import Cluster, Contradiction, settled
+from tests.ledger.cluster import Cluster, Contradiction, is_minority, members_in, settled, stepped
 
 ROUNDS = 60
 
 
 class Chaos:
-    def __init__(self, size: int, seed: int, member: type[Member] = Member) -> None:
-        self.cluster = cluster = settled(size, seed, member)
+    def __init__(self, size: int, seed: int, member: type[Member] = Member, more: int = 0) -> None:
+        """With `more` processes than members, members are also added and retired."""
+        self.cluster = cluster = settled(size, seed, member, more, volume=seed % 4)
+        self.lists = {cluster.first}  # that were ever proposed
         self.random = cluster.random
         self.values = (b"%d" % number for number in itertools.count())
         self.damaged: set[str] = set()  # and not yet repaired
@@ -44,6 +47,8 @@ class Chaos:
             self.read,
         ]
         weights = [8, 2, 2, self.random.choice([0, 1]), 0.3, 2]
+        if cluster.first != cluster.names:
+            faults, weights = [*faults, self.change], [*weights, 6]
         for _ in range(ROUNDS):
             if self.random.random() < 0.5:
                 self.lag_s = {}
@@ -57,13 +62,39 @@ class Chaos:
         for name in cluster.names:
             if name not in cluster.nodes:
                 cluster.start(name)
-        for name in cluster.names:
+        cluster.changes.clear()
+        if len(self.lists) > 1:
+            cluster.run(10)
+            while self.has_not_settled(cluster.members.names[0]):
+                assert cluster.now_s < 1000, "a change that was left accepted is never finished"
+        members = cluster.members
+        self.reads = [read for read in self.reads if read[0] in members.names]
+        for name in members.names:
             assert cluster.commit(name, next(self.values), within_s=30), f"{name} cannot commit"
             self.read(name)
         assert cluster.run(30, lambda: not self.check_reads()), "a read never ends"
-        nodes = cluster.nodes.values()
-        assert cluster.run(30, lambda: all(node.chosen == cluster.decided for node in nodes))
+        nodes = [cluster.nodes[name] for name in members.names]
+        assert cluster.run(30, lambda: all(node.member.may_change_members for node in nodes))
+        assert cluster.run(
+            30, lambda: all(cluster.values(n) == cluster.decided for n in members.names)
+        )
         return cluster
+
+    def has_not_settled(self, name: str) -> bool:
+        """A value that only a minority accepted may be finished by any later proposal."""
+        cluster, before = self.cluster, self.cluster.members
+        cluster.want(name, value := next(self.values))
+        cluster.run(30, lambda: value in cluster.decided or cluster.members != before)
+        return cluster.members != before
+
+    def change(self) -> None:
+        if not (name := self._any_up()):
+            return
+        whom = self.random.choice(self.cluster.names)
+        names = stepped(self.cluster.nodes[name].member.members, whom)
+        if len(names) >= 3 and is_minority(self.damaged, [names]):
+            self.lists.add(names)
+            self.cluster.change(name, whom)
 
     def delay_s(self, sender: str, to: str, body: object) -> float:
         """Values often reach few members and late, since a bare majority is the hard case."""
@@ -76,7 +107,9 @@ class Chaos:
         """Whether a vote was cast or a slot decided, which are the moments to strike at."""
         cluster = self.cluster
         for name in sorted(self.damaged & cluster.nodes.keys()):
-            if (member := cluster.nodes[name].member).caught_up and not member.write_ahead.writing:
+            member = cluster.nodes[name].member
+            is_out = not member.is_member and member.members.names == cluster.members.names
+            if (member.caught_up or is_out) and not member.write_ahead.writing:
                 self.damaged.remove(name)
         self.check_reads()
         self.votes += [
@@ -114,7 +147,8 @@ class Chaos:
             name, member, ticket, seen = read
             if member.is_fresh(ticket) and len(member.memory.chosen) < seen:
                 raise Contradiction(f"a read at {name} went back from {seen} records")
-            if member.is_fresh(ticket) or name not in nodes or nodes[name].member is not member:
+            is_gone = name not in nodes or nodes[name].member is not member or not member.is_member
+            if member.is_fresh(ticket) or is_gone:
                 self.reads.remove(read)
         return len(self.reads)
 
@@ -134,14 +168,16 @@ class Chaos:
         if name in nodes:
             self.cluster.crash(name)
         disk = self.cluster.disks[name]
-        if (
-            len(self.damaged | {name}) <= len(self.cluster.names) // 2
-            and self.random.random() < 0.7
-        ):
+        if is_minority(self.damaged | {name}, self.lists) and self.random.random() < 0.7:
             self.damaged.add(name)
             old = disk[: self.random.randrange(len(disk) + 1)]
             corrupt = [record for record in disk if self.random.random() < 0.8]
             self.cluster.disks[name] = self.random.choice([[], old, corrupt])
+            if volumes := self.cluster.volumes[name]:
+                kept = self.random.choice([0, 0.8, 1])
+                self.cluster.volumes[name] = {
+                    slot: each for slot, each in volumes.items() if self.random.random() < kept
+                }
         self.restarts += 1
         self.cluster.start(name)
 
@@ -170,10 +206,11 @@ class Chaos:
 
 
 if __name__ == "__main__":
-    for size in (3, 5):
-        decided = restarts = 0
+    for size, more in ((3, 0), (5, 0), (3, 2), (5, 1)):
+        decided = restarts = changes = 0
         for seed in range(int(sys.argv[1])):
-            chaos = Chaos(size, seed)
+            chaos = Chaos(size, seed, more=more)
             decided += len(chaos.run().decided)
             restarts += chaos.restarts
-        print(f"{size} members: {sys.argv[1]} runs, {decided} slots, {restarts} restarts, no fault")
+            changes += sum(map(bool, map(members_in, chaos.cluster.decided)))
+        print(f"{size}+{more}: {decided} slots, {restarts} restarts, {changes} changes, no fault")

@@ -4,7 +4,8 @@ The network is the set of all messages ever sent, and any of them can be deliver
 loss, repetition and reordering are all covered. A state is skipped if the same members were
 already seen with more messages in flight, since that one can do all that this one can.
 
-Run `python -m tests.ledger.model` for the worlds that take too long for the test suite.
+Run `python -m tests.ledger.model` for the worlds that take too long for the test suite, with
+any words of their titles.
 """
 
 import copy
@@ -19,10 +20,11 @@ import msgspec
 from firstfault.effects import Broadcast
 from firstfault.ledger import messages
 from firstfault.ledger.member import Member
-from firstfault.ledger.memory import Memory
+from firstfault.ledger.memory import Listed, MemberMemory
 from firstfault.ledger.messages import Envelope, Write
 from firstfault.wire.lives import EXCUSAL, NONCE_BITS
-from tests.ledger.cluster import is_acknowledged
+from firstfault.wire.members import Members
+from tests.ledger.cluster import change_to, is_acknowledged, members_in
 
 AGENT = "agent"
 FIRST_LIFE = 1 << NONCE_BITS | 50
@@ -42,6 +44,10 @@ class World:
     excuses: dict[str, str] = field(default_factory=dict)  # member -> whom it may excuse, once
     away: str = ""  # never hears of its excusal, and goes on voting and acknowledging
     batch: bool = False  # an agent offers one batch of evidence to everyone
+    mute: tuple[str, ...] = ()  # whose acknowledgements never reach that agent
+    first: int = 0  # how many are members at the start, if not all
+    lists: tuple[tuple[str, ...], ...] = ()  # later lists of members, which c0 brings in, in order
+    by_vote: bool = False  # as its proposals. Otherwise it needs no vote, which only allows more
 
 
 @dataclass
@@ -71,11 +77,14 @@ class Result:
     states: int
     decided: set[tuple[bytes, ...]]  # every history that some run reached
     trace: list[str] | None  # the steps to a contradiction, if there is one
+    lists: int = 1  # of members, that some run reached
 
 
 def freeze(value: object) -> object:
     if isinstance(value, dict):
         return tuple(sorted((key, freeze(item)) for key, item in value.items()))
+    if isinstance(value, set):
+        return frozenset(value)
     if isinstance(value, list | tuple):
         return tuple(map(freeze, value))
     if isinstance(value, msgspec.Struct):
@@ -96,6 +105,7 @@ class Search:
     def __init__(self, world: World, member: type[Member]) -> None:
         self.world, self.member = world, member
         self.names = tuple(f"c{i}" for i in range(world.size))
+        self.first = self.names[: world.first or None]
         self.nodes: list[Node] = []
         self.messages: list[tuple[str, Envelope]] = []
         self.inbox = dict.fromkeys((*self.names, AGENT), 0)  # as bit masks of message numbers
@@ -129,17 +139,22 @@ class Search:
                     if not any(grown | other == other for other in known):
                         seen[after] = [other for other in known if grown | other != grown] + [grown]
                         queue.append((after, grown, (label, trail)))
-        return Result(states, decided, None)
+        numbers = {node.member.members.number for node in self.nodes}
+        return Result(states, decided, None, len(numbers))
 
     def _has_lost_the_batch(self, nodes: tuple[int, ...], network: int) -> bool:
-        """Once acknowledged, a majority holds it, but for those that have yet to catch up."""
+        """Once it is acknowledged, no majority that has caught up may lack it."""
         acks = network & self.inbox[AGENT]
         if acks not in self._acknowledged:
-            replies = [(self.messages[ack][0], self.messages[ack][1].lives) for ack in bits(acks)]
-            self._acknowledged[acks] = is_acknowledged(replies, self.names)
+            sent = (self.messages[ack] for ack in bits(acks))
+            replies = [(name, envelope.lives, envelope.members) for name, envelope in sent]
+            self._acknowledged[acks] = is_acknowledged(replies, [Members(self.first)])
         members = [self.nodes[node].member for node in nodes]
-        keepers = sum(member._evidence.held or not member.caught_up for member in members)
-        return self._acknowledged[acks] and keepers < members[0].majority
+        latest = max((member.members for member in members), key=lambda each: each.number)
+        latest = latest if latest.number else Members(self.first)
+        voters = [each for each in members if each.caught_up and each.name in latest.names]
+        lacking = sum(not member._evidence.held for member in voters)
+        return self._acknowledged[acks] and lacking >= latest.majority
 
     def _saturate(self, nodes: tuple[int, ...], network: int) -> tuple[int, list]:
         """Sends all that members can send without changing, then lists the steps that change one."""
@@ -184,8 +199,9 @@ class Search:
         undecided = len(before.member.memory.chosen) < world.slots
         if before.member.wants_reports:
             node = copy.deepcopy(before)
-            node.member.send(node.member.peers, messages.Hello())
-            node.member.send(node.member.peers, messages.Want())
+            node.member.send(node.member.peers, messages.WantReport())
+            if world.proposals:
+                node.member.send(node.member.peers, messages.WantValues())
             yield node, "says hello"
         if name in world.excuses and not before.excused:
             node = copy.deepcopy(before)
@@ -197,19 +213,31 @@ class Search:
             node.member._evidence.held = True
             node.member.check_caught_up()
             yield node, "stores the batch"
-        elif world.batch and before.member.caught_up:
+        elif world.batch and before.member.caught_up and name not in world.mute:
             node = copy.deepcopy(before)
-            node.member.send((AGENT,), messages.Want())  # any body: only its lives are read
+            node.member.send((AGENT,), messages.WantValues())  # any body: only its lives are read
             yield node, "acknowledges the batch"
         may_propose = undecided and before.proposed < world.proposals.get(name, 0)
         if before.member.caught_up and may_propose:
             node = copy.deepcopy(before)
             node.proposed += 1
-            node.member.propose(f"{name}.{node.proposed}".encode())
+            changes = world.by_vote and self._next_list(before.member)
+            node.member.propose(
+                change_to(changes) if changes else f"{name}.{node.proposed}".encode()
+            )
             yield node, "proposes"
+        if not world.by_vote and (names := self._next_list(before.member)):
+            node = copy.deepcopy(before)
+            node.member._note(Listed(Members(names, before.member.members.number + 1)))
+            yield node, f"makes {names} the members"
+        if len(world.lists) > 1 and before.member.caught_up and name != "c0":
+            node = copy.deepcopy(before)
+            ping = messages.PeerPing(True, settled=name in before.member.settled)
+            node.member.send(("c0",), ping)
+            yield node, "pings"
         if world.slots > 1:
             node = copy.deepcopy(before)
-            node.member.send(node.member.peers, messages.Want())
+            node.member.send(node.member.peers, messages.WantValues())
             yield node, "asks for values"
         if before.member.write_ahead.writing:
             node = copy.deepcopy(before)
@@ -223,9 +251,18 @@ class Search:
                 for guess in (-1, 1) if not disk else (1,):
                     life = FIRST_LIFE + guess * (before.restarted + 1)
                     store = OneBatch(damage == "intact" and before.member._evidence.held)
-                    member = self.member(name, self.names, Memory(self.names, disk), store, life)
+                    member = self.member(name, self._memory(name, disk), store, life)
                     node = Node(member, disk, before.proposed, before.restarted + 1, before.excused)
                     yield node, f"restarts with {kept} of {whole} records"
+
+    def _next_list(self, member: Member) -> tuple[str, ...]:
+        if member.name != "c0" or not member.caught_up or not member.may_change_members:
+            return ()
+        lists = (self.first, *self.world.lists, ())
+        return lists[lists.index(member.members.names) + 1]
+
+    def _memory(self, name: str, disk: tuple[bytes, ...] = ()) -> MemberMemory:
+        return MemberMemory(self.first if name in self.first else self.names, disk, members_in)
 
     def _sync(self, node: Node) -> None:
         node.disk += node.member.write_ahead.writing.records
@@ -244,7 +281,8 @@ class Search:
                     self._sync(node)
         # A disk matters only to a later restart, and the order of its records only to an old one.
         ahead = world.restarts.get(member.name, ())[node.restarted :]
-        disk = node.disk if "old" in ahead else "intact" in ahead and Memory(self.names, node.disk)
+        intact = "intact" in ahead and self._memory(member.name, node.disk)
+        disk = node.disk if "old" in ahead else intact
         key = freeze((member, disk, node.proposed, node.restarted, node.excused))
         if key not in self._numbers:
             self._numbers[key] = len(self.nodes)
@@ -255,7 +293,7 @@ class Search:
         leads = isinstance(envelope.body, messages.Prepare | messages.Accept | messages.Chosen)
         if leads and to not in self.world.reach.get(sender, self.names):
             return 0
-        tells = EXCUSAL in envelope.lives or isinstance(envelope.body, messages.Hello)
+        tells = EXCUSAL in envelope.lives or isinstance(envelope.body, messages.WantReport)
         if tells and to == self.world.away:
             return 0
         key = (sender, to, freeze(envelope))
@@ -267,11 +305,13 @@ class Search:
 
     def _settled(self, name: str) -> int:
         """A member of a new cluster that has heard from all the others."""
-        node = Node(self.member(name, self.names, Memory(self.names), OneBatch(), FIRST_LIFE))
-        report = messages.Report(False, (), b"")
-        lives = dict.fromkeys(self.names, FIRST_LIFE)
+        node = Node(self.member(name, self._memory(name), OneBatch(), FIRST_LIFE))
+        lives = dict.fromkeys(self.first, FIRST_LIFE)
+        report = Envelope(Members(self.first), lives, 0, b"", messages.StateReport(False, (), b""))
         for peer in node.member.peers:
-            node.member.receive(peer, Envelope(lives, 0, node.member.memory.digests[0], report))
+            node.member.receive(peer, report)
+        if name == "c0" and self.world.lists:
+            node.member.settled.update(self.first)
         node.member.take_effects()
         self._sync(node)
         return self._finish(node, "")[1]
@@ -332,8 +372,31 @@ EXCUSING = {
     "a batch, and the excused comes back": replace(_LOST, away=""),
 }
 
+THREE = ("c0", "c1", "c2")
+CHANGING = {
+    "a batch, and three become one": World(3, {}, batch=True, lists=(THREE[:2], THREE[:1])),
+    "a batch, and one becomes three": World(3, {}, batch=True, first=1, lists=(THREE[:2], THREE)),
+    "two rivals, and one becomes two": World(
+        2, {"c0": 2, "c1": 1}, slots=2, first=1, lists=(THREE[:2],), by_vote=True
+    ),
+    "a rival, and three become two": World(
+        3, {"c0": 2, "c2": 2}, reach=THROUGH_C1, slots=2, lists=(THREE[:2],), by_vote=True
+    ),
+    "a value, and three become one": World(
+        3, RIVALS, reach=THROUGH_C1, lists=(THREE[:2], THREE[:1])
+    ),
+    "a batch, a third member and a lost disk": World(
+        3, {}, {"c1": ("empty",)}, batch=True, first=2, lists=(THREE,)
+    ),
+    "a batch, a retired member and an old disk": World(
+        4, {}, {"c1": ("old",)}, batch=True, mute=("c0",), lists=(THREE,)
+    ),
+}
+
 if __name__ == "__main__":
-    for title, world in (SMALL | LARGE | EXCUSING).items():
+    for title, world in (SMALL | LARGE | EXCUSING | CHANGING).items():
+        if not all(word in title for word in sys.argv[1:]):
+            continue
         began_s, result = time.monotonic(), check(world)
         print(
             f"{title}: {result.states:,} states in {time.monotonic() - began_s:.0f} s", flush=True

@@ -3,7 +3,6 @@
 from firstfault.effects import Send
 from firstfault.ledger import messages
 from firstfault.ledger.member import Member
-from firstfault.wire.lives import excusal
 
 
 class TrustsItsDisk(Member):
@@ -11,6 +10,7 @@ class TrustsItsDisk(Member):
 
     def check_caught_up(self) -> None:
         self.caught_up = True
+        self.settled.add(self.name)
 
 
 class RepliesBeforeSync(Member):
@@ -29,15 +29,22 @@ class CoversWithoutCopying(Member):
     """The voters simply shrink: what only the absent and one other held is never copied."""
 
     def check_caught_up(self) -> None:
-        self.covers = excusal(self.memory.lives) if self.caught_up else 0
+        self.covers = self.excusal if self.caught_up else 0
         super().check_caught_up()
+
+
+class CountsTheExcusedAsVoting(Member):
+    """The other majority is lost: a decision needs only a majority of those that are present."""
+
+    def _voters(self, attempt) -> list[str]:
+        return super()._voters(attempt) + ["the excused"] * bool(self.excusal)
 
 
 class CoversAfterItsReturn(Member):
     """Any cover counts, though the excused is known to be back, or another has been excused."""
 
     def are_enough(self, covers: list[int]) -> bool:
-        return len(covers) + any(covers) >= self.majority
+        return len(covers) + any(covers) >= self.members.majority
 
 
 class CountsEveryCover(Member):
@@ -45,7 +52,7 @@ class CountsEveryCover(Member):
 
     def are_enough(self, covers: list[int]) -> bool:
         covered = set(covers) & set(self.memory.lives.values())
-        return len(covers) + len(covered) >= self.majority
+        return len(covers) + len(covered) >= self.members.majority
 
 
 class CopiesAllAtAnyMoments(Member):
@@ -53,3 +60,32 @@ class CopiesAllAtAnyMoments(Member):
 
     def has_copied_all(self, copied: dict) -> bool:
         return len(copied) == len(self.peers)
+
+
+class ChangesBeforeSettling(Member):
+    """One change of members follows another at once, so evidence leaves with the retired."""
+
+    may_change_members = True
+
+
+class SettlesAlone(Member):
+    """Says that it has settled under a new list, with nothing copied."""
+
+    def check_caught_up(self) -> None:
+        super().check_caught_up()
+        self.settled.update([self.name] if self.caught_up else ())
+
+
+class WorksWithEarlierLists(Member):
+    """Votes for, and catches up from, members that know only an earlier list."""
+
+    def _works_with(self, sender: str, envelope: messages.Envelope) -> bool:
+        return self.is_member and sender in self.members.names
+
+
+class KeepsItsFirstMajority(Member):
+    """Needs no more votes under a longer list than it did under the first."""
+
+    def _voters(self, attempt) -> list[str]:
+        voters = super()._voters(attempt)
+        return voters + ["anyone"] * bool(voters and self.members.number)

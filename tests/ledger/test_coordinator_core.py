@@ -8,13 +8,14 @@ import msgspec
 import pytest
 
 from firstfault.coordinator.core import CoordinatorCore, Forbidden, FromPeer
+from firstfault.coordinator.sifting import sift
 from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import BadBatch, Batch, seal
 from firstfault.evidence.events import Event
 from firstfault.job.spec import Job
 from firstfault.ledger.messages import Write
 from firstfault.recovery import records
-from firstfault.store.messages import Load, Store
+from firstfault.store.messages import LoadPage, Store
 from firstfault.wire.messages import Ack, Heartbeat, Orders, Unheard
 
 JOB = Job(dp=2, ranks_per_host=1, hosts=("h0", "h1"))
@@ -99,7 +100,7 @@ class Site:
                 if ok := name not in self.failing_stores:
                     self.batches[name] += effect.batches
                 self.call(name, "on_stored", effect, ok)
-            case Load():
+            case LoadPage():
                 self.call(
                     name,
                     "on_loaded",
@@ -204,7 +205,7 @@ def test_recover_is_recorded_with_its_operator():
     assert "firstfault recover" in site.cores["c2"].live(site.now).waiting_for
     site.call("c1", "recover", "ana")
     site.run(2)
-    entry = records.decode(site.cores["c2"].entries[-1])
+    entry = records.decode(site.cores["c2"].entries[len(site.cores["c2"].entries) - 1])
     assert site.records("c2") == ["Begin", "Note"]
     assert (entry.record.topic, entry.actor) == ("recover", "ana") and "c0" in entry.record.text
     assert site.cores["c1"].decider.active
@@ -234,3 +235,15 @@ def test_one_agents_word_cannot_stop_a_running_ledger():
     site.call("c0", "on_host", "h0", Heartbeat(7, 10**9, 1, 0, (), True))
     site.run(0.5)
     assert site.cores["c0"].decider.active and not site.cores["c0"].quorum(site.now).waiting_for
+
+
+@pytest.mark.parametrize("order", [list, reversed])
+def test_a_start_reads_every_record_and_only_reports_that_are_not_superseded(order):
+    def stored(first, epoch, kind="report/stall"):
+        return msgspec.structs.replace(batch(), first=first, count=1, epoch=epoch, kinds={kind: 1})
+
+    lane = [stored(1, 0), stored(2, 0, "hardware/xid"), stored(3, 1), stored(4, 2), stored(5, 2)]
+    late_symptom = stored(6, 1, "symptom/abort")  # by a rank that has yet to hear of epoch 2
+    held, shown = sift([*order(lane), late_symptom])
+    assert held.count() == 6
+    assert sorted(each.first for each in shown) == [2, 4, 5, 6]

@@ -63,3 +63,22 @@ def test_an_excused_member_that_was_only_cut_off_catches_up_before_it_votes():
     assert not cluster.commit("c1", b"the price")
     cluster.cut = set()
     assert cluster.commit("c2", b"all three")
+
+
+@pytest.mark.parametrize("lost", [("c0", "c1"), ("c0", "c4"), ("c2", "c3")])
+@pytest.mark.parametrize("into_ms", range(0, 10, 2))
+def test_two_that_die_during_a_proposal_never_hold_up_the_rest(lost, into_ms):
+    """Neither then, nor as one is excused, nor as they return and catch up."""
+    cluster = settled(5)
+    cluster.want("c0", b"under way")
+    cluster.run(into_ms / 1000)
+    cluster.crash(*lost)
+    proposer, back_s = next(iter(cluster.nodes)), cluster.now_s + EXCUSE_AFTER_S + 1
+    while cluster.now_s < back_s + 1:
+        if cluster.now_s >= back_s and lost[0] not in cluster.nodes:
+            assert quorum(cluster, proposer).excused in lost
+            for name in lost:
+                cluster.start(name)
+        assert cluster.commit(proposer, b"at %f" % cluster.now_s, within_s=0.25)
+        cluster.run(0.05)
+    assert {each.state for each in quorum(cluster, proposer).members} == {"voting"}

@@ -18,7 +18,7 @@ def has_sent(cluster: Cluster, name: str, kind: type) -> bool:
 
 
 def agree(cluster: Cluster, *values: bytes) -> bool:
-    return cluster.run(5, lambda: all(n.chosen == [*values] for n in cluster.nodes.values()))
+    return cluster.run(5, lambda: all(list(n.chosen) == [*values] for n in cluster.nodes.values()))
 
 
 @pytest.mark.parametrize("size", SIZES)
@@ -71,7 +71,7 @@ def test_a_value_that_its_dead_proposer_saw_chosen_is_finished_unasked():
     cluster.cut = {("c0", "c1"), ("c0", "c2")}
     assert cluster.run(1, lambda: cluster.decided)
     cluster.crash("c0")
-    assert cluster.run(0.2, lambda: all(n.chosen == [b"a"] for n in cluster.nodes.values()))
+    assert cluster.run(0.2, lambda: all(list(n.chosen) == [b"a"] for n in cluster.nodes.values()))
 
 
 def test_a_member_that_is_heard_but_deaf_holds_nobody_up_for_long():
@@ -118,7 +118,8 @@ def test_a_minority_of_damaged_disks_is_repaired(size, together, damage):
     assert cluster.commit("c0", b"d") and agree(cluster, *values, b"d")
     cluster.run(0.1)
     assert all(
-        memory.Memory(cluster.names, d).chosen == cluster.decided for d in cluster.disks.values()
+        list(memory.MemberMemory(cluster.names, d).chosen) == cluster.decided
+        for d in cluster.disks.values()
     )
 
 
@@ -250,7 +251,7 @@ def test_a_read_at_a_member_that_lags_waits_for_what_others_saw():
     assert not cluster.run(3, lambda: reader.member.is_fresh(ticket))
     cluster.cut.clear()
     assert cluster.run(3, lambda: reader.member.is_fresh(ticket))
-    assert reader.chosen == [b"a"]
+    assert list(reader.chosen) == [b"a"]
 
 
 def test_a_quiet_member_sends_two_pings_a_second_to_each_peer():
@@ -261,5 +262,5 @@ def test_a_quiet_member_sends_two_pings_a_second_to_each_peer():
 
 
 def test_a_log_from_a_later_release_is_refused_by_name():
-    with pytest.raises(ValueError, match="format 2"):
-        memory.Memory(["c0"], [b"\x02later"])
+    with pytest.raises(ValueError, match="format 3"):
+        memory.MemberMemory(["c0"], [b"\x03later"])

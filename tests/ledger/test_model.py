@@ -51,6 +51,11 @@ def test_catching_up_past_an_excusal_loses_nothing_unless_the_cover_was_not_earn
     assert check(EXCUSING[title], planted.CoversWithoutCopying).trace
 
 
+def test_a_decision_still_needs_a_majority_of_all_after_an_excusal():
+    world = EXCUSING["a value, an excusal and a lost disk"]
+    assert check(world, planted.CountsTheExcusedAsVoting).trace
+
+
 @pytest.mark.parametrize("size", [3, 5])
 def test_no_walk_through_excusals_and_lost_disks_loses_a_batch(size):
     assert sum(Walk(size, seed).run().shortcuts for seed in range(200)) > 20

@@ -2,19 +2,27 @@
 
 import shutil
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from firstfault.cli.main import main
+from firstfault.coordinator.api.archive import Archive
 from firstfault.coordinator.api.client import Client
 from firstfault.coordinator.api.errors import Rejected, Unreachable
+from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND, READERS, Volumes
+from firstfault.ledger.memory import Learned, MemberMemory, encode
 from firstfault.recovery import records
 from firstfault.sim.bench.cluster import LocalCluster
+from firstfault.store.logfile import LogFile, read_records
 
 pytestmark = pytest.mark.processes
+
+FIXTURE = Path(__file__).parents[1] / "fixtures" / "data-0.1.0"
+LONG = 12_000  # records: five volumes, and some
 
 
 class Site:
@@ -106,3 +114,51 @@ def test_a_majority_that_was_down_together_waits_for_a_recorded_recover(site):
     site.await_quorum("c0", lambda quorum: quorum.slot == 3 and quorum.caught_up)
     before, note, after = site.history("c0")
     assert (before, note.topic, after) == (records.Pause("before"), "recover", records.Resume())
+
+
+def test_a_long_ledger_is_trimmed_and_survives_an_empty_disk_and_a_damaged_volume(tmp_path):
+    """It begins as an earlier release left it: four incidents, and then all in one log."""
+    old = read_records(FIXTURE / "coordinator" / LEDGER_FILE, LEDGER_KIND)
+    values = list(MemberMemory((), old).chosen)
+    pauses = (records.Pause(f"reason {number}") for number in range(len(values), LONG))
+    values += [records.encode(records.Entry(record=each, by="c0", wall_ns=1)) for each in pauses]
+    with LocalCluster(tmp_path, 3, 1, []) as cluster:
+        site = Site(cluster)
+        for name in site.clients:
+            with closing(LogFile(site.data(name) / LEDGER_FILE, LEDGER_KIND)) as log:
+                log.append([*old, *(encode(Learned(*each)) for each in enumerate(values))])
+        cluster.start()
+        for name in site.clients:
+            site.await_quorum(name)
+        bundle, incidents = site.clients["c0"].bundle(1), site.clients["c0"].incidents()
+        deadline_s = time.monotonic() + 30
+        while not all(Volumes(site.data(n)).snapshot(r) for n in site.clients for r in READERS):
+            assert time.monotonic() < deadline_s
+            time.sleep(0.1)
+        assert len(read_records(site.data("c0") / LEDGER_FILE, LEDGER_KIND)) < LONG / 5
+
+        for name, harm in (("c0", empty), ("c1", rot), ("c2", spoil_snapshots)):
+            cluster.kill(name)
+            harm(site.data(name), tmp_path)
+            cluster.start(name)
+            site.await_quorum(name, lambda quorum: quorum.caught_up and quorum.slot >= LONG)
+            client, read = site.clients[name], []
+            while len(read) < LONG:
+                read += client.entries(len(read))
+            assert read[:LONG] == list(map(records.decode, values))
+            assert (client.bundle(1), client.incidents()) == (bundle, incidents)
+            assert client.entries_in_words(1 << 20)[5000].text == "plans paused (reason 5000)"
+            client.act("pause")
+    assert Archive(site.data("c1")).bundle(1) == bundle
+
+
+def rot(data: Path, _: Path) -> None:
+    path = sorted((data / "ledger").glob("*.log"))[1]
+    path.write_bytes(path.read_bytes()[:-20] + bytes(20))
+
+
+def spoil_snapshots(data: Path, _: Path) -> None:
+    """One is of other code, and one of another history."""
+    volumes = Volumes(data)
+    for reader, change in zip(READERS, ({"code": "other"}, {"last": b"other"}), strict=True):
+        volumes.save(reader, replace(volumes.snapshot(reader), data=b"junk", **change))

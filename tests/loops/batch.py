@@ -19,7 +19,7 @@ from pathlib import Path
 import msgspec
 import torch
 
-from tests.loops.recipe import Recipe, draw
+from tests.loops.recipe import Recipe, draw, draw_at_an_end
 from tests.loops.replay import Wrong
 from tests.loops.trial import Trial
 
@@ -52,13 +52,15 @@ def main():
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--out", type=Path)
     parser.add_argument("--ddp", action="store_true", help="check the replay against real DDP")
+    parser.add_argument("--at-ends", action="store_true", help="put all faults at an epoch's end")
     options = parser.parse_args()
+    make = draw_at_an_end if options.at_ends else draw
     if options.recipe:
         recipes = [msgspec.json.decode(options.recipe.read_bytes(), type=Recipe)]
     elif ":" in options.seeds:
-        recipes = [draw(seed) for seed in range(*map(int, options.seeds.split(":")))]
+        recipes = [make(seed) for seed in range(*map(int, options.seeds.split(":")))]
     else:
-        recipes = [draw(int(seed)) for seed in options.seeds.split(",")]
+        recipes = [make(int(seed)) for seed in options.seeds.split(",")]
     out, wrong = (options.out or Path(tempfile.mkdtemp(prefix="loops-"))).absolute(), 0
     with multiprocessing.get_context("spawn").Pool(options.workers) as pool:
         for result in pool.imap_unordered(partial(attempt, out, options.ddp), recipes):

@@ -51,14 +51,37 @@ class Loader:
         self.order, self.epoch = list(state["order"]), state["epoch"]
 
 
+class Stream(SimpleNamespace):
+    """The same, read through a generator that keeps its place in a local variable."""
+
+    batches = None
+
+    def __iter__(self):
+        for at in range(self.at, 10_000):
+            self.at = at + 1
+            yield 10_000 * self.replica + at
+
+    def draw(self):
+        self.batches = self.batches or iter(self)
+        return next(self.batches)
+
+    def state_dict(self):
+        return {"at": self.at}
+
+    def load_state_dict(self, state):
+        self.at = state["at"]
+
+
 def own_source(recipe, replica):
+    if recipe.data == "own stream":
+        return Stream(replica=replica, at=0)
     if recipe.data == "own generator":
         return torch.Generator().manual_seed(replica)
     return Loader(replica) if recipe.data == "own loader" else None
 
 
 def draw_from(source):
-    if isinstance(source, Loader):
+    if isinstance(source, Loader | Stream):
         return source.draw()
     return int(torch.randint(10**6, (), generator=source))
 
@@ -109,7 +132,8 @@ class Parts:
                     weight = math.inf
                 total += yield from self._pass(10 * seed + micro, weight)
         for gradient in self.gradients().values() if recipe.scales_gradients else ():
-            gradient.div_(recipe.micro_batches)
+            is_unseen = recipe.scales_unseen and not gradient.is_sparse
+            (gradient.data if is_unseen else gradient).div_(recipe.micro_batches)
         return total / recipe.micro_batches
 
     def after_reduce(self, number):

@@ -4,6 +4,7 @@ import random
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 BLOCKS = (
     "linear", "batch norm", "layer norm", "convolution", "channels last", "tied", "sparse",
@@ -49,6 +50,7 @@ class Recipe(Struct, frozen=True, kw_only=True, omit_defaults=True):
     steps: int = 40
     checkpoint_steps: int = 10
     step_s: float = 0.02  # of idling, while all replicas train
+    small_parts: bool = False  # even this model then has many buckets, and state that comes late
     # The model
     blocks: tuple[tuple[str, str], ...] = (("linear", "float32"),)  # each with its dtype
     autocast: bool = False
@@ -64,10 +66,11 @@ class Recipe(Struct, frozen=True, kw_only=True, omit_defaults=True):
     overflow: str = ""  # some batches overflow, and a "scaler" or a "test" skips their steps
     micro_batches: int = 1
     scales_gradients: bool = False  # by hand, and not through the loss
+    scales_unseen: bool = False  # that is done through `.data`, which changes no version
     update_every: int = 1  # gradients add up over this many steps
     zeroes: str = "first"  # or "last", or "in place"
     # Around the steps
-    data: str = "batch"  # or "sampler", "own loader" or "own generator"
+    data: str = "batch"  # or "sampler", "own loader", "own stream" or "own generator"
     reads_in_block: bool = True  # or just before it
     wraps_steps: bool = False  # in a generator, as a progress bar does
     epochs: int = 1
@@ -143,7 +146,7 @@ def draw(seed):
         zeroes="last"
         if update_every > 1
         else pick("first", "last", "in place" if always_used else "last"),
-        data=pick("batch", "batch", "sampler", "own loader", "own generator"),
+        data=pick("batch", "own stream", "sampler", "own loader", "own generator"),
         reads_in_block=chance(0.7),
         wraps_steps=chance(0.2),
         step_s=pick(0.0, 0.0, 0.02, 0.1),
@@ -161,7 +164,31 @@ def draw(seed):
             "break in block" if manual and average_in != "after block" else "break",
         ),
         faults=_draw_faults(rng, steps, epochs, replicas, 2 if split else 1),
+        small_parts=chance(0.7),
+        scales_unseen=chance(0.5),
     )
+
+
+def draw_at_an_end(seed):
+    """That seed's loop in short epochs, with several faults about the end of one of them.
+
+    A process that starts there has the most ways to lose its place in the script.
+    """
+    recipe, rng = draw(seed), random.Random(f"at an end {seed}")
+    recipe = replace(
+        recipe, replicas=rng.choice((2, 3) if recipe.split else (2, 3, 3, 4)), epochs=6,
+        unfreezes=True, zeroes="last" if recipe.zeroes == "in place" else recipe.zeroes,
+    )  # fmt: skip
+    last = recipe.epoch_end(rng.randrange(1, 4)) - 1
+    faults = []
+    for _ in range(rng.randint(2, 4)):
+        kind = rng.choice(("kill", "kill", "kill", "freeze", "pause"))
+        place = rng.choice((*PLACES, "between epochs") if faults else PLACES[:-2])
+        step = last + rng.choice((-1, 0, 0, 0, 1))
+        where = rng.randrange(recipe.replicas), rng.randrange(recipe.shards)
+        for_s = 0.0 if kind == "kill" else rng.choice((2.0, 5.0, 8.0))
+        faults.append(Fault(kind, step, place, *where, for_s=for_s))
+    return replace(recipe, faults=tuple(faults))
 
 
 def _draw_faults(rng, steps, epochs, replicas, shards):

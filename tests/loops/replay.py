@@ -103,7 +103,7 @@ class Replay:
         replicas = [Replica(recipe, root, self._seeds) for root in reversed(roots)]
         self._replica = replicas[-1]
         self.nodes = [replica.node for replica in replicas]
-        self._decided = defaultdict(dict)  # by node and batches, and then by shard
+        self._decided = defaultdict(dict)  # by node, lineage and batches, and then by shard
         for note in notes:
             if note.kind == "decided":
                 self._follow(note)
@@ -123,7 +123,9 @@ class Replay:
         node = self.find(note, note.before)
         if node.is_last:
             raise Wrong(f"replica {note.replica} trained on after step {node.number}")
-        shards = self._decided[id(node), tuple(sorted(note.batches.items()))]
+        # A step that is run again after a rollback may add its gradients up in another order.
+        lineage = getattr(note, "lineage", None)
+        shards = self._decided[id(node), lineage, tuple(sorted(note.batches.items()))]
         if twin := shards.get(note.shard):
             if _bits(twin.gradients) != _bits(note.gradients):
                 raise Wrong(f"twins got different gradients at step {note.number}")

@@ -4,6 +4,7 @@ FOLDER holds the recipe, and gets the checkpoints and each process's journal. A 
 FOLDER has its file `due-N`, and whoever renames that file to `done-N` acts it out.
 """
 
+import atexit
 import json
 import os
 import signal
@@ -31,6 +32,10 @@ class Loop:
     def __init__(self, folder):
         self.folder = folder
         recipe = self.recipe = msgspec.json.decode((folder / "recipe").read_bytes(), type=Recipe)
+        if recipe.small_parts:
+            firstfault.torch.buckets.BUCKET_BYTES, firstfault.torch.state.SMALL_BYTES = 512, 16
+        self.exited_with = None
+        atexit.register(self.note_exit)  # before the job's own handler, so that it runs after it
         job = self.job = firstfault.torch.join(folder / "checkpoints", recipe.checkpoint_steps)
         self.shard = dist.get_rank()
         self.replicas = int((folder / "replicas").read_text())
@@ -87,7 +92,7 @@ class Loop:
                 self.communicate(parts.after_block(step.number, self.shared_loss))
                 if parts.is_done(step.number + 1):
                     if recipe.leaves_by == "exit":
-                        self.end()
+                        self.end(is_in_loop=True)
                         sys.exit(0)
                     if recipe.leaves_by == "return":
                         return False
@@ -129,9 +134,11 @@ class Loop:
         """Only once it has committed, since a new process's first attempt may be a warm-up."""
         yield
         if step.committed:
+            view = self.job._runtime.driver.view
             self.journal.note(
                 "decided", number=step.number, batches=dict(step.batches), before=self.before,
                 gradients=self.gradients, shared_loss=self.shared_loss,
+                lineage=(view.ledger, view.lineage),
             )  # fmt: skip
 
     def communicate(self, requests):
@@ -150,11 +157,20 @@ class Loop:
 
     def export(self, name):
         data = json.dumps(self.fingerprint()).encode()
-        self.job.write(self.folder / f"export-{name}-{self.shard}", lambda file: file.write(data))
+        path = self.folder / f"export-{name}-{self.shard}"
+        if self.job.write(path, lambda file: file.write(data)):
+            self.journal.note("export", name=name, number=self.job.step)
 
-    def end(self):
+    def note_exit(self):
+        """A rank that exits within its loop is past it only now. Until then it can be rolled back."""
+        if self.exited_with:
+            self.journal.note("end", **self.exited_with)
+
+    def end(self, is_in_loop=False):
         self.has_left = True
-        self.journal.note("end", number=self.job.step, state=self.fingerprint())
+        facts = {"number": self.job.step, "state": self.fingerprint()}
+        self.exited_with = facts if is_in_loop else None
+        self.journal.note("exit" if is_in_loop else "end", **facts)
         if self.recipe.exports:
             self.export("last")
 

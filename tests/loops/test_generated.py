@@ -73,6 +73,43 @@ def test_a_replica_that_raises_while_its_twin_waits_at_an_epochs_end_is_replaced
     assert judged(recipe, tmp_path)["raise"] == 1
 
 
+def test_an_epoch_that_an_operator_cuts_short_is_exported_only_by_the_rerun(tmp_path):
+    stop = Fault("stop", 2, "after block", replicas_after=2)
+    recipe = Recipe(steps=40, epochs=2, exports=True, faults=(stop,))
+    assert judged(recipe, tmp_path)["stop"] == 1
+
+
+def test_a_layer_that_the_next_epoch_freezes_stays_so_after_a_restart_between_the_two(tmp_path):
+    lost = Fault("power loss", 7, "between epochs", replicas_after=2)
+    recipe = Recipe(steps=12, epochs=3, skips_by="step", unfreezes=True, faults=(lost,))
+    assert judged(recipe, tmp_path)["power loss"] == 1
+
+
+def test_a_replacement_that_starts_while_its_twin_is_between_epochs_skips_no_epoch(tmp_path):
+    faults = Fault("pause", 0, "between epochs", for_s=8.0), Fault("kill", 0, "between epochs", 1)
+    recipe = Recipe(steps=30, epochs=3, unfreezes=True, faults=faults)
+    assert judged(recipe, tmp_path)["rejoins"] == 1
+
+
+def test_two_replacements_that_start_in_turn_at_an_epochs_end_skip_no_epoch(tmp_path):
+    kills = (Fault("kill", 7, "before reduce", replica) for replica in (0, 1))
+    faults = *kills, Fault("kill", 0, "in a load", 1)
+    recipe = Recipe(replicas=3, steps=16, epochs=4, unfreezes=True, faults=faults)
+    assert judged(recipe, tmp_path)["kill"] == 3
+
+
+def test_a_replica_that_joined_as_an_epoch_ended_stands_in_for_a_lead_that_dies(tmp_path):
+    faults = Fault("kill", 5, "before reduce"), Fault("kill", 5, "between epochs", 1)
+    recipe = Recipe(steps=12, epochs=2, exports=True, faults=faults)
+    assert judged(recipe, tmp_path)["kill"] == 2
+
+
+def test_a_lone_replica_with_no_spare_keeps_its_host_while_it_gets_further(tmp_path):
+    faults = tuple(Fault("kill", step, "before reduce") for step in (3, 6, 9))
+    recipe = Recipe(replicas=1, spares=0, steps=12, checkpoint_steps=1, faults=faults)
+    assert judged(recipe, tmp_path)["kill"] == 3
+
+
 def judged(recipe, folder):
     trial = Trial(recipe, folder)
     try:

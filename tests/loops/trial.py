@@ -132,13 +132,14 @@ class Trial:
 
     def _check_ends(self, notes, replay):
         """Every process that got past the loop holds the one final state. Returns its node."""
-        ends = [note for note in notes if note.kind == "end" and note.at_s > self._last_run_s]
+        latest = [note for note in notes if note.at_s > self._last_run_s]
+        ends = [note for note in latest if note.kind == "end"]
         if {note.shard for note in ends} != set(range(self.recipe.shards)):
             raise Wrong("the job exited with 0, but no whole replica reached the script's end")
-        nodes = [replay.find(note, note.state) for note in ends]
-        for note, node in zip(ends, nodes, strict=True):
-            if not node.is_last:
+        for note in (note for note in latest if note.kind in ("end", "exit")):
+            if not replay.find(note, note.state).is_last:
                 raise Wrong(f"replica {note.replica} ended too soon, after {note.number} steps")
+        nodes = [replay.find(note, note.state) for note in ends]
         if any(node.states != nodes[-1].states for node in nodes):
             raise Wrong("replicas ended in different states")
         self._replay = replay
@@ -175,6 +176,9 @@ class Trial:
                     raise Wrong(f"{path.name} was not written")
                 if (found := json.loads(path.read_text())) != state:
                     raise Wrong(f"{path.name} holds {difference(found, state)}")
+        for note in (note for note in notes if note.kind == "export" and note.name != "last"):
+            if note.number != recipe.epoch_end(int(note.name.removeprefix("epoch-"))):
+                raise Wrong(f"{note.name} was exported after {note.number} steps")
 
     def _check_nothing_redone(self, notes):
         """Only a replica that has itself sat out may run a step's passes again."""

@@ -15,7 +15,7 @@ from firstfault.cli.main import main
 from firstfault.config.cluster import load_config
 from firstfault.config.writing import dump_toml
 from firstfault.coordinator.api.server import serve
-from firstfault.coordinator.calls import Status
+from firstfault.coordinator.calls import CoordinatorStatus
 from firstfault.coordinator.decider.live import Live
 from firstfault.ledger.status import Standing, describe
 from firstfault.recovery import records
@@ -68,7 +68,7 @@ class Ledger:
         self.add(records.Healed((0, 1, 2)))
         aside = {"h2": records.Aside("quarantined", scene.verdict().summary, 1)}
         plan = records.Plan(epoch=1, scope="partial", trigger="failure", reason="h2 failed",
-                            closings=(records.Closing(1, "confirmed", "by its own record", aside),),
+                            closings=(records.Closing(1, "confirmed", "a log or a process's exit shows the fault", aside),),
                             replicas=(1,), moves={2: "spare0", 3: "spare1"}, incidents=(1,))  # fmt: skip
         data = bundle.encode(scene.bundle())
         self.add(records.Ruling(scene.verdict(), data, plan, spent_s={"decide": 0.004}))
@@ -77,7 +77,7 @@ class Ledger:
         while self.frozen:
             await asyncio.sleep(0.01)
         me = Standing("c0", self.state, len(self.values), 0.0)
-        return Status(
+        return CoordinatorStatus(
             "c0", replace(self.live, slot=me.slot), describe(me, (me,), self.proposer), self.stores
         )
 

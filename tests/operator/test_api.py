@@ -1,6 +1,9 @@
 import json
 import re
+import shutil
 import ssl
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from types import SimpleNamespace
@@ -15,6 +18,7 @@ from firstfault.coordinator.api.models import STALE_HEADER
 from firstfault.coordinator.api.status import unrepaired
 from firstfault.coordinator.api.tokens import read_tokens
 from firstfault.coordinator.calls import StoreStatus
+from firstfault.coordinator.local import NoQuorum, Refused
 from firstfault.evidence.batch import unseal
 from firstfault.job.spec import CAUTIOUS_TIMING, NO_TIMER_S
 from firstfault.ledger.status import Standing
@@ -263,3 +267,51 @@ def test_a_huge_bad_job_gets_a_short_refusal(http, wrong):
     answer = http.post("/v1/actions/start", json={"job": {"hosts": "a", **wrong}}, timeout=60)
     assert answer.status_code == 400
     assert len(answer.text) < 10_000
+
+
+def test_the_alerts_fire_as_their_own_cases_say():
+    if not shutil.which("promtool"):
+        pytest.skip("this test needs promtool on PATH")
+    cases = Path(__file__).parents[2] / "deploy" / "prometheus" / "alerts.test.yml"
+    done = subprocess.run(["promtool", "test", "rules", cases], capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_a_confirmed_status_has_the_quorum_as_of_its_own_slot(http, ledger):
+    async def barrier(timeout_s):
+        """The quorum changes with every record, and one is chosen during every read."""
+        ledger.add(records.Resume())
+        ledger.proposer = f"c{len(ledger.values)}"
+        return len(ledger.values)
+
+    ledger.barrier = barrier
+    found = until(lambda: STALE_HEADER not in (reply := http.get("/v1/status")).headers and reply)
+    assert found.json()["quorum"]["proposer"] == f"c{found.json()['slot']}"
+
+
+def test_a_read_that_waits_as_the_api_ends_logs_no_crash(tmp_path, ledger, capfd):
+    asked, entries = [], ledger.entries
+    ledger.entries = lambda since, wait_s=0.0: asked.append(since) or entries(since, wait_s)
+    with ThreadPoolExecutor(1) as pool, serving(tmp_path, ledger) as url:
+        pool.submit(httpx.get, f"{url}/v1/ledger?since=99&wait_s=60", trust_env=False)
+        until(lambda: 99 in asked)
+    assert capfd.readouterr().err == ""
+
+
+@pytest.mark.parametrize(("then", "code"), [("accepts", 200), ("refuses", 409), ("is alone", 503)])
+def test_a_coordinator_that_is_behind_refuses_nothing(http, ledger, then, code):
+    accept, caught_up = ledger.request, []
+
+    async def request(*arguments):
+        if not caught_up or then == "refuses":
+            raise Refused("the job does not know spare0")
+        return await accept(*arguments)
+
+    async def barrier(timeout_s):
+        if then == "is alone":
+            raise NoQuorum("it is catching up")
+        caught_up.append(True)
+        return len(ledger.values)
+
+    ledger.request, ledger.barrier = request, barrier
+    assert http.post("/v1/actions/release", json={"hosts": ["spare0"]}).status_code == code

@@ -42,6 +42,7 @@ def test_time_after_a_replica_sat_out_is_not_called_lost(url, ledger):
     verdict = replace(ruling.verdict, hosts=("h4",))
     ledger.add(records.Ruling(verdict, ruling.bundle), wall_ns=now_ns + 4 * 10**9)
     assert "sat out  4.0 s before the verdict" in run("explain").output
+    assert "because  all waiting ends there" in run("explain").output
     assert "sat out" not in run("explain", 1).output
 
 
@@ -86,6 +87,15 @@ def test_an_export_replays_and_never_overwrites_another(url, tmp_path):
     (folder / "bundle.msgpack.zst").write_bytes(b"another incident")
     assert run("export").exit_code == 1
     assert (folder / "bundle.msgpack.zst").read_bytes() == b"another incident"
+
+
+def test_a_ticket_names_the_host_and_quotes_its_record_as_text(url):
+    text = run("report", "--incident", 1).output
+    assert "the fault began on h2" in text
+    assert "h2 is quarantined" in text
+    assert "Xid 79 <img" in text
+    assert "\x1b" not in text
+    assert "there is no incident 2" in run("report", "--incident", 2).output
 
 
 def test_any_live_coordinator_will_do(url, tmp_path_factory):

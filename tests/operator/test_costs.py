@@ -33,8 +33,8 @@ CASES = {
 }
 
 
-def shown_and_seen(job, *faults):
-    scenario = scene(*faults, job=job, timing=TIMING, duration_s=110)
+def shown_and_seen(job, *faults, seed=0, **timing):
+    scenario = scene(*faults, job=job, timing=TIMING | timing, duration_s=110, seed=seed)
     observed, history = run(scenario), History()
     for _, value in sorted({each.slot: each.value for each in observed.of(Chosen)}.items()):
         history.apply(value)
@@ -51,6 +51,33 @@ def test_the_ledger_gives_the_time_that_the_job_lost(case):
     if case != "no spare":  # whose replica goes on missing steps after the last entry
         assert all(each.cost.settled for each in report.disturbances)
         assert report.replica_steps_dropped == outcome.cost.replica_steps_dropped
+
+
+def test_with_uneven_steps_the_margin_nearly_always_covers_the_time_that_the_job_lost():
+    covered = 0
+    for seed, case in enumerate(["dead GPU", "hang", "rollback"] * 4):
+        report, outcome = shown_and_seen(*CASES[case], seed=seed, uneven=0.3)
+        assert 0 < report.margin_s < 5
+        (only,) = (each.cost.brief for each in report.disturbances)
+        assert {each.brief for each in (report, *report.causes, *report.offenders)} == {only}
+        covered += abs(report.lost_s - outcome.cost.lost_s) <= report.margin_s
+    assert covered >= 9  # of 12, where 19 in 20 are expected
+
+
+def test_an_unchanged_script_is_charged_until_it_moves_again_even_with_no_quorum():
+    job = ROOMY | {"elastic": False}
+    freeze = fault("common_cause", "all", mode="storage_stall", at_s=13, for_s=19)
+    no_quorum = fault("coord_stall", "c1", "c2", what="process", at_s=31.5, for_s=15)
+    with_quorum, _ = shown_and_seen(job, freeze, collective_timeout_s=15)
+    without, _ = shown_and_seen(job, freeze, no_quorum, collective_timeout_s=15)
+    assert with_quorum.lost_s == pytest.approx(19, abs=2)
+    assert without.lost_s == pytest.approx(with_quorum.lost_s, abs=1)
+
+
+def test_a_slow_host_is_charged_for_the_steps_that_it_lengthened():
+    report, outcome = shown_and_seen(ROOMY, fault("straggler", "h3", at_s=30, factor=2))
+    assert [each.cause for each in report.causes] == ["slow"]
+    assert report.lost_s == pytest.approx(outcome.cost.lost_s, rel=0.25)
 
 
 def test_a_job_with_no_fault_loses_nothing():

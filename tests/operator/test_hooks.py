@@ -1,3 +1,4 @@
+import asyncio
 import json
 import sys
 import threading
@@ -22,13 +23,14 @@ def webhook():
         def do_POST(self):
             server.bodies.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
             self.send_response(server.code)
+            self.send_header("Retry-After", server.retry_after)
             self.end_headers()
 
         def log_message(self, *_):
             pass
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Receiver) as server:
-        server.bodies, server.code = [], 200
+        server.bodies, server.code, server.retry_after = [], 200, "soon"
         server.url = f"http://127.0.0.1:{server.server_port}/secret"
         threading.Thread(target=server.serve_forever, args=(0.05,)).start()
         yield server
@@ -41,7 +43,9 @@ def add_ruling(ledger, host, summary="", **entry):
     verdict = replace(ruling.verdict, hosts=(host,), summary=summary, findings=(finding,))
     number = len(ledger.records(records.Ruling)) + 1
     aside = {host: records.Aside("quarantined", summary, number)}
-    closing = records.Closing(number, "confirmed", "by its own record", aside)
+    closing = records.Closing(
+        number, "confirmed", "a log or a process's exit shows the fault", aside
+    )
     ledger.add(records.Ruling(verdict, ruling.bundle, closings=(closing,)), **entry)
 
 
@@ -63,6 +67,18 @@ def test_a_webhook_outlives_the_coordinator_that_owed_it(tmp_path, ledger, webho
     (body,) = webhook.bodies
     assert body["incident"]["hosts"] == ["h4"]
     assert "&lt;!channel&gt;" in body["text"]
+
+
+def test_a_webhook_is_left_alone_for_as_long_as_it_asks(tmp_path, ledger, webhook, monkeypatch):
+    waits_s, sleep = [], asyncio.sleep
+    monkeypatch.setattr(
+        asyncio, "sleep", lambda for_s: waits_s.append(for_s) or sleep(min(for_s, 0.05))
+    )
+    webhook.code, webhook.retry_after = 429, "30"
+    with serving(tmp_path, ledger, hooks={"webhook": webhook.url}):
+        (note,) = until(lambda: ledger.records(records.Note))
+    assert note.text.endswith("the webhook answered 429")
+    assert [each for each in waits_s if each > 2] == [30, 30, 30, 30, 60, 120, 300]
 
 
 def test_a_drain_gets_arguments_and_json(tmp_path, ledger):

@@ -1,48 +1,53 @@
 import asyncio
-import time
-
-import pytest
+import sys
 
 from firstfault.coordinator.api import indexing
-from firstfault.coordinator.api.indexing import Indexer
+from firstfault.evidence.batch import unseal
+from firstfault.store import reader as reading
+from firstfault.store.logfile import scan
+from firstfault.store.reader import EvidenceReader, Query
+from firstfault.store.segments import Segments
+from tests.store.batches import batch
+
+RARE = batch(1, text="Xid 79 at 0x3B")
 
 
-class Reader:
-    indexed = 0
+def stored(folder):
+    segments = Segments(folder / "bulk-0", 600, 1 << 20, 60)
+    for each in RARE, *map(batch, range(2, 20)):
+        segments.append([each])
+    reader = EvidenceReader(folder)
+    reader.counts()
+    return reader
 
-    def index(self):
-        self.indexed += 1
-        yield
 
-
-@pytest.mark.parametrize(
-    ("kind", "ago_s", "answering", "indexes"),
-    [
-        ("metric/step", 0, False, True),
-        ("metric/step", 0, True, False),
-        ("symptom/abort", 0, False, False),
-        ("symptom/abort", indexing.CALM_S, False, True),
-    ],
-)
-def test_indexing_waits_for_requests_and_storms(monkeypatch, kind, ago_s, answering, indexes):
-    reader, rests, sleep = Reader(), [], asyncio.sleep
-
+def index_until_it_rests(reader, monkeypatch):
     async def rest(for_s):
-        rests.append(for_s)
-        if len(rests) == 5:
-            raise TimeoutError
-        await sleep(0)
+        raise StopAsyncIteration(for_s)
 
-    indexer, then_s = Indexer(reader), time.monotonic() - ago_s
-    indexer.see({0: {kind: 10}}, then_s - 1)
-    indexer.see({0: {kind: 40_000}}, then_s)
+    async def run():
+        try:
+            await indexing.keep_indexed(reader)
+        except StopAsyncIteration as rested:
+            return rested.args[0]
+
+    monkeypatch.setattr(indexing, "LEAST_BYTES", 1)
+    monkeypatch.setattr(indexing, "SEGMENTS_AT_ONCE", 2)
     monkeypatch.setattr(indexing.asyncio, "sleep", rest)
-    with pytest.raises(TimeoutError):
-        asyncio.run(indexer.run(lambda: answering))
-    assert bool(reader.indexed) == indexes
+    return asyncio.run(run())
 
 
-def test_a_slice_leaves_the_rest_of_the_work(monkeypatch):
-    monkeypatch.setattr(indexing, "SLICE_S", 0)
-    work = iter([None] * 3)
-    assert [indexing._advance(work) for _ in range(4)] == [True, True, True, False]
+def test_another_process_indexes_every_full_segment(tmp_path, monkeypatch):
+    reader, opened = stored(tmp_path), []
+    assert len(reader.unindexed()) > 2
+    assert index_until_it_rests(reader, monkeypatch) == indexing.LOOK_EVERY_S
+    monkeypatch.setattr(reading, "scan", lambda *at: opened.append(at[0]) or scan(*at))
+    assert reader.page(Query(lane="bulk", text="XID 79")).events == unseal(RARE)
+    assert len(opened) == 2  # that one, and the newest
+
+
+def test_a_search_finds_the_same_when_that_process_fails(tmp_path, monkeypatch):
+    reader = stored(tmp_path)
+    monkeypatch.setattr(sys, "executable", "/bin/false")
+    assert index_until_it_rests(reader, monkeypatch) == indexing.RETRY_S
+    assert reader.page(Query(text="XID 79")).events == unseal(RARE)

@@ -1,37 +1,17 @@
 """The page, in a real browser."""
 
 import re
-import shutil
 
 import pytest
 from msgspec.structs import replace
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from firstfault.coordinator.api.tokens import read_tokens
-from firstfault.coordinator.decider.live import Suspect
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records
-from tests.operator.staged import PATIENCE_S, Ledger, serving
-
-expect.set_options(timeout=PATIENCE_S * 1000)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    if not (program := shutil.which("chromium") or shutil.which("chromium-browser")):
-        pytest.skip("the page's tests need chromium on PATH")
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=program)
-
-
-@pytest.fixture
-def page(browser):
-    with browser.new_context(ignore_https_errors=True) as context:
-        page, errors = context.new_page(), []
-        page.on("pageerror", lambda error: errors.append(error))
-        yield page
-        assert errors == []
+from firstfault.recovery.observed import Suspect
+from tests.operator.staged import Ledger, serving
 
 
 def test_an_incident_is_told_whole_from_this_server_alone(page, url, ledger):
@@ -125,6 +105,8 @@ def test_on_a_phone_a_link_opens_in_sight_and_keeps_the_incident(page, url):
     page.goto(f"{url}/#incident=1")
     expect(page.locator("#order")).to_contain_text("By cause")
     assert page.evaluate("document.documentElement.scrollWidth") == 390
+    order = ["banner", "incident", "incidents", "live", "pool", "report", "history"]
+    assert sorted(order, key=lambda name: page.locator(f"#{name}").bounding_box()["y"]) == order
     page.locator("#pool a", has_text="h2").click()
     expect(page.locator("#why")).to_be_in_viewport()
     assert page.url.endswith("#incident=1&host=h2")

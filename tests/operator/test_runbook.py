@@ -1,34 +1,16 @@
 """The runbook and the deployment guide, worked through on `firstfault up`."""
 
 import json
-import random
 import signal
-import subprocess
-import sys
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
-import psutil
 import pytest
 
-from firstfault.config.cluster import load_config
+from tests.operator.live import Site
 from tests.operator.staged import PATIENCE_S, run, until
 
 pytestmark = pytest.mark.processes
 
-SCENARIO = """
-[job]
-tp = 1
-pp = 2
-dp = 3
-ranks_per_host = 1
-hosts = 6
-spares = 2
-coordinators = 3
-
-[timing]
-step_s = 0.2
-resync_s = 0.3
-"""
 NEXT_JOB = """
 [job]
 name = "second"
@@ -47,69 +29,6 @@ resync_s = 0.3
 [policy]
 observe_only = {observe}
 """
-XID_79 = "NVRM: Xid (PCI:0000:3b:00): 79, pid=0, GPU has fallen off the bus.\n"
-
-
-class Site:
-    def __init__(self, folder, stack):
-        self.folder, self.stack, self.started = folder, stack, []
-        self.path = folder / "machine" / "cluster.toml"
-        (folder / "small.toml").write_text(SCENARIO)
-        until(self._come_up)
-        self.config = load_config(self.path)
-        self.wait_for(condition="training")
-
-    def _come_up(self):
-        port = random.SystemRandom().randrange(20_000, 30_000, 100)
-        self.up = self.spawn("up", self.folder / "small.toml", "--dir", self.folder, "--port", port)
-        until(lambda: self.path.exists() or self.up.poll() is not None)
-        return self.up.poll() is None  # or else a port was taken
-
-    def spawn(self, *arguments):
-        process = subprocess.Popen([sys.executable, "-m", "firstfault", *map(str, arguments)])
-        self.stack.callback(process.wait)
-        self.stack.callback(process.terminate)
-        self.started.append(process)
-        return process
-
-    def __call__(self, command, code=0):
-        result = run(*command.split(), "-c", self.path)
-        assert result.exit_code == code, result.output
-        return result.output
-
-    def read(self, command):
-        result = run(*command.split(), "-c", self.path, "--json")
-        return json.loads(result.stdout) if result.stdout else {}
-
-    def wait_for(self, **wanted):
-        return until(lambda: wanted.items() <= (now := self.read("status")).items() and now)
-
-    def wait_for_steps(self):
-        step = self.wait_for(condition="training")["step"]
-        until(lambda: self.read("status").get("step", 0) > step + 1)
-
-    def break_gpu(self, host):
-        with (self.path.parent / "hosts" / host / "kernel.log").open("a") as log:
-            log.write(XID_79)
-
-    def listeners(self):
-        """Port -> process, among the processes that this test started."""
-        found = {}
-        for root in (psutil.Process(one.pid) for one in self.started if one.poll() is None):
-            for process in (root, *root.children(recursive=True)):
-                with suppress(psutil.NoSuchProcess):
-                    sockets = process.net_connections("tcp")
-                    found |= {s.laddr.port: process for s in sockets if s.status == "LISTEN"}
-        return found
-
-    def kill_coordinator(self, name):
-        table = self.config.coordinator(name)
-        self.listeners()[table.port].kill()
-        ports = {table.api_port, *table.urgent_ports, *table.bulk_ports}
-        until(lambda: not ports & self.listeners().keys())
-
-    def start_coordinator(self, name):
-        self.spawn("coordinator", "--config", self.path, "--name", name)
 
 
 @pytest.fixture
@@ -148,6 +67,24 @@ def test_an_incident_maintenance_and_a_post_mortem(site, tmp_path):
     assert run("export", "-d", data, "-o", tmp_path / "ticket").exit_code == 0
     replayed = run("replay", tmp_path / "ticket", "--json").stdout_bytes
     assert replayed == (tmp_path / "ticket" / "verdict.json").read_bytes()
+
+
+def test_a_spare_leaves_the_pool_for_good_and_keeps_its_record(site):
+    site("spares add typo")
+    site.wait_for(unheard=["typo"])
+    site.break_gpu("spare1")
+    site.wait_for(spares=["spare0", "typo"])
+    assert "first evict h0" in site("spares remove typo h0", code=1)
+    site("spares remove typo spare0 spare1")
+    site.wait_for(spares=[], ready_spares=[], unheard=[])
+    assert "does not know typo" in site("spares remove typo", code=1)
+
+    site.break_gpu("h3")
+    site.wait_for(parked=[1])
+    site("spares add spare0 spare1")
+    site.wait_for(condition="training")
+    assert site("hosts -s quarantined --hostlist") == "h3,spare1\n"
+    assert "removed from the spare pool" in site("history")
 
 
 def test_a_job_is_stopped_resubmitted_and_terminated(site, tmp_path):
@@ -195,8 +132,7 @@ def test_coordinators_are_restarted_and_recovered_under_a_running_job(site):
         until(lambda: run("doctor", "-c", site.path).exit_code == 0)
     site.wait_for(incidents=0, epoch=0)
 
-    site.kill_coordinator("c0")
-    site.kill_coordinator("c1")
+    site.kill_coordinator("c0", "c1")
     site.break_gpu("h1")
     site.start_coordinator("c1")
     until(lambda: site.read("status")["quorum"]["needs_recover"])

@@ -11,6 +11,7 @@ from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import scene
 
 TIMING = {"step_s": 10.0, "collective_timeout_s": 600.0, "resync_s": 30.0}
+WEIGHTS_S = 0.12  # by which a joiner begins its first step late
 
 
 @dataclass

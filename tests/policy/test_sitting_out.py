@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.policy.real_timings import play
+from tests.policy.real_timings import WEIGHTS_S, play
 from tests.virtual.scenes import fault
 
 
@@ -20,6 +20,12 @@ def test_a_stop_at_the_end_of_a_step_costs_the_same_whatever_the_step_takes(kind
     job = play(stop, timing={"step_s": step_s}, duration_s=5 * step_s + 10)
     assert job.sit_outs == [(1,)]
     assert 1.0 < job.outcome.cost.lost_s < most_s
+
+
+def test_a_dead_replica_of_one_host_is_gone_before_the_others_block():
+    job = play(fault("host_crash", "h3", at_s=33.4), job={"pp": 1}, duration_s=50)
+    assert job.sit_outs == [(3,)]
+    assert job.outcome.cost.lost_s < 0.05
 
 
 def test_a_third_of_the_replicas_die_at_once_with_spares_for_only_half_of_them():
@@ -49,7 +55,7 @@ def test_a_replica_that_evaluates_alone_costs_the_others_nothing_and_is_not_rest
     alone = {"kind": "evaluation", "every_steps": 12, "for_s": 70.0, "replica": 0}
     job = play(pause=[alone], duration_s=220)
     assert (job.sit_outs, job.plans, job.aside) == ([(0,)], [], {})
-    assert (job.outcome.final.replicas, job.outcome.cost.lost_s < 0.05) == (4, True)
+    assert (job.outcome.final.replicas, job.outcome.cost.lost_s < WEIGHTS_S + 0.01) == (4, True)
 
 
 @pytest.mark.parametrize("told_s", [0.5, 100.0])

@@ -1,5 +1,7 @@
 """A host that stays slow, or keeps dropping out, is named, and swapped when that pays."""
 
+import random
+
 import pytest
 from msgspec.structs import replace
 
@@ -137,3 +139,23 @@ def test_the_verifier_rejects_a_laggard_that_its_evidence_does_not_show(doctored
     verdict = attribute(bundle)
     assert not list(verifier.objections(verdict, bundle))
     assert list(verifier.objections(verdict, replace(bundle, laggard=doctored)))
+
+
+def ratios_found(replicas, slowed, luck):
+    """After five steps of two stages. Each replica's batches take `luck` times as long."""
+    speeds, draw = Speeds(), random.Random(0)
+    for step in range(-20, 5):
+        lengths = [draw.lognormvariate(0, 0.12) for _ in range(replicas)]
+        lengths[0] = luck if step >= 0 else lengths[0]
+        scale = slowed if step >= 0 else {}
+        places = [(f"{r}/{s}", r, s) for r in range(replicas) for s in range(2)]
+        speeds.take_round((Timed(*p, lengths[p[1]] * scale.get(p[0], 1)) for p in places), 1.0)
+    return {host: round(slowdown(seen).ratio, 1) for host, seen in speeds.slow.items()}
+
+
+def test_short_batches_do_not_hide_a_slow_host():
+    assert ratios_found(32, {"0/0": 1.5}, luck=0.88) == {"0/0": 1.5}
+
+
+def test_a_host_is_not_slow_for_having_a_peer_whose_only_twin_is():
+    assert ratios_found(2, {"1/1": 2.0}, luck=1.0).keys() == {"1/1"}

@@ -1,12 +1,14 @@
 """A sound host is not set aside, or not for long."""
 
+import pytest
 from msgspec.structs import replace
 
-from firstfault.attribution.verdict import Failure
+from firstfault.attribution.verdict import Failure, Proof
 from firstfault.coordinator.api.history import History
 from firstfault.coordinator.api.status import status
-from firstfault.recovery import records
-from firstfault.recovery.planner import Hold
+from firstfault.recovery import records, returns
+from firstfault.recovery.retries import Hold
+from firstfault.recovery.roster import Roster
 from firstfault.recovery.sanctions import BREAKER_WINDOW_NS
 from tests.policy.real_timings import play
 from tests.recovery.test_planner import Cluster, verdict
@@ -133,3 +135,16 @@ def test_a_replica_that_dies_at_each_start_with_no_spare_is_stopped_at_its_third
     tries = [raises("h3", f"try{n}", on="resync", of=f"try{n - 1}") for n in (1, 2)]
     job = play(raises("h3", "try0", at_s=25), *tries, job={"spares": 0}, duration_s=200)
     assert (len(job.plans), job.state.stopped, job.outcome.final.replicas) == (3, {1}, 3)
+
+
+@pytest.mark.parametrize(
+    ("shape", "released"), [("unseen_stall", True), ("path", False), ("disagreement", False)]
+)
+def test_a_fatal_record_clears_the_other_suspects_only_of_a_stall(shape, released):
+    cluster, either = Cluster(spares=2), verdict("h2", "h3", outcome="ambiguous", trouble="stuck")
+    cluster.fail(replace(either, findings=(replace(either.findings[0], proof=Proof(shape)),)))
+    roster = Roster("c0", 1, 0.0)
+    assert returns.next_record(cluster.state, roster, 0.0) is None
+    cluster.apply(records.SetAside({"h3": records.Aside("quarantined", "Xid 79")}))
+    expected = records.Release(("h2",)) if released else None
+    assert returns.next_record(cluster.state, roster, 0.0) == expected

@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from firstfault.recovery import records
 from firstfault.recovery.fatal_records import FatalRecords
-from firstfault.recovery.planner import Planner, Supply
+from firstfault.recovery.planner import Planner
+from firstfault.recovery.supply import Supply
 from tests.policy.real_timings import play
 from tests.recovery.test_any_order import DAY_NS, finding, hardware_event, recurrence, verdict_of
 from tests.recovery.test_planner import Cluster
@@ -155,7 +156,7 @@ def test_a_host_that_stopped_with_no_agent_may_have_rebooted_so_it_can_return():
 
 def test_peers_that_give_up_at_once_are_no_time_out():
     job = play(
-        fault("reporter_crash", "h4", at_s=6, for_s=9000),
+        fault("reporter_crash", "h4", at_s=6, for_s=9000, stand_in=False),
         fault("rank_crash", "h4", at_s=27),
         job={"elastic": False},
         duration_s=90,
@@ -170,7 +171,7 @@ def test_peers_that_give_up_at_once_are_no_time_out():
 def test_a_hang_that_outlasts_the_time_out_is_confirmed():
     timing = {"collective_timeout_s": 120.0}
     job = play(fault("gpu_hang", "h5", at_s=25), job={"spares": 0}, timing=timing, duration_s=200)
-    assert job.state.incidents[0].closing.reason == "it outlasted the time-out"
+    assert job.state.incidents[0].closing.reason == "the fault lasted past the job's time-out"
     assert (job.aside, job.outcome.final.replicas) == ({"h5": "quarantined"}, 3)
 
 

@@ -151,3 +151,73 @@ def test_a_replica_that_stays_between_steps_is_restarted_alone_at_the_time_out(p
     job = play(pause=evaluates(1000.0), job={"pp": pp}, timing=timing, duration_s=235)
     assert (job.closings, job.plans) == (["confirmed"], [("partial", 0)])
     assert job.outcome.plans[0].at_s - job.outcome.verdicts[0].at_s == pytest.approx(40, abs=2)
+
+
+def test_a_script_that_has_not_trained_since_its_restart_has_no_work_to_wait_for():
+    faults = fault("host_crash", "h0", at_s=25), fault("gpu_fatal", "h5", at_s=25.01)
+    job = play(*faults, job={"elastic": False}, duration_s=200)
+    assert job.answers == [("attributed", "h5"), ("attributed", "h0")]
+    assert job.outcome.plans[1].at_s - job.outcome.verdicts[1].at_s == pytest.approx(30, abs=2)
+
+
+def test_a_plan_for_the_hosts_that_did_not_resume_says_so():
+    faults = fault("nic_down", "h2", id="a", at_s=33, for_s=70), fault("nic_down", "h4", at_s=33)
+    job = play(*faults, job={"spares": 0}, timing={"collective_timeout_s": 120.0}, duration_s=200)
+    assert job.answers == [("attributed", "h2", "h4")]
+    assert job.state.plans[0].reason == "h4's training port went down and stayed down"
+
+
+def test_the_hosts_of_a_dark_rack_get_no_strikes():
+    rack = fault("switch_down", "h4", "h5", at_s=25)
+    job = play(rack, timing={"collective_timeout_s": 50.0}, duration_s=150)
+    assert (job.closings, job.aside) == (["confirmed"], {"h4": "absent", "h5": "absent"})
+    assert job.state.strikes == {}
+
+
+def test_a_host_that_is_back_from_an_outage_is_judged_by_its_own_reports_again():
+    faults = fault("switch_down", "h2", "h3", at_s=25, for_s=70), fault("gpu_fatal", "h3", at_s=60)
+    job = play(*faults, job={"elastic": False}, duration_s=200)
+    assert job.answers == [("attributed", "h2", "h3"), ("attributed", "h3")]
+    assert job.outcome.plans[0].at_s < 25 + 70 + 5 and job.aside["h3"] == "quarantined"
+
+
+def test_a_dead_host_that_another_faults_plan_moves_out_is_named_by_that_plan():
+    job = play(
+        fault("host_crash", "h4", at_s=25), fault("gpu_fatal", "h5", at_s=35), duration_s=120
+    )
+    assert job.answers == [("attributed", "h5")]
+    assert job.state.plans[0].reason.endswith("also replaced, for not being heard: h4")
+
+
+def test_a_dead_path_between_the_only_two_replicas_costs_no_rollback():
+    job = play(fault("path_blackhole", "h0", "h2", at_s=25), job={"dp": 2}, duration_s=180)
+    assert (job.answers, job.plans) == ([("ambiguous", "h0", "h2")], [("partial", 1)])
+    assert (job.aside, job.outcome.final.replicas) == ({"h2": "suspect"}, 2)
+
+
+def test_the_end_that_was_kept_goes_if_its_next_path_is_dead_too():
+    paths = [fault("path_blackhole", "h0", to, id=to, at_s=25) for to in ("h2", "spare0")]
+    timing = {"collective_timeout_s": 120.0}
+    job = play(*paths, job={"dp": 2, "spares": 4}, timing=timing, duration_s=420)
+    assert job.plans == [("partial", 1), ("full", 0, 1)]
+    assert "h0" in job.aside and job.outcome.final.replicas == 2
+
+
+def test_a_full_restart_leaves_out_a_host_whose_port_is_down_and_has_no_verdict_yet():
+    faults = fault("nic_down", "h4", at_s=25), fault("gpu_fatal", "h1", at_s=45)
+    job = play(*faults, job={"elastic": False}, policy={"max_full_restarts": 3}, duration_s=200)
+    assert job.plans == [("full", 0, 1, 2, 3)]
+    assert job.state.plans[0].reason.endswith("also replaced, for being off the network: h4")
+    assert "h4" not in job.state.places and job.longest_step_s() < 70
+
+
+def test_a_dead_path_to_a_replica_that_heals_costs_the_only_other_no_rollback():
+    job = play(
+        fault("gpu_fatal", "h2", at_s=25),
+        fault("path_blackhole", "h1", "h3", at_s=30),
+        job={"dp": 2},
+        policy={"swap": "root"},
+        duration_s=700,
+    )
+    assert job.plans == [("partial", 1), ("partial", 1)]
+    assert job.outcome.final.replicas == 2 and job.longest_step_s() < 12

@@ -21,7 +21,7 @@ import firstfault.torch
 
 case, folder, arguments = sys.argv[1], Path(sys.argv[2]), sys.argv[3:]
 torch.set_num_threads(1)
-job = firstfault.torch.join(folder / "checkpoints")
+job = firstfault.torch.join(folder / "checkpoints", 20 if case == "saves_slowly" else 100)
 history = []
 
 
@@ -132,6 +132,68 @@ def default_sampler():
     torch.utils.data.DistributedSampler(range(100))
 
 
+def samples_within_a_replica():
+    model, optimizer = small_model()
+    batches = iter(torch.utils.data.DistributedSampler(range(99), dist.get_world_size(), rank=0))
+    job.track(model, optimizer)
+    for step in job.steps(20):
+        with step:
+            small_loss(model, next(batches)).backward()
+
+
+def zips_a_loader():
+    model, optimizer = small_model()
+    job.track(model, optimizer)
+    loader = torch.utils.data.DataLoader(range(job.replica, 99, job.replicas))
+    for step, batch in zip(job.steps(20), loader, strict=False):
+        with step:
+            small_loss(model, int(batch)).backward()
+
+
+def reads_loaders_soundly():
+    """For an evaluation that goes on from step to step, and then anew in each step."""
+    model, optimizer = small_model()
+    job.track(model, optimizer)
+    loader = torch.utils.data.DataLoader(range(5))
+    for step, held_out in zip(job.steps(4), loader, strict=False):
+        with step:
+            small_loss(model, step.batch).backward()
+            job.share(validation=small_loss(model, int(held_out)))
+    for step in job.steps(8):
+        with step:
+            for part in loader:
+                small_loss(model, int(part) + 5 * job.replica).backward()
+    say()
+
+
+def shrinks_through_data():
+    """Its passes change a large weight before they use it, in a way that no version shows."""
+
+    def build():
+        torch.manual_seed(0)
+        model = nn.Sequential(nn.Linear(8, 64), nn.Linear(64, 1))
+        return model, torch.optim.SGD(model.parameters(), 1e-2)
+
+    model, optimizer = build()
+    log = firstfault.torch.Counts(batches=[])
+    job.track(model, optimizer, log)
+    for step in job.steps(40):
+        with step:
+            die_at(3, replica=1)
+            model[0].weight.data.mul_(0.99)
+            small_loss(model, step.batch).backward()
+        note(step)
+        if step.committed:
+            log.batches.append(history[-1])
+    alone, optimizer = build()
+    for batches in log.batches:
+        alone[0].weight.data.mul_(0.99)
+        (sum(small_loss(alone, batch) for batch in batches) / len(batches)).backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    say(off_by=gap(model.parameters(), alone.parameters()), last_members=len(log.batches[-1]))
+
+
 def stops_early():
     """The count is not tracked, so the replica that restarts loses it. The score depends on batch
     statistics, so it must be the same on all twins."""
@@ -204,6 +266,63 @@ def takes_turns():
         (sum(small_loss(alone, batch) for batch in logged) / len(logged)).backward()
         update(alone, its_optimizers[number % 2])
     say(off_by=gap(model.parameters(), alone.parameters()), log=counts.log)
+
+
+def saves_slowly():
+    """The write lasts five steps, and its writer dies as it ends. Then the last twin dies too."""
+
+    def link_late_and_die(existing, path):
+        is_shard = "step-20" in str(path)
+        while is_shard and job.step < 25:
+            time.sleep(0.01)
+        link(existing, path)
+        if is_shard:
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    model, optimizer = small_model()
+    job.track(model, optimizer)
+    began = job.step, job.digest()
+    if job.step > 20:
+        time.sleep(3600)  # so that this replacement cannot spare the job its restart
+    link, os.link = os.link, link_late_and_die
+    for step in job.steps(39):
+        with step:
+            small_loss(model, step.batch).backward()
+            time.sleep(0.1)
+        note(step)
+        if (job.step, job.generation) == (20, 0):
+            (folder / "at 20").write_text(job.digest())
+        die_at(33, replica=1)
+    say(began=began)
+
+
+def loses_its_donor():
+    """The joiner has the weights, and runs the step. The optimizer's state never comes."""
+
+    def send_the_first_wave(line, pieces):
+        if job.generation == 0 and vars(line).get("has_sent"):
+            time.sleep(0.1)
+            os.kill(os.getpid(), signal.SIGKILL)
+        line.has_sent = True
+        send(line, pieces)
+
+    firstfault.torch.state.SMALL_BYTES, line = 16, firstfault.torch.copying._Line
+    send, line.send_pieces = line.send_pieces, send_the_first_wave
+    (model, optimizer), counts = small_model(), firstfault.torch.Counts(log=[])
+    job.track(model, optimizer, counts)
+    for step in job.steps(60):
+        with step:
+            small_loss(model, step.batch).backward()
+        note(step)
+        if step.committed:
+            counts.log.append(list(step.batches.values()))
+        die_at(3, replica=1)
+    alone, its_optimizer = small_model()
+    for batches in counts.log:
+        its_optimizer.zero_grad()
+        (sum(small_loss(alone, batch) for batch in batches) / len(batches)).backward()
+        its_optimizer.step()
+    say(off_by=gap(model.parameters(), alone.parameters()))
 
 
 def evaluates_alone():
@@ -281,7 +400,8 @@ def hangs_in_a_pipeline():
 
 
 def shards():
-    """FSDP2 or tensor parallelism in each replica, with a scaler and clipping of the shards."""
+    """FSDP2, tensor parallelism or DDP in each replica, with a scaler, accumulation and clipping."""
+    from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
     from torch.distributed.fsdp import fully_shard
     from torch.distributed.tensor import parallel
 
@@ -301,7 +421,10 @@ def shards():
 
     model, mesh = build(), dist.device_mesh.init_device_mesh("cpu", (2,))
     scaling = {"growth_interval": 3}
-    if arguments == ["fsdp"]:
+    if arguments == ["ddp"]:
+        model = nn.parallel.DistributedDataParallel(model, gradient_as_bucket_view=True)
+        model.register_comm_hook(None, default_hooks.allreduce_hook)
+    elif arguments == ["fsdp"]:
         fully_shard(model[0], mesh=mesh)
         fully_shard(model, mesh=mesh)
     else:
@@ -309,9 +432,11 @@ def shards():
         parallel.parallelize_module(model, mesh, plan)
     (optimizer, scaler), counts = tools(model), firstfault.torch.Counts(log=[])
     job.track(model, optimizer, scaler, counts)
-    for step in job.steps(12, manual=True):
+    for step in job.steps(40, manual=True):
         with step:
-            scaler.scale(small_loss(model, step.batch)).backward()
+            for half in (0, 1):
+                own = 2 * half + dist.get_rank() * (arguments != ["tensor"])
+                scaler.scale(small_loss(model, 4 * step.batch + own) / 2).backward()
             step.reduce()
             update(model, optimizer, scaler)
             counts.log.append(list(step.batches.values()))
@@ -319,10 +444,14 @@ def shards():
         if dist.get_rank() == 1:
             die_at(3, replica=1)
     its_optimizer, its_scaler = tools(alone := build())
-    for batches in counts.log:
+    for logged in counts.log:
+        batches = [
+            4 * b + own for b in logged for own in range(0, 4, 1 + (arguments == ["tensor"]))
+        ]
         its_scaler.scale(sum(small_loss(alone, b) for b in batches) / len(batches)).backward()
         update(alone, its_optimizer, its_scaler)
-    say(off_by=gap((p.full_tensor() for p in model.parameters()), alone.parameters()))
+    whole = (p if arguments == ["ddp"] else p.full_tensor() for p in model.parameters())
+    say(off_by=gap(whole, alone.parameters()), members=len(counts.log[-1]))
 
 
 def names_job_wide_ranks():

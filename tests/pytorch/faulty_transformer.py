@@ -1,7 +1,8 @@
 """Runs examples/transformer.py with faults: faulty_transformer.py FOLDER STEPS [FAULT...].
 
 A fault is KIND:WHEN:RANK:GENERATION:STEP. The kinds are kill, stop, hang and stall, which is of a
-CUDA stream. It strikes in the `passes`, in the `reduction`, or in the `copy` of a rejoin.
+CUDA stream. It strikes in the forward `passes`, in the `reduction`, in the `copy` of a rejoin,
+or while NCCL's communicator is `forming`.
 
 Each rank ends by saying how often it ran each step's passes, and how far its stage is from that of
 one process which trains the whole model on the same batches.
@@ -18,10 +19,13 @@ from pathlib import Path
 import torch
 
 import firstfault.torch
-from firstfault.torch import averaging, copying, step
+from firstfault.torch import averaging, copying, nccl, step
 
 sys.path[0] = str(Path(__file__).parents[2] / "examples")
 import transformer as example  # noqa: E402
+
+DAWDLE_S = 3.0
+torch.set_default_dtype(torch.float64)  # or Adam would magnify rounding until it could hide a fault
 
 folder, steps, faults = Path(sys.argv[1]), sys.argv[2], [each.split(":") for each in sys.argv[3:]]
 sys.argv[1:] = ["--checkpoints", str(folder), "--steps", steps, "--pause=0", "--reduce-over=nccl"]
@@ -37,7 +41,7 @@ def strike(now):
             job.generation,
         ) and job.step >= int(at):
             if kind == "stall":
-                return torch.cuda._sleep(10**15)
+                return torch.cuda._sleep(3 * 10**11)  # minutes
             if kind == "hang":
                 time.sleep(3600)
             os.kill(os.getpid(), signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
@@ -56,8 +60,13 @@ def wrap(owner, name, before=lambda *_: None, after=lambda *_: None):
 
 
 def before_passes(job, *_):
+    """A replica that is alone dawdles, so that the other comes back while there are steps left."""
     passes[job.step] += 1
-    strike("passes")
+    if faults and job.generation == 0 and log.batches[-1:] and len(log.batches[-1]) == 1:
+        with job.long_section(2 * DAWDLE_S):
+            until_s = time.monotonic() + DAWDLE_S
+            while time.monotonic() < until_s and job._runtime.driver.latest.healing:
+                time.sleep(0.05)
 
 
 def after_reduce(_, attempt):
@@ -67,10 +76,13 @@ def after_reduce(_, attempt):
 track = firstfault.torch.Training.track
 firstfault.torch.Training.track = lambda job, *shared: (jobs.append(job), track(job, *shared, log))
 wrap(example, "run_passes", before_passes)
+wrap(example.Stage, "forward", after=lambda *_: jobs and strike("passes"))
 wrap(averaging, "_exchange_reports", after=lambda *_: strike("reduction"))
 wrap(copying.Fetcher, "_accept", after=lambda *_: strike("copy"))
+wrap(nccl, "_store", after=lambda *_: strike("forming"))
 wrap(step.Step, "reduce", after=after_reduce)
 job, model, sampler = example.main()
+faults = []
 
 stages = job.pipeline_group.size()
 alone = torch.nn.Sequential(*(example.Stage(index, stages) for index in range(stages)))
@@ -88,6 +100,7 @@ facts = {
     "step": job.step,
     "generation": job.generation,
     "digest": job.digest(),
+    "last_members": len(log.batches[-1]),
     "most_passes": max(passes.values(), default=0),
     "off_by": max((own.full_tensor().cpu() - other).abs().max().item() for own, other in pairs),
     "backend": type(job._runtime.latest_group().backend).__name__,

@@ -20,7 +20,8 @@ from train import Stage, forward_backward, read_batch
 
 folder = Path(sys.argv[1])
 torch.set_num_threads(1)
-job = firstfault.torch.join(folder / "checkpoints", checkpoint_steps=5)
+every = 5000 if (folder / "rare checkpoints").exists() else 5
+job = firstfault.torch.join(folder / "checkpoints", checkpoint_steps=every)
 stage = Stage(job.tensor_group, job.pipeline_group)
 optimizer = torch.optim.AdamW(stage.parameters(), lr=3e-3)
 schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.999)
@@ -67,6 +68,11 @@ for step in job.steps(5000):
         if fault == "long section":
             with job.long_section(60):
                 time.sleep(6)
+        if fault == "hold":
+            with job.long_section(300):
+                (folder / "held").touch()
+                while (folder / "held").exists():
+                    time.sleep(0.05)
         forward_backward(stage, read_batch(step.batch))
         try_other_collectives()
         time.sleep(0.05)

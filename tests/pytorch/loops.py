@@ -22,7 +22,7 @@ device = "cuda" if "cuda" in traits else "cpu"
 LEAVES_AT = 7
 torch.set_num_threads(1)
 # So that even this model goes in several parts.
-firstfault.torch.averaging.BUCKET_BYTES = firstfault.torch.snapshot.PIECE_BYTES = 10_000
+firstfault.torch.buckets.BUCKET_BYTES = firstfault.torch.snapshot.PIECE_BYTES = 10_000
 
 
 def build():

@@ -45,10 +45,24 @@ def test_layouts_key_order_a_drawn_seed_and_a_hooked_scheduler_train_as_in_plain
 
 @pytest.mark.parametrize(
     ("name", "cause"),
-    [("clips_early", r"clips .* call step\.reduce"), ("default_sampler", r"use job\.sampler")],
+    [
+        ("clips_early", r"clips .* call step\.reduce"),
+        ("default_sampler", r"use job\.sampler"),
+        ("samples_within_a_replica", r"same gradient.*use job\.sampler"),
+        ("zips_a_loader", r"DataLoader that is not tracked.*job\.sampler"),
+    ],
 )
 def test_a_line_kept_from_ddp_that_would_train_wrongly_is_refused(case, name, cause):
     assert_refused(case(name), cause)
+
+
+def test_a_loader_that_is_not_tracked_may_be_read_where_its_place_cannot_matter(case):
+    assert ended_alike(case("reads_loaders_soundly"), 2)["step"] == 8
+
+
+def test_a_joiner_does_not_repeat_a_change_that_its_donors_passes_made_through_data(case):
+    end = ended_alike(case("shrinks_through_data"), 2, ["node1"])
+    assert end["last_members"] == 2 and end["off_by"] < ROUNDING
 
 
 def test_a_replica_that_lost_its_count_stops_early_with_the_rest_on_the_same_score(case):
@@ -79,6 +93,17 @@ def test_a_joiner_takes_the_right_turn_and_reads_on_from_its_last_sample(case, t
         read = [batch for step in end["log"] for batch in step if first <= batch < first + 1000]
         assert read == list(range(first, first + len(read))) and len(read) >= 42
     assert [(tmp_path / f"epoch-{n}").read_text() for n in (1, 2, 3)] == ["20", "40", "60"]
+
+
+def test_training_goes_on_during_a_save_which_counts_though_its_writer_dies(case, tmp_path):
+    end = ended_alike(case("saves_slowly"), 2, ["node0", "node1"])
+    assert end["began"] == [20, (tmp_path / "at 20").read_text()]
+
+
+def test_a_joiner_whose_only_donor_dies_in_mid_copy_never_trains_on_half_a_state(case):
+    job = case("loses_its_donor")
+    assert ended_alike(job, 2, ["node1", "node0"])["off_by"] < 10 * ROUNDING
+    assert "full restart" in job.output
 
 
 def test_the_job_ends_only_with_a_replica_that_evaluates_alone(case, tmp_path):
@@ -113,7 +138,7 @@ def test_a_hang_in_pytorchs_own_pipeline_is_blamed_on_its_stage_alone(case):
     ended_alike(job, 2, ["node3"], shards=2)
 
 
-@pytest.mark.parametrize("kind", ["fsdp", "tensor"])
+@pytest.mark.parametrize("kind", ["fsdp", "tensor", "ddp"])
 def test_a_sharded_replica_rejoins_and_trains_as_one_process_would(case, kind):
     job = case("shards", kind, hosts=4, flags=["--tp=2"])
     assert ended_alike(job, 2, ["node3"], shards=2)["off_by"] < 10 * ROUNDING

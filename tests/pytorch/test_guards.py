@@ -80,7 +80,7 @@ def train(model):
         check_kinds(tracked, [])
         state = State(tracked, [])
         automatic = None if manual else Automatic(state)
-        guards = Guards(state, Probes(True), automatic, moved=int)
+        guards = Guards(state, Probes(True), automatic, on_gradient=id)
         try:
             guards.begin()
             for number in range(3):

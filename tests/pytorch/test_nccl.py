@@ -1,8 +1,7 @@
-"""The threads of a group on NCCL, against stand-ins for CUDA. tests/gpu has the real thing."""
+"""Groups on NCCL, against its stand-in. tests/gpu has the real thing."""
 
-import threading
-from contextlib import nullcontext
 from functools import partial
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -10,39 +9,17 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from firstfault.torch.groups import Aborted, Group, Needs, end_threads  # noqa: E402
-from tests.run.conftest import until  # noqa: E402
+from tests.pytorch import stand_in_nccl, test_transformer  # noqa: E402
+from tests.run.conftest import run, script, until  # noqa: E402, F401
 
-
-class Communicator:
-    """It does its operations on Gloo. As on NCCL, one that is aborted looks successful."""
-
-    Options = SimpleNamespace
-    forms, ends = threading.Event(), threading.Event()
-
-    def __init__(self, store, index, size, options):
-        self.gloo = torch.distributed.ProcessGroupGloo(store, index, size)
-        self.allreduce, self.broadcast = self.gloo.allreduce, self.gloo.broadcast
-
-    def eager_connect_single_device(self, device):
-        self.forms.wait()
-
-    def get_error(self):
-        return 0
-
-    def abort(self):
-        self.ends.set()
+ON_STAND_IN = Path(__file__).with_name("on_stand_in.py")
 
 
 @pytest.fixture
 def twins(monkeypatch):
-    event = SimpleNamespace(record=id, synchronize=Communicator.ends.wait)
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    monkeypatch.setattr(torch.distributed, "ProcessGroupNCCL", Communicator, raising=False)
-    for name, value in {"set_device": id, "Stream": id, "stream": nullcontext}.items():
-        monkeypatch.setattr(torch.cuda, name, value)
-    monkeypatch.setattr(torch.cuda, "Event", lambda blocking: event)
-    Communicator.forms.clear()
-    Communicator.ends.clear()
+    put = partial(monkeypatch.setattr, raising=False)
+    stand_in_nccl.install(put, lambda _: stand_in_nccl.Stream())
     cards, formed = {}, []
     form = partial(Needs(gpu=torch.device("cpu")).form, "127.0.0.1")
 
@@ -54,40 +31,49 @@ def twins(monkeypatch):
     until(lambda: len(cards) == 2)
     for group in groups:
         group.connect(cards)
-    until(lambda: len(formed) == 2)  # although the communicator has not
+    until(lambda: len(formed) == 2)
     yield groups
-    Communicator.forms.set()
     end_threads(groups)
 
 
-def reduce_in_both(twins):
-    tensors, calls = [torch.full([3], rank + 1.0) for rank in range(2)], {}
-    other = threading.Thread(target=lambda: calls.update({1: twins[1].reduce(tensors[1])}))
-    other.start()
-    calls[0] = twins[0].reduce(tensors[0])
-    other.join()
-    return tensors, calls
-
-
-def test_a_reduction_waits_for_the_communicator_and_then_sums(twins):
-    threading.Timer(0.05, Communicator.forms.set).start()
-    Communicator.ends.set()
-    tensors, calls = reduce_in_both(twins)
-    for rank, group in enumerate(twins):
-        group.wait_for(calls[rank])
-    assert [each.tolist() for each in tensors] == [[3.0] * 3] * 2
-
-
-def test_a_communicator_that_never_forms_hangs_nobody(twins):
-    threading.Timer(0.05, twins[0].abort).start()
-    with pytest.raises(Aborted):
-        twins[0].reduce(torch.ones(3))
-
-
 def test_an_operation_that_ends_only_by_an_abort_is_not_taken_for_a_result(twins):
-    Communicator.forms.set()
-    _, calls = reduce_in_both(twins)
+    call = twins[0].reduce(tensor := torch.ones(3))
     twins[0].abort()
-    assert Communicator.ends.wait(60)
+    until(lambda: tensor.isnan().all())
     with pytest.raises(Aborted):
-        twins[0].wait_for(calls[0])
+        twins[0].wait_for(call)
+    twins[1].wait_for(twins[1].reduce(torch.ones(3)))  # or Gloo's sum would be left behind
+
+
+@pytest.mark.job
+def test_a_twin_that_stops_as_the_group_forms_hangs_nobody(run, tmp_path, monkeypatch):  # noqa: F811
+    monkeypatch.setenv("SCRIPT", str(test_transformer.SCRIPT))
+    monkeypatch.setattr(test_transformer, "SCRIPT", ON_STAND_IN)
+    faults = ["kill:reduction:2:0:5", "stop:forming:3:1:0"]
+    ends = test_transformer.train(run, tmp_path / "checkpoints", faults)
+    assert {end["backend"] for end in ends} == {"Nccl"}
+
+
+HANGS = """
+import sys, time, torch, firstfault.torch
+torch.manual_seed(0)
+job, model = firstfault.torch.join(sys.argv[1]), torch.nn.Linear(2, 2)
+job.track(model, torch.optim.SGD(model.parameters()))
+for step in job.steps(10**6):
+    with step:
+        if (job.replica, step.number) == (1, 20):
+            time.sleep(600)
+        model(torch.ones(2)).sum().backward()
+        time.sleep(0.02)
+    if step.number == 25:
+        print("trained on with", step.members, flush=True)
+"""
+
+
+@pytest.mark.job
+def test_twins_that_an_early_sum_holds_in_their_passes_are_seen_to_wait(run, tmp_path, monkeypatch):  # noqa: F811
+    monkeypatch.setenv("SCRIPT", str(script(tmp_path, HANGS)))
+    flags = "--elastic", "--local-hosts=3", "--collective-timeout=8"
+    job = run(*flags, ON_STAND_IN, tmp_path / "checkpoints")
+    assert "Verdict: attributed node1:" in until(lambda: job.told("Verdict"))[0]
+    assert "trained on with (0, 2)" in job.output

@@ -6,6 +6,7 @@ import re
 import signal
 import subprocess
 import sys
+import time
 from importlib.util import find_spec
 from pathlib import Path
 
@@ -123,6 +124,25 @@ def test_survivors_that_wait_in_reduce_redo_only_the_averaging(run, tmp_path):  
     job.finish(shards=2, replicas=3)
 
 
+def test_a_joiner_that_meets_a_second_fault_joins_at_the_next_step(run, tmp_path):  # noqa: F811
+    job = Job(run, tmp_path, "--pp=2", "--local-hosts=6", "--spares=2", "--collective-timeout=60")
+    paused, doomed = job.pid(3), job.pid(5)
+    step = job.cue({3: "pause before reducing"}) + 2
+    (tmp_path / f"0-{step}").write_text("hold")
+    until((tmp_path / "held").exists)
+    os.kill(paused, signal.SIGCONT)
+    until(lambda: job.count(records.Admit))
+    os.kill(doomed, signal.SIGKILL)
+    until(job.run.plans)
+    (tmp_path / "held").unlink()
+    job.whole_again(2, replicas=3)
+    members = {said["step"]: said["members"] for said in job.said(0)}
+    assert (members[step], members[step + 1]) == ([0], [0, 1])
+    sit_outs = [each.replicas for each in job.run.records() if isinstance(each, records.SitOut)]
+    assert sum(1 in replicas for replicas in sit_outs) == 1
+    job.finish(shards=2, replicas=3)
+
+
 def test_a_long_section_is_no_stall_and_a_lone_replica_resumes_from_its_checkpoint(run, tmp_path):  # noqa: F811
     job = Job(run, tmp_path, "--pp=2", "--local-hosts=2")
     step = job.cue({1: "long section"})
@@ -146,3 +166,21 @@ def test_the_example_ends_with_equal_twins_and_a_rerun_resumes(run, tmp_path):  
     assert second.wait() == 0
     assert re.findall(r"step 12: (\w+)", second.output) == [one, one]
     assert "step 0: loss" in first.output and "step 0: loss" not in second.output
+
+
+def test_a_replica_that_sits_out_saves_the_job_from_a_rollback(run, tmp_path):  # noqa: F811
+    (tmp_path / "rare checkpoints").touch()
+    job = Job(run, tmp_path, "--pp=2", "--local-hosts=4", "--spares=2", "--collective-timeout=60")
+    out, trainers = job.pid(1), [job.pid(2), job.pid(3)]
+    until(lambda: job.said(0)[-1]["step"] > 100)
+    step = job.cue({1: "pause before reducing"})
+    until(lambda: job.said(2)[-1]["step"] > step + 3)
+    for pid in trainers:
+        os.kill(pid, signal.SIGSTOP)
+    os.kill(out, signal.SIGCONT)
+    time.sleep(2)
+    os.kill(trainers[0], signal.SIGKILL)
+    plan = until(job.run.plans)[0]
+    assert (plan.escalation, plan.restore.step) == ("no_live_holder", step)
+    until(lambda: job.pid(1) != out)
+    job.finish(shards=2)

@@ -36,7 +36,7 @@ def make_state(seed, steps=2, optimizer="AdamW", dtype=torch.float32):
 
 
 def through_a_file(source, target):
-    source.write(file := io.BytesIO(), Course(step=7))
+    source.for_a_checkpoint(Course(step=7)).write(file := io.BytesIO())
     file.seek(0)
     target.read(file)
     file.seek(0)
@@ -206,8 +206,12 @@ def test_a_joiner_takes_shares_from_two_donors_and_mends_a_copy_that_was_torn(mo
     threads = [threading.Thread(target=serve, args=[share]) for share in range(2)]
     for thread in threads:
         thread.start()
-    joiner.load(fetcher.fetch(2, joiner.reusable()))
-    assert (joiner.digest() == at_top) != torn
+    late = joiner.needed_late()
+    assert len(late) == 2
+    joiner.load(fetcher.fetch(2, joiner.reusable(), late))
+    assert torch.equal(joiner.parameters()[0], donors[0].parameters()[0]) != torn
+    with joiner.arriving(fetcher.finish):
+        assert (joiner.digest() == at_top) != torn
     again = fetcher.confirm(digest(joiner), joiner.reusable)
     assert bool(again) == torn
     if again:
@@ -218,11 +222,33 @@ def test_a_joiner_takes_shares_from_two_donors_and_mends_a_copy_that_was_torn(mo
     fetcher.close()
 
 
+def test_a_donor_sends_a_parameter_as_it_was_if_the_passes_have_changed_it_before():
+    state = make_state(0)
+    weight = state.parameters()[0]
+    for _ in range(2):
+        state.mark()
+        before, at_top = weight.clone(), state.snapshot(Course())
+        weight.detach().mul_(0.5)
+        state.note_early_changes()
+    assert torch.equal(at_top.tree()["Sequential"]["0.weight"], before)
+
+
+def test_a_change_through_data_is_found_in_an_attempt_that_is_marked_by_content():
+    state = make_state(0)
+    weight = state.parameters()[0]
+    for is_first in (True, False):
+        state.mark(by_content=is_first)
+        before, at_top = weight.clone(), state.snapshot(Course())
+        weight.data.mul_(0.5)
+        state.note_early_changes()
+    assert torch.equal(at_top.tree()["Sequential"]["0.weight"], before)
+
+
 def test_a_fetch_ends_when_its_group_is_given_up():
     fetcher = copying.Fetcher(sockets := copying.Sockets(), "127.0.0.1", moved=int)
     threading.Timer(0.05, sockets.close).start()
     with pytest.raises(OSError):
-        fetcher.fetch(1, {})
+        fetcher.fetch(1, {}, ())
     fetcher.close()
 
 
@@ -248,6 +274,80 @@ def test_own_state_is_loaded_only_where_it_differs():
     saved, drawn = own.dump(), torch.rand(1, generator=generator)
     own.restore(saved)
     assert (loads, torch.rand(1, generator=generator)) == ([], drawn)
+
+
+class Stream(Counts):
+    def __iter__(self):  # it keeps its place in a local variable
+        for at in range(self.at, 4):
+            self.at = at + 1
+            yield at
+        self.at = 0
+
+
+class Rewinder(Counts):
+    def __iter__(self):  # it starts afresh, and reads its place each time
+        self.at = 0
+        while self.at < 4:
+            self.at += 1
+            yield self.at - 1
+
+
+def for_ever(stream):
+    while True:
+        yield from stream
+
+
+@pytest.mark.parametrize("kind", [Stream, Rewinder])
+@pytest.mark.parametrize("dropped", [{1}, {3, 4}, {2}, {1, 2, 3, 6}])
+def test_an_iterator_gives_again_what_an_attempt_read_that_did_not_count(kind, dropped):
+    own = Own([stream := kind(at=0)])
+    items, used, saved = for_ever(stream), [], own.dump()
+    for attempt in range(10):
+        read = [next(items), next(items)]
+        own.check_repeated()
+        if attempt in dropped:
+            own.dropped()
+            own.restore(saved)
+        else:
+            own.counted()
+            used, saved = used + read, own.dump()
+    assert used == [at % 4 for at in range(2 * (10 - len(dropped)))]
+
+
+def test_a_generator_that_cannot_be_taken_back_fails_its_replica_before_it_skips_a_batch():
+    def read(cursor):
+        for cursor.at in range(cursor.at + 1, 100):  # noqa: B020
+            yield cursor.at
+
+    own = Own([cursor := Counts(at=0)])
+    items, saved = read(cursor), own.dump()
+    next(items)
+    own.dropped()
+    own.restore(saved)
+    next(items)
+    with pytest.raises(RuntimeError, match="would skip the batch"):
+        own.check_repeated()
+
+
+def test_the_counts_of_a_scheduler_that_is_not_tracked_come_back():
+    class Noam:
+        def __init__(self, optimizer, peak):
+            self.optimizer, self.peak, self.updates = optimizer, peak, 0
+
+    class Trainer:
+        def __init__(self, state):
+            self.model, self.optimizer, self.loss = state.modules[0], state.optimizers[0], 0.0
+
+    states = source, twin, rerun = [make_state(seed) for seed in range(3)]
+    schedules = [Noam(state.optimizers[0], peak) for peak, state in enumerate(states)]
+    trainers = list(map(Trainer, states))
+    for state in states:
+        state.setup.find_schedulers()
+    schedules[0].updates, trainers[0].loss = 7, 1.5
+    twin.load(copy.deepcopy(source.snapshot(Course())))
+    through_a_file(source, rerun)
+    assert [(each.updates, each.peak) for each in schedules] == [(7, 0), (7, 1), (7, 2)]
+    assert [each.loss for each in trainers] == [1.5, 0.0, 0.0]
 
 
 @pytest.mark.parametrize(("drop_last", "seen"), [(False, 10), (True, 9)])

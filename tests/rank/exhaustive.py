@@ -194,7 +194,7 @@ class Model:
             moves.append(self._act(world, process, "offer", doing="waiting"))
         elif shell.doing == "applying" and self._siblings_have_begun(world, process):
             moves.append(self._act(world, process, "applied"))
-        elif isinstance(shell.operation, effects.Fetch):
+        if isinstance(shell.operation, effects.Fetch):
             moves += self._copy(world, process)
         elif shell.operation:
             moves += self._reduce(world, process)
@@ -231,16 +231,15 @@ class Model:
         else:
             if {state for state, _ in parts.values()} != {shell.weights} or shell.weights == TORN:
                 raise Violation("twins in one view hold different states")
-            given = {self.topology.replica(r): part[1] for r, part in parts.items() if part[1]}
-            if given != dict.fromkeys(asked.members, shell.weights):
-                raise Violation("a sum holds a stale gradient, or not those of its members")
-            if len(asked.members) < len(parts):
-                self.reached.add("took a sum without adding to it")
-            changes = {"total": (process.driver.view.number, asked.members)}
+            if {gradient for _, gradient in parts.values()} != {shell.weights}:
+                raise Violation("a sum holds a stale gradient")
+            members = tuple(map(self.topology.replica, shell.twins))
+            changes = {"total": (process.driver.view.number, members, asked.group)}
         return [self._act(world, process, "reduced", asked.group, operation=None, **changes)]
 
     def _copy(self, world, process):
-        asked, given = process.shell.operation, set()
+        """The weights may come first, in a move of their own."""
+        asked, given, before = process.shell.operation, set(), world
         for rank in asked.donors:
             twins = [each for each in world.processes if each.rank == rank]
             debt = asked.group, process.rank
@@ -254,7 +253,10 @@ class Model:
         weights = given.pop() if len(given) == 1 else TORN
         weights = weights if len(weights) - 1 == max(asked.step, 0) else TORN
         self.reached.add("took a torn copy" if weights == TORN else "copied")
-        return [self._act(world, process, "fetched", asked.group, operation=None, weights=weights)]
+        if asked.runs and process.shell.loaded is None:
+            return [self._act(before, process, "loaded", asked.group, loaded=weights)]
+        changes = {"operation": None, "loaded": None, "weights": weights}
+        return [self._act(world, process, "fetched", asked.group, **changes)]
 
     def _absorb(self, world, before, after, outward):
         mail, board, decided, saved = world[2:]
@@ -266,7 +268,7 @@ class Model:
                 self._check_decision(world, after, effect)
                 decided |= {(stage, after.shell.weights)}
             elif not isinstance(effect, effects.Post):
-                gradient = after.shell.gradient if getattr(effect, "contributes", 0) else None
+                gradient = after.shell.gradient if isinstance(effect, effects.Reduce) else None
                 key = effect.group, getattr(effect, "step", -1)
                 board |= {(*key, after.rank, after.shell.weights, gradient)}
         posts = tuple(Sealed(each) for each in outward if isinstance(each, effects.Post))
@@ -289,7 +291,7 @@ class Model:
         if decision.view < driver.view.regroup:
             is_in = driver.view.trains(driver.replica)
             self.reached.add("decided in a regroup" if is_in else "decided while out")
-        if len(state) - 1 != decision.step or state[-1] != (decision.view, decision.members):
+        if len(state) - 1 != decision.step or state[-1][:2] != (decision.view, decision.members):
             raise Violation(f"{decision} is not of the sum that is held")
         for stage, other in world.decided:
             same_stage = stage == self.topology.stage(process.rank)

@@ -35,6 +35,8 @@ class Shell:
     gradient: tuple | None = None
     twins: tuple = ()  # of its group
     operation: object = None  # the Align, Reduce or Fetch that it is in
+    loaded: tuple | None = None  # the weights that a Fetch has brought ahead of the rest
+    has_copied: bool = False  # since it last applied a step
     serving: frozenset = frozenset()
     has_left: bool = False
     total: tuple | None = None  # the latest finished sum
@@ -77,12 +79,15 @@ class Processes:
                 gathers = self._gathers and not shell.has_left
                 todo = driver.leave(save=not gathers, gather=gathers)
                 shell = replace(shell, doing="waiting")
+        if driver.routes.standing_by:
+            self.reached.add("stood by")
         key = _key(driver), shell
         return self._interned.setdefault(key, Process(driver, shell)), tuple(outward)
 
-    def _next_attempt(self, shell, driver):
-        ends = driver.step >= self._steps or driver.is_overtaken
-        return replace(shell, doing="leaving" if ends else "computing", gradient=shell.weights)
+    def _next_attempt(self, shell, driver, step=None):
+        ends = (driver.step if step is None else step) >= self._steps or driver.is_overtaken
+        gradient = shell.loaded or shell.weights
+        return replace(shell, doing="leaving" if ends else "computing", gradient=gradient)
 
     def _carry_out(self, effect, driver, shell, todo, outward):
         match effect:
@@ -106,8 +111,12 @@ class Processes:
                 todo += driver.saved(effect.step, True)
             case effects.Fetch() if shell.doing != "waiting":
                 raise Violation("state was overwritten under the training thread")
+            case effects.Fetch(runs=True) if shell.answers[-1] == effect.step and (
+                not shell.has_copied
+            ):
+                raise Violation("a survivor was told to copy what it holds, and run again")
             case effects.Fetch():
-                return replace(shell, operation=effect, weights=TORN)
+                return replace(shell, operation=effect, weights=TORN, loaded=None, has_copied=True)
             case effects.Reduce() | effects.Align():
                 if shell.total:
                     self.reached.add("reduced a kept gradient again")
@@ -119,9 +128,8 @@ class Processes:
                 outward.append(effect)
                 answers = (*shell.answers, effect.step)
                 weights = (*shell.weights, shell.total)
-                return replace(
-                    shell, doing="applying", answers=answers, weights=weights, total=None
-                )
+                shell = replace(shell, total=None, loaded=None, has_copied=False)
+                return replace(shell, doing="applying", answers=answers, weights=weights)
             case effects.Overtaken():
                 self.reached.add("overtaken")
                 return replace(shell, doing="leaving", answers=(*shell.answers, "overtaken"))
@@ -135,11 +143,10 @@ class Processes:
     def _begin(self, effect, driver, shell):
         if isinstance(effect, effects.Again):
             self.reached.add("began again")
-            if any(isinstance(answer, int) for answer in shell.answers) and (
-                shell.answers[-1] == effect.step
-            ):
+            if not shell.has_copied:
                 raise Violation("a survivor was told to repeat its passes")
-            return self._next_attempt(replace(shell, answers=(*shell.answers, "again")), driver)
+            shell = replace(shell, answers=(*shell.answers, ("again", effect.step)))
+            return self._next_attempt(shell, driver, effect.step)
         if effect.warm_up:
             return replace(shell, doing="computing", gradient=TORN, answers=("begin",))
         return self._next_attempt(replace(shell, answers=("begin",)), driver)
@@ -175,7 +182,7 @@ def _is_mutable(thing):
 def _key(thing, seen=None):
     seen = set() if seen is None else seen
     if isinstance(thing, Routes | View):
-        return getattr(thing, "view", thing).number, repr(getattr(thing, "view", thing))
+        return repr(getattr(thing, "view", thing)), getattr(thing, "standing_by", ())
     if isinstance(thing, Topology | Route | Fence):
         return None
     if isinstance(thing, dict):

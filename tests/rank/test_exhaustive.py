@@ -38,9 +38,13 @@ def test_nor_does_any_with_more_changes_replicas_or_stages(size, rare):
 
 @pytest.mark.parametrize("gather", [False, True], ids=["leaving", "gathering"])
 def test_every_schedule_of_a_rejoin(gather):
-    assert {"copied", "took a sum without adding to it"} <= explored(
-        2, 1, 2, 2, gather=gather, only=REJOIN
-    )
+    assert {"copied", "began again"} <= explored(2, 1, 2, 2, gather=gather, only=REJOIN)
+
+
+@pytest.mark.parametrize("gather", [False, True], ids=["leaving", "gathering"])
+def test_every_schedule_of_a_regroup_during_a_rejoin(gather):
+    changes = [("restart", 1), "admit", "regroup"]
+    assert {"stood by", "copied"} <= explored(2, 1, 2, 3, gather=gather, only=changes)
 
 
 def test_every_schedule_of_coming_back_at_once():
@@ -106,16 +110,26 @@ def test_it_gets_stuck_when_a_skipped_view_is_not_rebuilt(monkeypatch):
     caught("stuck", 2, 1, 1, 2, only=["sit out", "admit"])
 
 
-def test_a_stale_gradient_counts_when_a_joiner_adds_its_own(monkeypatch):
-    reduce = Stepping._reduce
+def test_a_stale_gradient_counts_when_a_joiner_does_not_begin_again(monkeypatch):
+    def carry_on(self):
+        self.state.has_begun = True
 
-    def with_everyone(self, group):
-        working, self.working = self.working, group.members
-        reduce(self, group)
-        self.working = working
-
-    monkeypatch.setattr(Stepping, "_reduce", with_everyone)
+    monkeypatch.setattr(Script, "begin_again", carry_on)
     caught("stale gradient", 2, 1, 2, 2, only=REJOIN)
+
+
+def test_it_gets_stuck_when_a_replica_stands_by_for_a_job_that_has_left_its_loop(monkeypatch):
+    monkeypatch.setattr(regroup.Settlement, "is_in_a_loop", True)
+    caught("stuck", 2, 1, 1, 2, only=["sit out", "admit at once"])
+
+
+def test_a_pipeline_breaks_when_a_rank_that_missed_the_word_to_begin_is_never_told(monkeypatch):
+    settle = core.settle
+    monkeypatch.setattr(core, "settle", lambda claims: replace(settle(claims), attempts={}))
+    model = Model(2, 2, 2, 3, only=[("restart", 1), "admit", "regroup"])
+    with pytest.raises(Violation, match=r"stuck|parted ways"):
+        for seed in range(2000):
+            model.walk(seed)
 
 
 def test_state_is_served_too_soon_when_decided_is_taken_for_applied(monkeypatch):
@@ -144,8 +158,9 @@ def test_a_survivor_repeats_its_passes_when_a_regroup_drops_its_gradient(monkeyp
     follow = Script.follow
 
     def forgetful(self, settlement, replica):
-        self.state.fresh &= self.waits != "offer" or self.state.held is not None
-        follow(self, replace(settlement, again=(replica,)), replica)
+        follow(self, settlement, replica)
+        if self.waits == "offer":
+            self.begin_again()
 
     monkeypatch.setattr(Script, "follow", forgetful)
     caught("repeat its passes", 2, 1, 2, 1)

@@ -192,6 +192,15 @@ def test_pruning_stops_at_the_ledgers_checkpoint_and_counts_only_what_led_here(t
     assert kept(tmp_path) == ["lineage-0/step-30", "lineage-1/step-40"]
 
 
+def test_any_rank_finds_the_latest_checkpoint_of_its_lineage_that_is_whole(tmp_path):
+    first = Lineage(tmp_path, 1).save(10, 20)
+    rerun = Lineage(tmp_path, 2)
+    assert rerun.ranks[1].latest_complete(rerun.view) is None
+    rerun.save(30).save(40, shards=[0])
+    assert rerun.ranks[1].latest_complete(rerun.view) == Checkpoint(0, 30)
+    assert first.ranks[1].latest_complete(first.view) == Checkpoint(0, 20)
+
+
 def test_a_host_that_does_not_see_the_jobs_files_neither_joins_nor_saves(tmp_path):
     job = Lineage(tmp_path / "shared", 1).save(10)
     with pytest.raises(UnseenFolderError):

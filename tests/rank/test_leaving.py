@@ -3,11 +3,14 @@
 from collections import deque
 
 import pytest
+from msgspec.structs import replace
 
+from firstfault.job import channels
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.rank.driver import effects
 from firstfault.rank.driver.core import Driver
+from firstfault.rank.driver.group import group_number
 from firstfault.rank.driver.script import ProtocolError
 from firstfault.rank.driver.vote import odd_ones
 from firstfault.rank.fence import Sender
@@ -137,14 +140,35 @@ def test_a_job_that_gathers_leaves_only_with_the_replica_that_was_out():
     assert twins.drivers[2].step == twins.drivers[0].step == 2
 
 
+def test_a_new_process_learns_how_many_loops_have_ended_from_a_twin_that_is_new_too():
+    twins = Twins(3)
+    twins.each("leave", False)
+    twins.step()
+    generations = {0: 1, 1: 1}
+    out = View(number=1, epoch=1, regroup=1, healing=(0, 1), generations=generations)
+    twins.add(0, out)
+    twins.add(1, out)
+    twins.each("learn", out)
+    twins.call(0, "start", None)
+    twins.each("leave", False, None, True, ranks=[0, 2])
+    twins.each("learn", replace(out, number=2, healing=(1,), admitted=(0,)))
+    twins.each("resend")
+    twins.call(1, "start", None)  # which asks replica 0
+    twins.call(1, "leave", False, None, True)
+    twins.each("learn", replace(out, number=3, healing=(), admitted=(0, 1)))
+    twins.each("resend")
+    assert twins.told(effects.Left) == [0, 1, 2]
+    assert not any(driver.is_overtaken for driver in twins.drivers.values())
+
+
 def test_a_majority_heals_a_survivor_that_differs_and_names_it():
     twins = Twins(3)
     twins.digests[0] = 8
     twins.step()
     assert set(twins.differs) == {effects.Differs(0, (0,), split=False)}
-    assert (twins.told(effects.Decided), twins.copies) == ([1, 2], [0])
+    assert (twins.answers, twins.copies) == ({0: effects.Again(0)}, [0]), "its gradient was wrong"
     twins.step()
-    assert twins.answers[0] == effects.Decided(2, 0, (1, 2), (0, 1, 2), stop=False)
+    assert set(twins.answers.values()) == {effects.Decided(1, 0, (0, 1, 2), (0,), stop=False)}
 
 
 def test_two_survivors_that_differ_decide_nothing():
@@ -164,3 +188,13 @@ def test_a_shell_may_not_offer_before_it_has_applied():
     twins.each("offer")
     with pytest.raises(ProtocolError, match="out of turn"):
         twins.call(0, "offer")
+
+
+@pytest.mark.parametrize(("call", "label"), [(("offer",), "dp"), (("leave", False), "leave")])
+def test_a_rank_whose_group_failed_during_its_passes_shows_a_wait_and_not_a_stop(call, label):
+    twins = Twins(3)
+    twins.step()
+    twins.call(0, "failed", group_number(0, 0))
+    twins.call(0, *call)
+    (op,) = twins.drivers[0].pending()
+    assert channels.label(op.channel) == label

@@ -218,13 +218,13 @@ def test_a_replica_that_has_missed_no_step_comes_back_at_once_with_its_gradient(
     assert not [loaded for loaded in network.effects(Loaded) if loaded.step >= step]
 
 
-def test_a_joiner_takes_one_sum_without_adding_to_it_and_nobody_pauses():
+def test_a_joiner_counts_in_the_step_that_it_copies_and_the_rest_wait_only_for_its_weights():
     network = running(2.05)
     network.restart([1])
     rejoin(network, 1)
     first = next(step for step in network.effects(Applied) if step.generation)
     members = network.check_states()
-    assert (members[0, first.step], members[0, first.step + 1]) == ((0, 2), (0, 1, 2))
+    assert (members[0, first.step - 1], members[0, first.step]) == ((0, 2), (0, 1, 2))
     assert max(gaps(network.commits_s())) < 0.53
 
 
@@ -380,3 +380,17 @@ def test_the_end_of_a_hang_does_not_end_a_storage_stall():
     network.call(0, "mend", "hang")
     network.run(1)
     assert {(rank.step, rank.progress().pending) for rank in network.ranks.values()} == {(5, ())}
+
+
+def test_a_joiner_that_never_heard_its_donor_is_not_ready_again_until_it_does():
+    network = running()
+    network.restart([2])
+    network.run(2.6)
+    network.blocked = {("h0", "h4"), ("h2", "h4")}
+    network.record(records.Admit(replicas=(2,)))
+    network.run(1)
+    network.record(records.SitOut(replicas=(2,), reason="test", bundle=b""))
+    network.run(1)
+    assert network.ranks[8].state != "ready"
+    network.unblock()
+    rejoin(network, 2)

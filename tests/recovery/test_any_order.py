@@ -14,10 +14,12 @@ from firstfault.evidence.positions import NotedRecord, Snapshot
 from firstfault.job.spec import Policy
 from firstfault.recovery import records
 from firstfault.recovery.fatal_records import FatalRecords
-from firstfault.recovery.planner import Planner, Supply, begin
+from firstfault.recovery.placement import begin
+from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import Plan
 from firstfault.recovery.sanctions import has_record
 from firstfault.recovery.state import JobState
+from firstfault.recovery.supply import Supply
 from tests.recovery.test_planner import Cluster
 
 DAY_NS = 86_400 * 10**9

@@ -9,8 +9,8 @@ from firstfault.attribution.verdict import Failure
 from firstfault.job.spec import Policy
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records
-from firstfault.recovery.ending import EXIT_BARRIER_S, INQUIRY_WAIT_S, VERDICT_WAIT_S, Ending
-from firstfault.recovery.planner import Hold
+from firstfault.recovery.ending import EXIT_BARRIER_S, INQUIRY_WAIT_S, VERDICT_WAIT_S, JobEnd
+from firstfault.recovery.retries import Hold
 from firstfault.recovery.roster import Roster
 from firstfault.wire.messages import Duty, Heartbeat
 from tests.recovery.test_planner import Cluster, verdict
@@ -22,7 +22,7 @@ class Pair(Cluster):
     def __init__(self, **job):
         super().__init__(tp=1, pp=1, dp=2, ranks_per_host=1, **job)
         self.roster, self.now_s = Roster("c0", 1, 0.0), 0.0
-        self.ending = Ending(self.state, self.roster)
+        self.ending = JobEnd(self.state, self.roster)
 
     def say(self, replica, phase, step=0, **duty):
         view, host = self.state.view, f"h{replica}"

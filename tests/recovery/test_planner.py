@@ -7,8 +7,11 @@ from firstfault.job.spec import Job, Policy
 from firstfault.job.topology import Topology
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records
-from firstfault.recovery.planner import Hold, Planner, Supply, begin
+from firstfault.recovery.placement import begin
+from firstfault.recovery.planner import Planner
+from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
+from firstfault.recovery.supply import Supply
 
 
 def verdict(*hosts, outcome="attributed", sound=False, trouble="broken"):

@@ -7,7 +7,7 @@ from firstfault.evidence.positions import Probe
 from firstfault.job.spec import CAUTIOUS_TIMING, Job
 from firstfault.recovery import records
 from firstfault.recovery.roster import Roster
-from firstfault.recovery.sit_out import SitOuts
+from firstfault.recovery.sit_out.core import SitOuts
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Duty, Heartbeat, Late, Lull, Overheard
 
@@ -152,16 +152,49 @@ def test_an_unheard_host_needs_silent_probes_and_a_rank_that_is_late_for_it(
     assert site.after() == out
 
 
-def test_replicas_that_lose_all_their_hosts_together_sit_out_as_each_is_probed():
+def test_a_host_whose_kernel_answers_neither_of_two_others_sits_out_with_nobody_late_for_it():
+    site = Site(dp=6)
+    for host in ("h0", "h1", "h2"):
+        del site.beats[host]
+    assert site.after(1.0) == ()
+    assert all(set(ask.message.knock) & site.beats.keys() for ask in site.asks)  # its control
+    site.says("h4", unanswered=("h0", "h2"))
+    assert site.after() == ()
+    site.says("h6", unanswered=("h0",))
+    assert site.after() == (0,)
+    site.record(records.SitOut((0,), "a test"))
+    site.says("h8", unanswered=("h2",))
+    assert site.after() == (1,)
+
+
+@pytest.mark.parametrize(("for_s", "out"), [(0.5, ()), (2.0, (1,))])
+def test_probes_that_failed_while_an_agent_stalled_count_only_if_they_outlast_that(for_s, out):
+    site = Site()
+    beat = site.beats.pop("h2")
+    site.probes("h2", "silent")
+    assert site.after(2.0) == ()
+    site.beats["h2"] = beat
+    site.rank(3, HERE, "inside", for_s=1.0)
+    assert site.after(for_s) == out
+
+
+def test_agents_that_stall_together_drop_nobody_while_their_kernels_answer():
     site = Site(dp=6)
     for host in ("h0", "h1", "h2", "h3"):
         del site.beats[host]
-    assert site.after(1.0) == ()
-    site.probes("h0", "silent")
-    assert site.after() == (0,)
-    site.record(records.SitOut((0,), "a test"))
-    site.probes("h2", "silent")
-    assert site.after() == (1,)
+        site.probes(host, "silent")
+    assert site.after(5.0) == ()
+
+
+@pytest.mark.parametrize(("unanswered", "out"), [(("h2",), (1,)), ((), ())])
+def test_a_port_that_is_down_drops_its_replica_at_once_only_if_knocks_fail_too(unanswered, out):
+    site = Site()
+    site.says("h2", unplugged=True)
+    assert site.after() == ()
+    for ask in site.asks:
+        assert "h2" in ask.message.knock
+        site.says(ask.to, unanswered=unanswered)
+    assert site.after() == out
 
 
 def test_a_silent_host_that_the_job_has_stepped_with_has_only_a_stalled_agent():
@@ -218,3 +251,33 @@ def test_an_admitted_replica_is_not_late_until_the_others_need_it():
     site.rank(0, FURTHER)  # it has entered the view that admits the other
     assert site.after(1.5) == ()
     assert site.after(1.0) == (1,)
+
+
+@pytest.mark.parametrize(
+    ("channel", "for_s", "out"), [("form@1:8:2", 26, (1,)), ("form@1:8:2", 20, ()), ("", 26, ())]
+)
+def test_a_joiner_with_which_the_group_does_not_form_sits_out(channel, for_s, out):
+    site = Site()
+    site.record(records.SitOut((1,), "a test"))
+    site.record(records.Admit((1,)))
+    site.record(records.Healed((1,)))
+    for rank in range(8):
+        site.rank(rank, HERE, "across", **({"points": (), "late": ()} if rank in (2, 3) else {}))
+    site.after(30.0)
+    site.rank(1, HERE, "across", late=(Late(1, "across", for_s, 0.5, channel),))
+    assert site.after() == out
+    assert not out or site.model.next_record().upset == "h3"
+
+
+@pytest.mark.parametrize(("step", "out"), [(0, ()), (5, (1,))], ids=["standing by", "let in"])
+def test_after_a_regroup_a_joiner_answers_for_the_group_only_once_it_runs_the_step(step, out):
+    site = Site()
+    site.record(records.SitOut((1,), "a test"))
+    site.record(records.Admit((1,)))
+    site.record(records.Regroup("a test", b""))
+    for rank in range(8):
+        joins = {"points": (), "late": (), "step": step} if rank in (2, 3) else {}
+        site.rank(rank, HERE, "across", **joins)
+    assert site.after(30.0) == ()
+    site.rank(1, HERE, "across", late=(Late(1, "across", 26, 0.5, "form@1:8:2"),))
+    assert site.after() == out

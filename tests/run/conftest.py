@@ -15,7 +15,7 @@ import pytest
 
 from firstfault.cli.connect import connect
 from firstfault.coordinator.api.errors import Unreachable
-from firstfault.rank.seat import VARIABLE
+from firstfault.rank.run_folder import VARIABLE
 from firstfault.recovery import records
 
 PATIENCE_S = 120
@@ -29,9 +29,9 @@ from datetime import timedelta
 import torch, torch.distributed as dist
 import firstfault.watch as watch
 from firstfault.rank.board import BoardFile
-from firstfault.rank.seat import Seat
+from firstfault.rank.run_folder import Assignment
 
-published = BoardFile(Seat.from_environment().path("board")).read
+published = BoardFile(Assignment.from_environment().path("board")).read
 RANK = int(os.environ["RANK"])
 """
 

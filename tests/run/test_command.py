@@ -2,6 +2,7 @@
 
 import json
 import random
+import signal
 import socket
 import ssl
 
@@ -66,6 +67,14 @@ def test_a_script_that_always_fails_is_restarted_as_often_as_asked(run, tmp_path
     assert job.wait() == 1
     assert job.output.count("trying") == tries
     assert job.told("giving up") and "firstfault resume" not in job.output
+
+
+@pytest.mark.job
+def test_a_signal_that_ends_every_rank_is_not_held_against_their_one_host(run, tmp_path):
+    job = run("--nproc-per-node=2", script(tmp_path, "import signal\nsignal.raise_signal(14)"))
+
+    assert job.wait() == 1
+    assert "unattributed: 2 ranks on 1 host failed with the same error" in job.output
 
 
 @pytest.mark.job
@@ -177,3 +186,26 @@ def test_an_unchanged_script_is_not_run_as_an_elastic_job(tmp_path):
     config.write_text('[[coordinator]]\nname = "c0"\n[job]\nhosts = "h0"\nelastic = true\n')
     result = CliRunner().invoke(main, ["run", "--config", str(config), str(script(tmp_path, ""))])
     assert result.exit_code == 2 and "job.elastic = false" in result.output
+
+
+@needs_torch
+@pytest.mark.job
+def test_hosts_that_end_sooner_than_the_rest_after_a_signal_are_not_blamed(run, tmp_path):
+    path = script(
+        tmp_path,
+        """
+        import os, signal, time, torch.distributed as dist
+        dist.init_process_group("gloo")
+        dist.barrier()
+        if os.environ["RANK"] != "0":
+            signal.signal(signal.SIGTERM, lambda *_: (time.sleep(7), os._exit(0)))
+        print("ready", flush=True)
+        time.sleep(60)
+        """,
+    )
+    job = run("--local-hosts=3", "--max-restarts=1", path)
+    until(lambda: job.output.count("ready") == 3)
+    job.process.send_signal(signal.SIGTERM)
+
+    assert job.wait() == 128 + signal.SIGTERM
+    assert "Verdict" not in job.output and "Plan" not in job.output

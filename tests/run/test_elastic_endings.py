@@ -22,9 +22,9 @@ for step in job.steps(20):
 
 @pytest.fixture
 def start(run, tmp_path):
-    def start(inside="", after="", before=""):
+    def start(inside="", after="", before="", hosts=2):
         path = script(tmp_path, LOOP.format(before=before, inside=inside, after=after))
-        flags = "--elastic", "--local-hosts=2", "--max-restarts=1"
+        flags = "--elastic", f"--local-hosts={hosts}", "--max-restarts=1"
         return run(*flags, path, tmp_path / "checkpoints")
 
     return start
@@ -50,6 +50,13 @@ def test_a_loop_that_every_rank_aborts_fails_and_never_gets_past_the_check(start
 )
 def test_a_failure_after_the_loop_is_restarted_as_often_as_asked_and_fails_the_job(start, after):
     job = start(after=after)
+
+    assert job.wait() == 1
+    assert len([line for line in job.told("Plan") if "full restart" in line]) == 1
+
+
+def test_a_lone_replica_that_is_always_killed_at_one_step_is_given_up_on(start):
+    job = start(inside="if job.step == 10: os.kill(os.getpid(), 9)", hosts=1)
 
     assert job.wait() == 1
     assert len([line for line in job.told("Plan") if "full restart" in line]) == 1

@@ -9,7 +9,7 @@ import pytest
 from firstfault import watch
 from firstfault.job.spec import Job
 from firstfault.job.view import View
-from firstfault.rank import seat
+from firstfault.rank import run_folder
 
 HINTS = """
 import sys, firstfault.watch as watch
@@ -32,9 +32,9 @@ def test_outside_firstfault_they_import_nothing_more():
 
 
 def test_they_leave_an_elastic_ranks_board_alone(tmp_path):
-    seat.announce(tmp_path, Job(hosts=("h0",), elastic=True))
-    seat.announce(tmp_path, View())
-    place = seat.Seat(
+    run_folder.announce(tmp_path, Job(hosts=("h0",), elastic=True))
+    run_folder.announce(tmp_path, View())
+    place = run_folder.Assignment(
         host="h0", rank=0, local_rank=0, generation=0, run_dir=str(tmp_path), log_path=os.devnull
     )
 

@@ -43,8 +43,11 @@ def test_an_agent_that_is_ended_leaves_its_rank_training(run, tmp_path):
         first, agent = run("--config", config, "--node-rank=0", script), subprocess.Popen(command)
         try:
             pid = until(lambda: (tmp_path / "pid1").exists() and (tmp_path / "pid1").read_text())
+            children = psutil.Process(agent.pid).children()
+            (stand_in,) = (each for each in children if "stand-in.pid" in " ".join(each.cmdline()))
             agent.terminate()
             assert agent.wait() == 0
+            until(lambda: stand_in.net_connections("udp"))  # it holds the port that the next needs
             assert psutil.Process(int(pid)).status() != psutil.STATUS_ZOMBIE
             second = run("--config", config, "--host=h1", script)
             until(lambda: len(psutil.Process(second.process.pid).net_connections("udp")) == 2)

@@ -10,7 +10,7 @@ from firstfault.rank.watch.tracker import Tracker
 
 torch = pytest.importorskip("torch")
 
-from firstfault.rank.watch import cuda, groups, observer  # noqa: E402
+from firstfault.rank.watch import cuda, groups, intercept, observer  # noqa: E402
 
 TIMEOUT, COMM_ERROR = 1, 2  # c10d::WorkResult
 
@@ -18,14 +18,17 @@ TIMEOUT, COMM_ERROR = 1, 2  # c10d::WorkResult
 class Nccl:
     """A backend, and the process group of ranks 0 to 2 that holds it."""
 
-    group_name = "0"
+    _device_types = (groups.GPU,)
     error = 0
+
+    def __init__(self, name):
+        self.group_name = name
 
     def rank(self):
         return 0
 
     def _get_backend(self, device):
-        return self
+        return SimpleNamespace(wrapped_pg=self)
 
     def get_error(self):
         return SimpleNamespace(value=self.error)
@@ -39,35 +42,47 @@ class Work:
         return self.result
 
 
+class Event:
+    def record(self, stream):
+        stream.recorded += 1
+        self.stream, self.place = stream, stream.recorded
+
+    def query(self):
+        return self.stream.fired >= self.place
+
+
 class Rank:
+    """Its one stream has fired so many events. A blocking operation has two, and others one."""
+
     def __init__(self):
-        self.group, self.capturing, self.stream_is_idle = Nccl(), False, False
+        self.group, self.capturing, self.recorded, self.fired = Nccl("0"), False, 0, 0
         start = Progress(0, 0, 0, "running", (), {}, 0)
         self.tracker = Tracker(lambda at: setattr(self, "at", at), time.monotonic, start)
+        self.at = start
 
-    def call(self, name="allreduce", peer=-1, work=None):
-        self.observer.operate(self.group, name, peer, -1, 0, lambda: work)
+    def call(self, name="allreduce", peer=-1, work=None, group=None):
+        self.observer.operate(group or self.group, name, peer, -1, 0, lambda: work)
 
-    def seen(self):
-        self.tracker.sweep(self.tracker.pending())
+    def seen(self, fired=10**9):
+        self.fired = fired
+        self.observer._sweep_once()
         return self.at.state, [(op.channel, op.seq) for op in self.at.pending], self.at.done
 
 
 @pytest.fixture
 def rank(monkeypatch):
     rank = Rank()
-    event = SimpleNamespace(record=id, query=lambda: rank.stream_is_idle)
     publisher = SimpleNamespace(claim=int, tracker=rank.tracker, rank=0, ranks=3, world=range(3))
     for owner, name, value in (
         (torch._C, "_cuda_isCurrentStreamCapturing", lambda: rank.capturing),
         (torch._C, "_cuda_getCurrentStream", lambda device: ()),
-        (torch._C, "_CudaEventBase", lambda: event),
+        (torch._C, "_CudaEventBase", Event),
         (torch.cuda, "set_device", id),
-        (cuda, "NCCL", (Nccl,)),
-        (cuda, "_stream", int),
-        (cuda, "_allow_queries_during_captures", int),
+        (cuda, "_stream", lambda _: rank),
+        (cuda, "allow_calls_during_captures", int),
+        (groups, "NCCL", (Nccl,)),
         (groups.dist, "get_process_group_ranks", lambda group: [0, 1, 2]),
-        (observer.dist.Work, "unbox", lambda work: work),
+        (observer.dist, "is_initialized", lambda: True),
         (observer, "publisher", lambda: publisher),
         (groups, "publisher", lambda: publisher),
         (observer.Observer, "_sweep", lambda _: None),  # each test sweeps when it wants to look
@@ -95,19 +110,38 @@ def test_an_asynchronous_operation_ends_as_the_watchdog_says(rank, result, then)
     assert rank.seen() == then
 
 
-def test_an_operation_is_not_reached_until_the_stream_ahead_of_it_has_drained(rank, monkeypatch):
-    monkeypatch.setattr("firstfault.rank.watch.tracker.QUEUED_AFTER_S", -1)
-    rank.call(work=Work())
-    rank.tracker.find_queued()
-    assert (rank.seen(), rank.at.enqueued) == (("running", [], {}), 0)
-    rank.stream_is_idle = True
-    rank.tracker.find_queued()
-    assert (rank.seen(), rank.at.enqueued) == (("running", [(ALL, 1)], {}), 1)
+def test_the_position_is_the_devices_however_far_ahead_the_cpu_runs(rank):
+    for _ in range(2):  # the second time, with events that have been used before
+        first, before = rank.recorded, rank.tracker.issued()
+        for _ in range(5):
+            rank.call()
+        for fired in (0, 1, 2, 7, 10):
+            _, pending, done = rank.seen(first + fired)
+            assert pending == [(ALL, before + fired // 2 + 1)] * (fired % 2)
+            assert done.get(ALL, 0) == before + fired // 2
+            assert rank.at.enqueued == before + (fired + 1) // 2
+
+
+def test_an_operation_that_times_out_before_the_device_has_come_to_it_waited_on_nobody(rank):
+    rank.call(work=(work := Work()))
+    work.result.set_result(TIMEOUT)
+    rank.group.error = TIMEOUT
+    assert rank.seen(fired=0) == ("running", [], {})
+
+
+def test_of_two_groups_that_fail_the_earlier_operation_is_the_one_that_was_waited_in(rank):
+    other = Nccl("1")
+    rank.call(group=other)
+    rank.seen()
+    rank.call()
+    rank.call(group=other)
+    rank.group.error = other.error = TIMEOUT
+    assert rank.seen()[:2] == ("failed", [(ALL, 1)])
 
 
 def test_a_blocking_operation_whose_group_has_an_error_is_not_complete(rank):
     rank.call()
-    rank.stream_is_idle, rank.group.error = True, TIMEOUT
+    rank.group.error = TIMEOUT
     assert rank.seen() == ("failed", [(ALL, 1)], {})
 
 
@@ -115,13 +149,19 @@ def test_a_blocking_operation_whose_group_has_an_error_is_not_complete(rank):
 def test_an_aborted_operation_is_not_complete(rank, monkeypatch, lag_s, then):
     monkeypatch.setattr(cuda, "WATCHDOG_LAG_S", lag_s)
     rank.call()
-    rank.observer.abort(rank.group)
-    rank.stream_is_idle = True
+    intercept._abort(id, rank.group)
     assert rank.seen() == (*then, {})
 
 
+def test_a_launch_that_is_refused_takes_no_number(rank):
+    with pytest.raises(ZeroDivisionError):
+        rank.observer.operate(rank.group, "allreduce", -1, -1, 0, lambda: 1 / 0)
+    rank.call()
+    assert (rank.seen(), rank.at.enqueued) == (("running", [], {ALL: 1}), 1)
+
+
 def test_coalesced_operations_end_with_the_work_of_the_whole_batch(rank):
-    rank.stream_is_idle, work = True, Work()
+    work = Work()
     rank.observer.start_coalescing(rank.group)
     rank.call("send", 1)
     rank.call("recv", 2)
@@ -140,7 +180,6 @@ def test_captured_operations_count_at_each_replay_and_not_at_the_capture(rank):
     rank.capturing = False
     rank.observer.end_capture(graph)
     for _ in range(2):
-        rank.observer.replay(graph, int)
-    assert rank.seen() == ("running", [(ALL, 1), (ALL, 3)], {})
-    rank.stream_is_idle = True
+        rank.observer.replay(graph, lambda: None)
+    assert rank.seen(fired=3) == ("running", [(ALL, 3)], {ALL: 2})
     assert rank.seen() == ("running", [], {ALL: 4})

@@ -49,13 +49,15 @@ def test_the_time_out_is_the_one_that_the_script_gave_the_operations_group(passe
         )
         changed = dist.new_group(timeout=timedelta(seconds=900))
         dist.distributed_c10d._set_pg_timeout(timedelta(seconds=500), changed)
+        brief = dist.BarrierOptions()
+        brief.timeout, brief.device = timedelta(seconds=300), torch.device("cpu")
         found = [
             seen(reduce()),
             seen(reduce(dist.new_group())),
             seen(reduce(dist.new_group(timeout=timedelta(seconds=1800)))),
             seen(reduce(mesh.get_group())),
             seen(reduce(changed)),
-            seen(lambda: dist.barrier(async_op=True, timeout=timedelta(seconds=300))),
+            seen(lambda: dist.group.WORLD.barrier(brief)),
         ]
         assert RANK == 1 or found == [7200, 0, 1800, 700, 500, 300], found
         assert published().timeout_s == 0

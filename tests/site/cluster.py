@@ -172,7 +172,9 @@ class Site:
     def kill_rank(self, host):
         os.kill(next(b.pid for b in reversed(self.begun()) if b.host == host), signal.SIGKILL)
 
-    def kill_agent(self, host):
+    def kill_agent(self, host, stand_in=True):
+        children = [] if stand_in else psutil.Process(self.agents[host].pid).children()
+        self._signal([each for each in children if each.name() == "sh"], signal.SIGKILL)
         self.agents[host].kill()
         self.agents[host].wait()
 

@@ -28,11 +28,20 @@ def test_stalled_agents_are_not_blamed_for_trouble_elsewhere(start, trouble):
         assert (site.named(), site.aside(), site.restarted()) == ([], {}, [])
 
 
-@pytest.mark.parametrize("fault", ["hang", "dead GPU"])
-def test_a_fault_on_a_host_with_no_agent_restarts_one_replica(start, fault):
+@pytest.mark.parametrize(
+    ("fault", "stand_in", "said"),
+    [
+        ("hang", True, "rank 3 on h3"),
+        ("dead GPU", True, "h3 logged a fatal hardware error"),
+        ("hang", False, "no agent"),
+        ("dead GPU", False, "no agent"),
+    ],
+)
+def test_a_fault_on_a_host_with_no_agent_restarts_one_replica(start, fault, stand_in, said):
     site = start()
-    site.kill_agent("h3")
+    site.kill_agent("h3", stand_in=stand_in)
     site.until("h3 is unheard", lambda: site.status()["unheard"] == ["h3"])
+    site.trains(steps=10)
     if fault == "hang":
         site.request("h3", HANG)
     else:
@@ -43,6 +52,9 @@ def test_a_fault_on_a_host_with_no_agent_restarts_one_replica(start, fault):
 
     assert (site.named(), site.plans(), site.restarted()) == ([["h3"]], [("partial", [1])], [1])
     assert list(site.aside()) == ["h3"]
+    assert said in site.incidents()[0]["summary"]
+    site.start_agent("h3")  # which needs the stand-in's port
+    site.until("h3's old rank is stopped", lambda: len(site.processes("h3")) == 2)
 
 
 def test_a_job_whose_agents_are_all_gone_does_not_read_as_healthy(start):

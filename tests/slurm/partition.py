@@ -148,13 +148,17 @@ class Partition(Site):
         super().close()
 
     def cut_power(self, node):
-        """Slurm's daemons go first, so that they report nothing of the rest."""
+        """None may act on another's death: srun, or its helper, would end the step on every node.
+
+        So all stop first, and children die before their parents, since orphans would be woken.
+        """
         own = [
             process
             for process in self.processes()
             if node in (process.info["environ"]["SITE_HOST"], process.info["environ"].get("SLURMD_NODENAME"))
         ]  # fmt: skip
-        parents = {parent for process in own for parent in process.parents()}
-        self._signal(
-            [each for each in parents if each.name() == "slurmstepd"] + own, signal.SIGKILL
-        )
+        above = {process: process.parents() for process in own}
+        daemons = {p for parents in above.values() for p in parents if p.name() == "slurmstepd"}
+        own.sort(key=lambda process: -len(above[process]))
+        self._signal([*daemons, *reversed(own)], signal.SIGSTOP)
+        self._signal([*own, *daemons], signal.SIGKILL)

@@ -70,6 +70,15 @@ def test_a_job_that_cannot_go_on_gives_up_its_allocation(partition):
     assert partition.aside() == {}
 
 
+def test_a_job_whose_agents_step_is_ended_gives_up_its_allocation(partition):
+    job = partition.submit(steps=2000)
+    partition.trains([0, 1])
+    partition.slurm("scancel", "--signal=KILL", f"{job}.0")
+    partition.until("the job fails", lambda: partition.state(job) == "FAILED")
+    assert "srun has ended" in partition.output()
+    assert (partition.status()["condition"], partition.aside()) == ("ended", {})
+
+
 def test_ranks_get_to_save_after_scancel(partition):
     (partition.home / "saves.py").write_text(
         "import os, signal, time\n"

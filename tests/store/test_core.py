@@ -8,7 +8,7 @@ from firstfault.evidence.batch import BadBatch
 from firstfault.store import core, gaps
 from firstfault.store.core import EvidenceStore
 from firstfault.store.holdings import Holdings
-from firstfault.store.messages import Fetch, Load, Store
+from firstfault.store.messages import FetchPage, LoadPage, Store
 from firstfault.wire.messages import Ack
 from tests.store.batches import batch
 
@@ -111,13 +111,13 @@ class Group:
         elif isinstance(effect, Store):
             disk += () if unlucky else effect.batches
             self.do(name, store.on_stored(not unlucky))
-        elif isinstance(effect, Load):
+        elif isinstance(effect, LoadPage):
             page = (len(disk) - 1) // 3 if effect.fetch.page is None else effect.fetch.page
             self.do(
                 name, store.on_loaded(effect, disk[3 * page :][:3], page - 1 if page > 0 else None)
             )
         elif not unlucky:
-            self.fetches += isinstance(effect.message, Fetch)
+            self.fetches += isinstance(effect.message, FetchPage)
             self.do(effect.to, self.stores[effect.to].on_message(name, effect.message, self.now))
 
 

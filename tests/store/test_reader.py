@@ -58,7 +58,8 @@ def test_pages_give_each_match_once(tmp_path, lanes, monkeypatch, query, wanted,
     assert read_all(reader, query, limit=limit)[0] == expected
     reader.counts()  # now it can skip whole segments
     assert read_all(reader, query, limit=limit)[0] == expected
-    for _ in reader.index():
+    for segment in reader.unindexed():
+        reader.add_wording(segment, reading.read_wording(segment))
         assert read_all(reader, query, limit=1000)[0] == expected
     assert read_all(reader, query, limit=limit)[0] == expected
 
@@ -91,7 +92,8 @@ def test_a_search_for_text_opens_no_indexed_segment_that_lacks_it(tmp_path, lane
         lanes[1].append([batch(first)])
     reader, opened = EvidenceReader(tmp_path), []
     reader.counts()
-    list(reader.index())
+    for segment in reader.unindexed():
+        reader.add_wording(segment, reading.read_wording(segment))
     monkeypatch.setattr(reading, "scan", lambda *at: opened.append(at[0]) or scan(*at))
     assert read_all(reader, Query(lane="bulk", text="xid 79 AT 0X3b"))[0] == unseal(rare)
     assert len(opened) == 2  # that one, and the newest
@@ -99,7 +101,7 @@ def test_a_search_for_text_opens_no_indexed_segment_that_lacks_it(tmp_path, lane
 
 @given(st.lists(st.text("aFxX0 \nßİ"), min_size=1), st.slices(20))
 def test_wording_never_rules_out_a_part_of_a_line(lines, part):
-    draft = wording.Draft()
+    draft = wording.WordingDraft()
     for line in lines:
         draft.add(line)
     assert wording.may_hold(draft.finish(), lines[-1][part.start : part.stop].swapcase())

@@ -1,6 +1,9 @@
+import msgspec
+
 from firstfault.effects import Send
-from firstfault.store.repair import Repair, RepairMessage, Survey
-from firstfault.wire.lives import excusing
+from firstfault.store.repair import Repair, RepairMessage, Stock, Survey
+from firstfault.wire.lives import NONCE_BITS, excusing
+from firstfault.wire.members import Members
 from tests.store.test_core import BATCHES, Group
 
 
@@ -10,6 +13,7 @@ class Gateways(Group):
     def __init__(self, disks, seed=0, trouble=0.0):
         super().__init__(disks, seed, trouble)
         self.lives, self.absent, self.repairs = {}, set(), {}
+        self.members = Members(tuple(disks))
         self.start(*disks)
 
     def start(self, *names, waived=()):
@@ -19,9 +23,8 @@ class Gateways(Group):
         for name in names:
             store = self.stores[name] = Group(self.disks).stores[name]
             store.lives = self.lives
-            peers = tuple(peer for peer in self.disks if peer != name)
-            self.repairs[name] = Repair(name, peers, store)
-            self.repairs[name].on_grant(self.lives, True, waived)
+            self.repairs[name] = Repair(name, self.members, store)
+            self.repairs[name].on_grant(self.members, self.lives, True, waived)
 
     def settle(self, check=lambda: None):
         for _ in range(120):
@@ -86,7 +89,7 @@ def test_one_peer_repairs_a_lost_disk_once_it_covers_for_the_absent():
     for each in BATCHES:
         group.stores["c0"].held.add(each)
     group.absent = {"c2"}
-    group.lives = group.lives | excusing("c2", list(group.disks), group.lives)
+    group.lives = group.lives | excusing("c2", group.lives)
     group.start()
     assert group.repairs["c1"].covered() == ""
     group.settle()
@@ -96,3 +99,43 @@ def test_one_peer_repairs_a_lost_disk_once_it_covers_for_the_absent():
     group.settle()
     assert group.repairs["c0"].unrepaired() == ("c2",)
     assert len(group.disks["c0"]) == len(BATCHES)
+
+
+def test_a_new_list_is_settled_only_once_a_majority_holds_what_the_retired_one_acknowledged():
+    group = Gateways({name: [] for name in ("c0", "c1", "c2", "c3", "c4")})
+    group.settle()
+    for name in ("c2", "c3", "c4"):
+        group.disks[name] += BATCHES
+        for each in BATCHES:
+            group.stores[name].held.add(each)
+    group.absent, four = {"c4"}, Members(("c0", "c1", "c2", "c3"), 7)
+    for name in four.names:
+        group.repairs[name].on_grant(four, group.lives, True, ())
+
+    def check():
+        if any(group.repairs[name].settled() == 7 for name in four.names):
+            assert sum(len(group.disks[name]) == len(BATCHES) for name in four.names) >= 3
+
+    check()
+    group.settle(check)
+    assert [group.repairs[name].settled() for name in four.names] == [7] * 4
+
+
+def test_a_new_member_may_answer_before_this_one_has_heard_of_its_life():
+    group = Gateways({name: [] for name in ("c0", "c1", "c2", "c3")})
+    four = Members(tuple(group.disks), 7)
+    for repair in group.repairs.values():
+        repair.on_grant(four, group.lives, True, ())
+    group.stores["c0"].lives = {name: life for name, life in group.lives.items() if name != "c3"}
+    group.settle()
+    assert "c3" in group.repairs["c0"].unrepaired()
+    group.stores["c0"].lives = group.lives
+    group.settle()
+    assert [(each.unrepaired(), each.settled()) for each in group.repairs.values()] == [((), 7)] * 4
+
+
+def test_a_survey_can_be_sent_however_many_coordinators_there_have_been():
+    life = 1_800_000_000 << NONCE_BITS
+    stock = Stock(life, life, True, None, {f"c{number}": life + number for number in range(100)})
+    survey = Survey(life, False, stock.worth)
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(survey), type=Survey) == survey

@@ -24,7 +24,7 @@ class Stage:
 def started(*faults):
     injector = Injector(scene(fault("gpu_hang", "h1", id="first"), *faults), Stage())
     assert injector.due(1e9) == []  # the clock has not begun
-    injector.first_step(100.0)
+    injector.stepped(1, 100.0)
     assert turns(injector, 101.0) == [("first", "begin", ("h1",))]
     return injector
 
@@ -146,7 +146,7 @@ def test_a_job_wide_cause_takes_in_spares_that_arrive_while_it_is_armed_and_no_l
         job={"spares": 0, "spare_arrivals": [{"at_s": 2.0, "count": 1}, {"at_s": 4.0, "count": 1}]},
     )
     injector, physics = Injector(scenario, Stage()), Physics(scenario)
-    injector.first_step(0.0)
+    injector.stepped(1, 0.0)
     injector.due(2.5)
     injector.reached("common_cause", 3.0)
     (begin,) = injector.due(3.0)

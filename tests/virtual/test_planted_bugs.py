@@ -17,7 +17,7 @@ from firstfault.rank.driver.vote import EMPTY
 from firstfault.rank.fence import Fence
 from firstfault.recovery import incidents, records
 from firstfault.sim.oracle.trace import Trace
-from firstfault.sim.virtual.world import Cores
+from firstfault.sim.virtual.ground import Cores
 from firstfault.wire.messages import Ack
 from tests.ledger.planted import TrustsItsDisk
 from tests.virtual.scenes import fault, outcome_of, scene

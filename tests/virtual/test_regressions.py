@@ -5,8 +5,13 @@ from pathlib import Path
 import pytest
 
 from firstfault.attribution import controls
-from firstfault.config.loading import read_toml
+from firstfault.config.loading import read_toml, validate
+from firstfault.recovery import retries
+from firstfault.sim.checker.run import Run
+from firstfault.sim.checker.stops import only_the_stopped_are_dropped
 from firstfault.sim.fuzz.trial import score
+from firstfault.sim.scenario import Scenario
+from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, outcome_of, scene
 
 REGRESSIONS = Path(__file__).parent / "regressions"
@@ -86,3 +91,28 @@ def test_a_drawn_run_that_once_failed(path):
 def test_a_suspicion_that_comes_to_nothing_does_not_keep_a_replica_out_for_ever(monkeypatch):
     monkeypatch.setattr(controls.Controls, "twin_ahead", lambda *_: None)
     assert violations_of(REGRESSIONS / "raise-beside-a-hung-rank-sitting-out.toml") == []
+
+
+def test_a_job_that_is_held_at_the_second_like_error_fails_its_run(monkeypatch):
+    monkeypatch.setattr(retries, "MAX_REPEATS", 1)
+    found = violations_of(REGRESSIONS / "three-like-errors-and-a-resume.toml")
+    assert any(text.startswith("held: the job needed `resume`") for text in found)
+
+
+def test_restarting_both_sides_of_a_mismatch_is_needless_if_a_third_replica_can_be_seen():
+    scenario = validate(
+        read_toml(REGRESSIONS / "mismatch-whose-third-member-is-blind.toml"), Scenario
+    )
+    judged = Run(scenario, run(scenario))
+    judged.faults = {
+        n: hit for n, hit in judged.faults.items() if hit.fault.kind != "reporter_crash"
+    }
+    (needless,) = only_the_stopped_are_dropped(judged)
+    assert needless.startswith("replica 3 was restarted")
+
+
+def test_a_verdict_that_names_the_root_closes_the_held_one_that_suspected_others_too():
+    scenario = validate(read_toml(REGRESSIONS / "held-suspects-and-then-a-record.toml"), Scenario)
+    state = Run(scenario, run(scenario)).state
+    assert state.incidents[1].closing.reason == "incident 3 names its root"
+    assert (list(state.aside), state.held()) == (["h3"], [])

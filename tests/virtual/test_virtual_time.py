@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 from firstfault.agent.core.agent import Agent
+from firstfault.sim.virtual.ground import Cores
 from firstfault.sim.virtual.run import digest, run
-from firstfault.sim.virtual.world import Cores
 from tests.virtual.scenes import fault, outcome_of, scene
 
 ROOT = Path(__file__).parents[2]

@@ -8,9 +8,9 @@ import uvloop
 
 from firstfault.wire import tls
 from firstfault.wire.credentials import write_credentials
-from firstfault.wire.frames import LENGTH, VERSION, Hello, frame
+from firstfault.wire.frames import LENGTH, OLDEST_VERSION, VERSION, Hello, frame
 from firstfault.wire.limits import HOST_LIMITS
-from firstfault.wire.network import Accept, Network
+from firstfault.wire.network import Allowed, Network
 from firstfault.wire.peers import Address, Peer
 from tests.wire.waiting import until
 
@@ -46,7 +46,7 @@ class Echo:
     async def start(self, credentials, address=ANY_PORT, limits=HOST_LIMITS, gate=None):
         self.network, self.heard = Network(C0, credentials, gate), []
         self.listener = await self.network.listen(
-            address, {"host": Accept(bytes, limits)}, self.echo
+            address, {"host": Allowed(bytes, limits)}, self.echo
         )
         self.address = self.listener.address
         return self
@@ -162,7 +162,7 @@ async def test_a_link_sends_nothing_to_the_wrong_party(secure, tmp_path):
 @in_loop
 async def test_beyond_loopback_credentials_are_required(monkeypatch):
     monkeypatch.setattr("firstfault.wire.network.bind", None)
-    monkeypatch.setattr("firstfault.wire.network.Link", None)
+    monkeypatch.setattr("firstfault.wire.network.PeerLink", None)
     network = Network(H0, None)
     with pytest.raises(tls.CredentialsError, match="not a loopback address"):
         network.link(Address("c0.invalid", 7400), C0, bytes, print)
@@ -195,7 +195,7 @@ async def test_a_peer_that_stops_reading_costs_a_bounded_queue(credentials):
         await asyncio.sleep(0)
     assert accepted < 250  # the kernel's buffers take a few MiB
     await server.still_serves(credentials)
-    await reader.readexactly(len(frame(Hello(VERSION, *C0))) + accepted * len(data))
+    await reader.readexactly(len(frame(Hello(VERSION, *C0, OLDEST_VERSION))) + accepted * len(data))
     await until(lambda: connection.writable)
 
 

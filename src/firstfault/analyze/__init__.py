@@ -3,10 +3,11 @@
 `report` calls the rest, in this order. Reading says who said what, and judges nothing:
 
     collect, logfile, dumps           read each file by itself
+    wrappers, repeats                 undo what a collector did, and count a repeat unread
     paths, who, restarts              what its path, its labels and its start-up lines say of it
     runs                              which files are of the run that failed
     names                             the hosts' names, and which host each file is from
-    roster, layout, jobfile           the process that each line is of, and each rank's host
+    identities, layout, jobfile       the process that each line is of, and each rank's host
 
 The rest turns that into the facts that a live job's agents would have reported:
 

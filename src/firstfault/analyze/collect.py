@@ -23,7 +23,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from firstfault.analyze import dumps, logfile, paths
+from firstfault.analyze import dumps, logfile, paths, wrappers
 from firstfault.analyze.dumps import Dump
 from firstfault.analyze.logfile import Log
 from firstfault.analyze.who import Labels, named_in
@@ -31,7 +31,7 @@ from firstfault.evidence.logs.classify import Classifier
 
 JOB_FILE = "job.json"
 EMPTY = "it is empty"
-MAX_WORKERS = 8
+MAX_WORKERS = 16
 MAX_WORKER_GROWTH_BYTES = 2 << 30
 MAX_DUMP_BYTES = 256 << 20
 MAX_LINE_CHARS = 1 << 20  # a longer line is read in pieces
@@ -213,7 +213,7 @@ def _read_log(stream: io.FileIO | gzip.GzipFile, path: str, patterns: tuple[str,
     log = Log(path, named, named_in(named))
     text = io.TextIOWrapper(stream, "utf-8-sig", "replace")
     try:
-        lines = iter(partial(text.readline, MAX_LINE_CHARS), "")
+        lines = wrappers.unwrapped(iter(partial(text.readline, MAX_LINE_CHARS), ""))
         logfile.condense(lines, log, *_readers(patterns))
     except (OSError, EOFError, zlib.error) as error:
         log.damage = str(error)

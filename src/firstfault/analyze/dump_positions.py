@@ -1,11 +1,13 @@
 """Positions from all of a job's dumps, which check each other.
 
 A dump's own word is not enough in two cases. Gloo counts a timed-out collective as completed,
-and so does an aborted NCCL communicator: one that some member never entered is still pending.
+and so does an aborted NCCL communicator: one that some member never entered, or entered under
+another name, is still pending.
 And `pg_status` mixes the counts of sends with those of collectives, so it is believed only
 where entries show that it can be right.
 """
 
+from collections import defaultdict
 from collections.abc import Mapping
 
 from firstfault.analyze.dumps import (
@@ -16,6 +18,7 @@ from firstfault.analyze.dumps import (
     group_label,
     operation_name,
 )
+from firstfault.attribution.bundle import UNTIMED_S
 from firstfault.attribution.postmortem import needs_every_member
 from firstfault.evidence.positions import Op, Position, RankState
 from firstfault.job import channels
@@ -29,6 +32,7 @@ class _Groups:
         self.all_entered: dict[str, int] = {}  # the last collective that every member entered
         self.mixed: set[str] = set()
         unlisted: dict[str, list[int]] = {}
+        names: dict[tuple[str, int], set[str]] = defaultdict(set)  # of each last collective
         for rank, dump in dumps.items():
             for count in dump.counts:
                 group = count.group
@@ -36,8 +40,13 @@ class _Groups:
                     self.mixed.add(group)
                 if count.name and count.entered < self.all_entered.get(group, count.entered + 1):
                     self.all_entered[group] = count.entered
+                if count.name and not dump.records_p2p:
+                    names[group, count.entered].add(count.name)
                 if not count.channel:
                     unlisted.setdefault(group, []).append(rank)
+        self.disputed = {g for g, seq in self.all_entered.items() if len(names[g, seq]) > 1}
+        for group in self.disputed:
+            self.all_entered[group] -= 1
         world = range(world_size)
         absent = [rank for rank in world if rank not in dumps][:MAX_ABSENT_MEMBERS]
         self.inferred = {
@@ -113,7 +122,9 @@ def _position(dump: Dump, groups: _Groups, queued: list[Pending]) -> Position:
         if count.done <= all_entered:
             if count.name or count.group not in groups.mixed:
                 done[channel] = count.done
-        elif count.name and needs_every_member(operation_name(count.name)):
+        elif count.name and (
+            count.group in groups.disputed or needs_every_member(operation_name(count.name))
+        ):
             done[channel] = all_entered
             given_up.append(count)
         elif count.name:
@@ -124,7 +135,7 @@ def _position(dump: Dump, groups: _Groups, queued: list[Pending]) -> Position:
     ]
     pending += [_op(each, channel_of[each.group]) for each in queued]
     state: RankState = "running" if pending or dump.records_p2p else "terminated"
-    return Position(dump.rank, 0, 0, 0, 0, state, tuple(pending), done, 0.0)
+    return Position(dump.rank, 0, 0, 0, 0, state, tuple(pending), done, UNTIMED_S)
 
 
 def _op(pending: Pending, channel: str) -> Op:

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from firstfault.analyze import dump_positions, faults
 from firstfault.analyze.collect import Collected
+from firstfault.analyze.identities import Identities, Line
 from firstfault.analyze.log_positions import Endings
 from firstfault.analyze.records import Record
-from firstfault.analyze.roster import Line, Roster
 from firstfault.analyze.stories import BLOCKED, NOTICED, Stories
 from firstfault.attribution.bundle import Bundle, Silence
 from firstfault.evidence.events import Cause, Event, Fault, Role
@@ -23,8 +23,8 @@ from firstfault.job.view import View
 _UNDATED_NS = 2 * stamps.YEAR_S * 10**9  # later than any stamp, so never the earliest
 
 
-def assemble(collected: Collected, roster: Roster) -> tuple[Bundle, Stories]:
-    layout, stories = roster.layout, Stories(collected.logs, roster)
+def assemble(collected: Collected, identities: Identities) -> tuple[Bundle, Stories]:
+    layout, stories = identities.layout, Stories(collected.logs, identities)
     positions: dict[int, Position] = {}
     silent: list[str] = []
     cancelled = False

@@ -10,11 +10,13 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
 
+from msgspec import structs
+
 from firstfault.analyze import records
+from firstfault.analyze.identities import Line
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.logfile import Log
 from firstfault.analyze.records import Grade, Record
-from firstfault.analyze.roster import Line
 from firstfault.analyze.stories import TIMED_OUT, Stories, Story, bare
 from firstfault.analyze.who import Who
 from firstfault.attribution.reach import WITNESSES_NEEDED
@@ -26,6 +28,8 @@ LATE_LINK_ERROR_S = 60.0  # after the first error, so it is about a peer that ha
 
 _OF_THE_NETWORK = frozenset(("port_down", "nic_fatal", "gid_changed"))
 _LOOPBACK = re.compile(r"localhost|127\.|::1$")
+_TIME_OUT = re.compile(r"[Tt]ime(?:d )?[Oo]ut")
+_MENTIONED, _RAISED, _FATAL = range(3)
 _MAY_BE_CAUGHT = frozenset(("exception", "cuda_oom"))
 
 
@@ -71,11 +75,12 @@ def select(
     # A file that no host can be found for must not keep the rest from naming one.
     if any(story.who.rank is not None or story.exits for story in stories.all.values()):
         weighed = [r for r in weighed if r.rank is not None or not r.host.startswith(UNNAMED)]
+    weighed = _without_asides(stories, weighed)
     signs = _Signs(stories, positions, links, weighed, stories.ran_out)
     firm = [record for record in weighed if record.grade == "firm"]
     firm += _alike_in_teardown(stories, firm)
     if shared := _raised_by_most(firm, len(stories.job_logs)):  # no ending singles out a host
-        return [record for record in firm if not _lost_its_end(stories, record, shared)], []
+        return [record for record in firm if not _hides(stories, record, shared)], []
     signs.suspects.update(silent, (record.host for record in firm))
     weighed = _without_rivals(weighed, signs)
     # Those that their own hosts bear out come first, since they leave the others less to explain.
@@ -91,11 +96,64 @@ def select(
 def _own_errors(stories: Stories) -> Iterator[Record]:
     ran_out = stories.ran_out
     for who, story in stories.all.items():
-        # A launcher that names no process may be reporting a victim's end.
-        waited = not who.is_a_process and any(s.first(TIMED_OUT) for s in stories.on_host[who.host])
-        if (error := story.own_error) and not (waited and error.note.is_exit):
-            grade = "plausible" if waited else _grade_error(stories, story, error, ran_out)
+        if (error := story.own_error) is None or (story.joined_after(error) and story.blocked):
+            continue
+        grade = _grade_error(stories, story, error, ran_out)
+        if who.rank is not None or who.local_rank is not None:
             yield Record(who.host, error, grade, who.rank)
+        elif left := _grade_of_no_rank(stories, story, error, grade):
+            yield Record(who.host, error, left)
+
+
+def _grade_of_no_rank(stories: Stories, story: Story, error: Line, grade: Grade) -> Grade | None:
+    """Caught errors, child processes and other programs print to a job's output too.
+
+    So an error that names no rank is a rank's last only if that rank did not end otherwise.
+    """
+    who = story.who
+    here = stories.on_host[who.host]
+    lived_on = [s for s in here if s is not story and s.who.is_a_process and s.lived_on]
+    if 0 < len(stories.layout.ranks_on(who.host)) <= sum(s.who.rank is not None for s in lived_on):
+        return None
+    if who.is_a_process:
+        return grade
+    if any(s.first(TIMED_OUT) for s in here):  # a launcher may be reporting a victim's end
+        return None if error.note.is_exit else "plausible"
+    return "doubtful" if lived_on and not error.note.is_exit and grade == "firm" else grade
+
+
+def _without_asides(stories: Stories, weighed: list[Record]) -> list[Record]:
+    """Beside a better attested fault, an error counts only if it is the same error."""
+    ends_are_reported = any(story.exits for story in stories.all.values())
+    paired = [(record, _attested(stories, record, ends_are_reported)) for record in weighed]
+    firm = [(record, level) for record, level in paired if record.grade == "firm"]
+    best = max((level for _, level in firm), default=_MENTIONED)
+    alike = {_signature(record) for record, level in firm if level == best} - {"killed"}
+    return [record for record, level in paired if level >= best or _signature(record) in alike]
+
+
+def _attested(stories: Stories, record: Record, ends_are_reported: bool) -> int:
+    """How well the files show that this ended one of the job's processes, and was no sequel."""
+    line, story = record.line, stories.all.get(record.line.who)
+    if line.role != "software" or story is None or story.own_error is not line:
+        return _FATAL  # a host's record, which has been weighed already
+    if line.kind == "killed" and "mpi" in line.fields:  # it reports its own kills like any other
+        return _MENTIONED
+    if line.kind == "exception" and _TIME_OUT.search(line.text("exception") + line.text("message")):
+        return _MENTIONED
+    if line.kind == "killed" and "pid" in line.fields and not _names_a_worker(line):
+        return _RAISED  # a shell reports the end of whatever it started
+    if line.note.is_exit or story.failing_exit:
+        return _FATAL
+    raised = line.note.traced or "Error: " in line.note.text
+    if line.kind in ("cuda_oom", "cuda_error") and not raised:
+        return _MENTIONED
+    unclaimed = (s for s in stories.on_host[record.host] if s.who.rank is None and not s.blocked)
+    return _RAISED if ends_are_reported and not any(s.failing_exit for s in unclaimed) else _FATAL
+
+
+def _names_a_worker(line: Line) -> bool:
+    return line.who.rank is not None or not {"host", "exit_code"}.isdisjoint(line.fields)
 
 
 def _alike_in_teardown(stories: Stories, faults: list[Record]) -> list[Record]:
@@ -115,7 +173,7 @@ def _odd_networks(stories: Stories) -> list[Record]:
     if 2 * len(odd) > len(chosen) or any(story.steps for story in stories.all.values()):
         return []
     return [
-        Record(host, replace(line, role="software", kind="odd_network"), "firm")
+        Record(host, structs.replace(line, role="software", kind="odd_network"), "firm")
         for host, line in odd.items()
     ]
 
@@ -124,13 +182,13 @@ def _lone_exit(stories: Stories) -> list[Record]:
     """The processes that failed without a word, if all are on one host and nothing came before."""
     spoke = {who.host for who, story in stories.all.items() if story.lines}
     exits = [
-        Record(who.host, replace(line, role="software", kind="exited"), "firm", who.rank)
+        Record(who.host, structs.replace(line, role="software", kind="exited"), "firm", who.rank)
         for who, story in stories.all.items()
         if (line := story.failing_exit) and not story.lines
         if who.rank is not None or who.host not in spoke
     ]
     hosts = {record.host for record in exits}
-    if len(hosts) != 1 or not (spoke | stories.launcher.keys()) - hosts - {""}:
+    if len(hosts) != 1 or not spoke.union(stories.launcher, stories.job_logs) - hosts - {""}:
         return []
     first = min((record.line for record in exits), key=lambda line: line.note.first)
     timed_out = filter(None, (story.first(TIMED_OUT) for story in stories.all.values()))
@@ -149,11 +207,14 @@ def _raised_by_most(firm: list[Record], hosts: int) -> str:
     return next((alike for alike, by in raisers.items() if 2 * len(by) > max(hosts, 2)), "")
 
 
-def _lost_its_end(stories: Stories, record: Record, shared: str) -> bool:
-    """Whether its log was cut before the shared exception, or part of the way through it."""
-    if record.line.kind != "exception" or (own := _signature(record)) == shared:
+def _hides(stories: Stories, record: Record, shared: str) -> bool:
+    """Whether its process raised the shared exception too, or its log was cut before that ended."""
+    story = stories.all.get(record.line.who)
+    if record.line.role != "software" or story is None or (own := _signature(record)) == shared:
         return False
-    return shared.startswith(own) or stories.all[record.line.who].cut
+    if any(_signature(replace(record, line=line)) == shared for line in story.lines):
+        return True
+    return record.line.kind == "exception" and (shared.startswith(own) or story.cut)
 
 
 def _signature(record: Record) -> str:
@@ -173,6 +234,8 @@ def _without_rivals(weighed: list[Record], signs: "_Signs") -> list[Record]:
 
 def _grade_error(stories: Stories, story: Story, error: Line, ran_out: bool) -> Grade:
     """A rank that lived on may have caught its exception. So may one that logs no steps."""
+    if error.note.of_a_thread or (story.joined_after(error) and not story.failing_exit):
+        return "plausible"
     stepless = error.log.path not in story.steps
     if stepless and not stories.steps_are_dated and error.kind in _MAY_BE_CAUGHT:
         ended = story.failing_exit is not None or (error.note.traced and not ran_out)
@@ -196,6 +259,7 @@ class _Signs:
         self._quiet = {host(p.rank) for p in idle if p.state != "running"}
         self._heard = {host(rank) for rank in positions}
         self._heard.update(who.host for who, s in stories.all.items() if s.lines or s.exits)
+        self._all_waited = not idle and len(positions) >= stories.layout.ranks
         self._waited = len(idle) < len(positions) or bool(links)
         self._ran_out = ran_out  # the scheduler gave its own reason for ending the job
         paths = {(who.host, far) for who, (_, far) in links.items()}
@@ -249,9 +313,11 @@ class _Signs:
             return False
         if self._accused:
             return hardware and host in self._accused and host not in self._complained
-        return host in self._quiet if self._quiet else hardware or record.rank is not None
+        return host in self._quiet if self._quiet else hardware
 
     def leave_open(self, record: Record) -> bool:
+        if record.grade == "plausible" and record.line.role == "software":
+            return record.rank is not None and self._all_waited
         if record.grade != "doubtful":
             return record.grade == "timely"
         elsewhere = self._quiet and record.host not in self._quiet

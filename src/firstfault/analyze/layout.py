@@ -4,6 +4,7 @@ The files tie some ranks to hosts. Launchers fill the hosts in order, with equal
 so a few ties place the rest. A job file is used only if it agrees with every tie.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -19,6 +20,7 @@ MAX_RANKS_PER_HOST = 128  # tried when there is no job file
 FIRST_RANKS_FOR_A_SIZE = 3
 # Stands in for a name that no file gives. No host's name has a space.
 UNNAMED = "the host of "
+_DIGITS = re.compile(r"\d+")
 
 
 @dataclass
@@ -37,6 +39,7 @@ class Ties:
 class Layout:
     hosts: Sequence[str]  # by rank
     axes: dict[str, tuple[int, int]] = field(default_factory=dict)  # name -> stride and size
+    size_is_stated: bool = False
 
     @property
     def ranks(self) -> int:
@@ -54,6 +57,15 @@ class Layout:
         for rank, host in enumerate(self.hosts):
             ranks[host].append(rank)
         return dict(ranks)
+
+    def leaves_out(self, host: str) -> bool:
+        """Whether every rank is on another host. A name of another form may be an alias of one."""
+        return host not in self.by_host and _DIGITS.sub("0", host) in self._forms_if_complete
+
+    @cached_property
+    def _forms_if_complete(self) -> set[str]:
+        complete = self.size_is_stated and not any(x.startswith(UNNAMED) for x in self.by_host)
+        return {_DIGITS.sub("0", host) for host in self.by_host} if complete else set()
 
     def group(self, rank: int, axis: str) -> range:
         stride, size = self.axes[axis]
@@ -90,13 +102,14 @@ class Layout:
 def place(ties: Ties, named: Sequence[str], described: JobFile | None) -> tuple[Layout, str]:
     """The layout, and how the files contradict the job file, if they do."""
     if described is None:
-        return Layout(_inferred(ties, named)), ""
+        return Layout(_inferred(ties, named), {}, ties.size_is_stated), ""
     size = described.ranks_per_host
     listed = [described.hosts[rank // size] for rank in range(described.ranks)]
     if not (contradiction := _contradiction(ties, listed, size)):
-        return Layout(listed, described.axes), ""
+        return Layout(listed, described.axes, size_is_stated=True), ""
     hosts = _inferred(ties, named)
-    return Layout(hosts, described.axes if len(hosts) == len(listed) else {}), contradiction
+    axes = described.axes if len(hosts) == len(listed) else {}
+    return Layout(hosts, axes, ties.size_is_stated), contradiction
 
 
 def _contradiction(ties: Ties, listed: Sequence[str], size: int) -> str:

@@ -12,8 +12,11 @@
 from collections import Counter
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from firstfault.analyze import waits
 from firstfault.analyze.stories import TIMED_OUT, Stories, Story
+from firstfault.attribution.bundle import UNTIMED_S
 from firstfault.evidence.positions import Op, Position, RankState
 from firstfault.job.channels import pair_channel
 
@@ -42,7 +45,14 @@ class Endings:
         self._ops = {} if self.cancelled else waits.pending(stories)
 
     def positions(self) -> dict[int, Position]:
-        return {rank: self._position(rank, story) for rank, story in self._told.items()}
+        found = {rank: self._position(rank, story) for rank, story in self._told.items()}
+        all_wait = sum(bool(each.pending) for each in found.values()) == self._stories.layout.ranks
+        if all_wait and not (self._timed_out or self._link_failed):
+            # Connections closed, so some rank did end first. No launcher says that it was another.
+            for rank, story in self._told.items():
+                if rank not in self._ops and not story.exits:
+                    found[rank] = replace(found[rank], state="terminated", pending=())
+        return found
 
     def silent_hosts(self, heard_from: Collection[int]) -> list[str]:
         """Hosts whose logs all stop at the job's last step, while the rest went on to fail."""
@@ -76,7 +86,7 @@ class Endings:
                 state = "running" if self._timed_out and story.first(_ALIVE) else "terminated"
         # A sequence number from a log counts within a group, so only a group's can be compared.
         done = {op.channel: op.seq - 1} if op and ">" not in op.channel else {}
-        return Position(rank, 0, 0, 0, 0, state, (op,) if op else (), done, 0.0)
+        return Position(rank, 0, 0, 0, 0, state, (op,) if op else (), done, UNTIMED_S)
 
     def _stopped_for(self, rank: int) -> Op | None:
         """A launcher ends all of a host's ranks when one exits, before they can time out."""

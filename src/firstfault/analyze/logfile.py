@@ -12,10 +12,18 @@ from operator import itemgetter
 
 from msgspec import Struct
 
+from firstfault.analyze.repeats import Again, Repeats
 from firstfault.analyze.restarts import Restarts
 from firstfault.analyze.who import NOBODY, Labels, Who, of_joined_file, said_in
 from firstfault.evidence.logs import stamps
-from firstfault.evidence.logs.classify import Classifier, Fields, Reading, as_raised, signature
+from firstfault.evidence.logs.classify import (
+    MAX_LINE_CHARS,
+    Classifier,
+    Fields,
+    Reading,
+    as_raised,
+    signature,
+)
 from firstfault.evidence.logs.prefixes import strip_colour
 from firstfault.evidence.logs.stamps import Stamp
 
@@ -24,6 +32,7 @@ MAX_TEXT_CHARS = 600
 RIDDEN_OUT_STEPS = 2  # after an error; one more may have been under way already
 STAMPED_WITHIN_LINES = 200  # of a file's two ends, where timestamps are looked for
 LINES_OF_A_FRAME = 3  # its source, a line of carets, and then the next frame or the exception
+MAX_TRACEBACK_LINES = 200
 CONTINUED_WITHIN_LINES = 40  # a C++ stack trace may lie between an error and its repetition
 
 # Lines of one process that are alike in kind and in these fields are repeats.
@@ -31,10 +40,15 @@ _IDENTITY = frozenset(
     {"group", "group_rank", "seq", "group_size", "xid", "tasks", "network"}
     | {"peer", "address", "pci", "device", "bus_id"}
 )
-_OF_LATER_LINES = frozenset(("next_file", "summary_row", "relayed"))
+_TELLS_APART = _IDENTITY | {"host", "printed_by", "rank", "local_rank", "pid"}
+_UNREAD = Reading("benign", "unknown", {})  # of a repeat, until it is known to be the last
+_OUTLIVED = frozenset(("ignored_exception", "thread_exception"))
+_OF_LATER_LINES = _OUTLIVED | {"next_file", "summary_row", "relayed", "chained_exception"}
 _FIELDS_KEPT = frozenset(("address", "bus_id", "group_size", "world_size", "adapters", "network"))
 _KINDS_KEPT = frozenset(
-    {"port_up", "driver_load", "started", "launched", "placement", "introduction"} | _OF_LATER_LINES
+    {"progress", "port_up", "driver_load", "started", "launched", "placement", "introduction"}
+    | {"drive_error", "other_device_error"}
+    | _OF_LATER_LINES
 )
 _REPEATED = frozenset(("remote_error", "nccl_error", "abort"))
 
@@ -53,6 +67,7 @@ class Note(Struct, array_like=True, gc=False):
     latest: Stamp | None = None  # an error's own stamp, or else that of a later line
     is_exit: bool = False  # a launcher says how the process ended
     traced: bool = False  # a traceback leads up to it
+    of_a_thread: bool = False  # it ended one thread, and not the process
 
 
 class Log(Struct, array_like=True, gc=False, tag="log"):
@@ -75,16 +90,15 @@ class _Pace:
         self.first = first
         self.lines = deque([0], maxlen=RIDDEN_OUT_STEPS)
         self.steps: deque[object] = deque(maxlen=2)  # ranks that share a label may be one apart
-        self.latest: dict[object, tuple[Who, int, str, Reading]] = {}  # by rank
+        self.latest: dict[object, tuple[Who, int, str]] = {}  # by rank
 
 
 class _Condenser:
-    def __init__(self, labels: Labels) -> None:
+    def __init__(self) -> None:
         self.notes: dict[tuple[object, ...], Note] = {}
         self.restarts = Restarts()
         self.last_frame = -sys.maxsize
-        self._read_label = labels.read
-        self._section = NOBODY  # in a file that was joined from several
+        self.section = NOBODY  # in a file that was joined from several
         self._whos: dict[tuple[object, ...], Who] = {}
         self._paces: dict[object, _Pace] = {}
         self._anyone = _Pace(0)  # stands in for those that log no steps: the job needs them too
@@ -92,31 +106,53 @@ class _Condenser:
         self._rows: dict[Who, Fields] = {}
         self._relayed: dict[Who, Who] = {}
         self._last_error: dict[Who, tuple[Who, int]] = {}
+        # For each label and rank: the heading over its next exception, and that over its last.
+        self._heading: dict[tuple[Who, object], tuple[str, int]] = {}
+        self._last_heading: dict[tuple[Who, object], str] = {}
 
-    def step(self, number: int, line: str, reading: Reading) -> None:
-        """Most of a long log is steps, and only each process's last one becomes a note."""
-        label, rank = self._read_label(line) or self._section, reading.fields.get("rank")
+    def step(self, number: int, line: str, reading: Reading, label: Who, at: slice | None) -> Again:
+        """Most of a long log is steps, and only each process's last one becomes a note.
+
+        `at` is where the lines of this one's form give the step's number.
+        """
+        rank = reading.fields.get("rank")
         voice = rank if label is NOBODY else label
         if (pace := self._paces.get(voice)) is None:
             pace = self._paces[voice] = _Pace(0 if voice is None else number)
             if len(self._paces) == 1:
                 self._anyone = pace
-        if (step := reading.fields.get("step", line)) not in pace.steps:
-            pace.steps.append(step)
-            pace.lines.append(number)
-            self.restarts.stepped(number, step)
-        pace.latest[rank] = label, number, line, reading
+        steps, lines, latest, stepped = pace.steps, pace.lines, pace.latest, self.restarts.stepped
+        given = reading.fields.get("step")
 
-    def take(self, number: int, line: str, reading: Reading) -> None:
-        label, kind, fields = self._read_label(line) or self._section, reading.kind, reading.fields
+        def again(number: int, line: str) -> bool:
+            step = int(line[at]) if at else line if given is None else given
+            if step not in steps:
+                steps.append(step)
+                lines.append(number)
+                stepped(number, step)
+            latest[rank] = label, number, line
+            return True
+
+        again(number, line)
+        return again
+
+    def take(self, number: int, line: str, reading: Reading, label: Who) -> Again | None:
+        """Returns how to take its repeats, unless other lines have a say in that."""
+        kind, fields = reading.kind, reading.fields
+        depends_on_others = False
         if kind in _OF_LATER_LINES:
             self._hold(label, reading, number)
-            return
+            return None
         is_error = reading.role != "benign"
         is_exit = False
+        heading = self._take_heading(label, reading, number) if self._heading else ""
+        if self._last_heading and is_error and not heading:
+            self._last_heading.pop((label, fields.get("rank")), None)
+        if heading == "ignored_exception" and reading.role != "hardware":
+            return None
         if "signal" in fields or "exit_code" in fields or "tasks" in fields:
             if rows := self._rows.pop(label, None):
-                fields = rows | fields
+                fields, depends_on_others = rows | fields, True
                 reading = Reading(reading.role, kind, fields)
             is_exit = is_error and _is_exit(reading)
         voice = fields.get("rank") if label is NOBODY else label
@@ -126,30 +162,51 @@ class _Condenser:
             if who.is_a_process or is_exit or "host" in fields:
                 self._last_error[label] = who, number
             else:
-                who = self._owner(label, who, reading, number)
-                if reading.role == "software":  # they may be different processes' errors
-                    detail = (detail, signature(reading, line))
+                who, depends_on_others = self._owner(label, who, reading, number), True
+            if reading.role == "software":  # a later error must not replace a different one
+                detail = (detail, signature(reading, line))
             if "missing_ranks" in fields:
                 detail = (detail, str(fields["missing_ranks"]))
             self.restarts.failed(number, reading, is_exit)
         elif kind in ("started", "launched"):
             self.restarts.started(number, label, reading)
+            depends_on_others = True
         note = self.notes.get(key := (voice, who, kind, is_exit, detail))
         if note is None:
             note = self.notes[key] = Note(who, reading, line, number, number, is_exit=is_exit)
+            note.traced = is_error and number - self.last_frame <= CONTINUED_WITHIN_LINES
         else:
-            last, note.repeats = note.last, note.repeats + 1
-            if last <= self.restarts.boundary:
-                note.first, note.repeats = number, 1
-            elif is_error and self._paces.get(voice, self._anyone).lines[-1] > last:
-                note.first = number  # the job moved on since, so this is no mere repeat
-            note.reading, note.text, note.last = reading, line, number
+            self._repeat(note, voice, is_error, number, line)
+        note.reading, note.of_a_thread = reading, bool(heading)
+        if depends_on_others or heading:
+            return None
+
+        def again(number: int, line: str) -> bool:
+            if is_error:
+                if self._heading or self._last_heading or (is_exit and label in self._rows):
+                    return False
+                self._last_error[label] = who, number
+                self.restarts.failed(number, reading, is_exit)
+            self._repeat(note, voice, is_error, number, line)
+            note.reading, note.of_a_thread = _UNREAD, False
+            return True
+
+        return again
+
+    def _repeat(self, note: Note, voice: object, is_error: bool, number: int, line: str) -> None:
+        last, note.repeats = note.last, note.repeats + 1
+        if last <= self.restarts.boundary:
+            note.first, note.repeats = number, 1
+        elif is_error and self._paces.get(voice, self._anyone).lines[-1] > last:
+            note.first = number  # the job moved on since, so this is no mere repeat
+        note.text, note.last = line, number
         note.traced = is_error and number - self.last_frame <= CONTINUED_WITHIN_LINES
 
-    def finished(self) -> list[Note]:
+    def finished(self, classifier: Classifier) -> list[Note]:
         """The last run's notes."""
         for voice, pace in self._paces.items():
-            for rank, (label, at, line, reading) in pace.latest.items():
+            for rank, (label, at, line) in pace.latest.items():
+                reading = classifier.classify(line)
                 who = self._who(label, reading, is_exit=False)
                 self.notes[voice, rank] = Note(who, reading, line, at, at)
         kept = []
@@ -160,10 +217,12 @@ class _Condenser:
             # Another label's steps that all lie further down may be from any time.
             if note.last < pace.lines[-1] and (voice in self._paces or pace.first < note.last):
                 note.steps_after = sum(at > note.last for at in pace.lines)
-            note.text = strip_colour(note.text).strip()[:MAX_TEXT_CHARS]
+            if note.reading is _UNREAD:
+                note.reading = classifier.classify(note.text)
+            note.text = note.text.strip()[:MAX_TEXT_CHARS]
             note.stamp = note.latest = stamps.wall(note.text)
             kept.append(note)
-        return sorted(kept, key=lambda note: note.first)
+        return _with_start_ups_joined(sorted(kept, key=lambda note: note.first))
 
     def _who(self, label: Who, reading: Reading, is_exit: bool) -> Who:
         """A line about another host or process says nothing of the one that printed it."""
@@ -185,12 +244,26 @@ class _Condenser:
     def _hold(self, label: Who, reading: Reading, number: int) -> None:
         """Takes a line that says only whose the next ones are."""
         if reading.kind == "next_file":
-            self._section = of_joined_file(str(reading.fields["path"]))
+            self.section = of_joined_file(str(reading.fields["path"]))
+        elif reading.kind in _OUTLIVED:
+            self._heading[label, reading.fields.get("rank")] = reading.kind, number
+        elif reading.kind == "chained_exception":
+            if heading := self._last_heading.pop(key := (label, reading.fields.get("rank")), ""):
+                self._heading[key] = heading, number
         elif reading.kind == "summary_row":
             self._rows[label] = self._rows.get(label, {}) | reading.fields
         else:
             who = self._who(label, reading, is_exit=False)
             self._relayed[label] = who if who.is_a_process else self._before(label, who, number)
+
+    def _take_heading(self, label: Who, reading: Reading, number: int) -> str:
+        """The heading over the traceback that this error ends, if it has one."""
+        if reading.role == "benign" or number - self.last_frame > LINES_OF_A_FRAME:
+            return ""
+        key = label, reading.fields.get("rank")
+        heading, at = self._heading.pop(key, ("", 0))
+        self._last_heading[key] = heading if number - at <= MAX_TRACEBACK_LINES else ""
+        return self._last_heading[key]
 
     def _owner(self, label: Who, who: Who, reading: Reading, number: int) -> Who:
         """A line that names no process may go on from one that did, as after "Last error:".
@@ -211,39 +284,82 @@ class _Condenser:
 
 def condense(lines: Iterable[str], log: Log, classifier: Classifier, labels: Labels) -> None:
     """Fills in `log`, which keeps what was read even if `lines` raises."""
-    condenser = _Condenser(labels)
+    condenser = _Condenser()
     tail: deque[str] = deque(maxlen=STAMPED_WITHIN_LINES)
-    classify, notes = classifier.classify, condenser.notes
-    step, take = condenser.step, condenser.take
+    repeats = Repeats(_TELLS_APART)
+    form_of, seen_before = classifier.form, repeats.by_form.get
     number, line, raised_by = 0, "", 0
     try:
         for number, line in enumerate(lines, 1):
+            if "\x1b" in line:
+                line = strip_colour(line)
             tail.append(line)
-            reading = classify(line)
+            form = form_of(line) if len(line) <= MAX_LINE_CHARS else None
+            seen = seen_before(form) if number > raised_by else None
+            if seen and (again := seen.again.get(seen.key(line))) and again(number, line):
+                continue
+            reading = form.read(line) if form else classifier.match(line)
             if number <= STAMPED_WITHIN_LINES and log.began is None:
                 log.began = stamps.wall(line)
             if number <= raised_by and reading.kind == "unknown" and (raised := as_raised(line)):
-                reading = Reading(raised.role, raised.kind, reading.fields | raised.fields)
-            if reading.kind == "progress":
-                step(number, line, reading)
-            elif (
-                reading.role != "benign"
-                or reading.kind in _KINDS_KEPT
-                or not _FIELDS_KEPT.isdisjoint(reading.fields)
-            ):
-                take(number, line, reading)
-                raised_by = 0
-                if len(notes) >= MAX_NOTES:
-                    log.damage = f"it has more than {MAX_NOTES:,} distinct errors"
-                    break
-            elif reading.kind == "stack_frame":
+                reading, form = (
+                    Reading(raised.role, raised.kind, reading.fields | raised.fields),
+                    None,
+                )
+            if reading.kind == "stack_frame" and not _is_kept(reading):
                 condenser.last_frame = number
                 raised_by = number + LINES_OF_A_FRAME if 'File "' in line else 0
+                continue
+            if not _is_kept(reading):
+                if form and number > STAMPED_WITHIN_LINES:
+                    repeats.ignore(form)
+                continue
+            label = labels.read(line, form) or condenser.section
+            if reading.kind == "progress":
+                at = dict(form.numbers).get("step") if form else None
+                again = condenser.step(number, line, reading, label, at)
+            else:
+                again, raised_by = condenser.take(number, line, reading, label), 0
+                if len(condenser.notes) >= MAX_NOTES:
+                    log.damage = f"it has more than {MAX_NOTES:,} distinct errors"
+                    break
+            if reading.kind == "next_file":
+                repeats.forget()
+            elif form and again and number > STAMPED_WITHIN_LINES:
+                repeats.remember(form, labels.place(form), line, again)
     finally:
-        log.notes, log.earlier_runs_end = condenser.finished(), condenser.restarts.boundary
+        log.notes = condenser.finished(classifier)
+        log.earlier_runs_end = condenser.restarts.boundary
         _date_by_later_lines(log.notes, enumerate(tail, number - len(tail) + 1), labels)
         log.ended = next(filter(None, map(stamps.wall, reversed(tail))), None)
         log.lines, log.last_uptime_s = number, stamps.uptime_s(line)
+
+
+def _is_kept(reading: Reading) -> bool:
+    if reading.role != "benign" or reading.kind in _KINDS_KEPT:
+        return True
+    return not _FIELDS_KEPT.isdisjoint(reading.fields)
+
+
+def _with_start_ups_joined(notes: list[Note]) -> list[Note]:
+    """What a process says of its address, adapters and first group needs only one note."""
+    first: dict[Who, Note] = {}
+    kept = []
+    for note in notes:
+        reading = note.reading
+        if reading.kind in ("started", "info") and "network" not in reading.fields:
+            into = first.setdefault(note.who, note)
+            fields = reading.fields | into.reading.fields
+            if (
+                into is not note
+                and note.who.is_a_process
+                and reading.fields.items() <= fields.items()
+            ):
+                kind = "started" if reading.kind == "started" else into.reading.kind
+                into.reading, into.last = Reading("benign", kind, fields), max(into.last, note.last)
+                continue
+        kept.append(note)
+    return kept
 
 
 def _is_exit(reading: Reading) -> bool:

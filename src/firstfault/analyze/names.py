@@ -106,6 +106,7 @@ class Names:
             (note.who.host, inner)
             for log in logs
             for note in log.notes
+            if note.who.host
             if (inner := str(note.reading.fields.get("host" if note.is_exit else "printed_by", "")))
             if inner != note.who.host
         }
@@ -117,13 +118,14 @@ class Names:
         shapes = {_DIGITS.sub("0", name) for name in self._spellings if _DIGITS.search(name)}
         families: dict[str, set[str]] = defaultdict(set)
         new = set()
-        for path in files:
-            if self._in_path(path):
+        for file in files:
+            if self._in_path(file):
                 continue
+            path = paths.without_random_folders(file)
             parts = path.split("/")
             of_a_machine = paths.is_a_kernel_log(path)
             for at, part in enumerate(parts):
-                holds_ranks = path in ranked and at < len(parts) - 1
+                holds_ranks = file in ranked and at < len(parts) - 1
                 for name in paths.possible_hosts(part):
                     if _DIGITS.sub("0", name) in shapes:
                         new.add(name)
@@ -172,6 +174,7 @@ def _speakers(log: Log) -> set[str]:
     names = {
         note.who.host
         for note in log.notes
+        if note.who.host
         if "host" not in note.reading.fields or "local_rank" in note.reading.fields
     }
     return (names | {log.named.get("host", "")}) - _NOWHERE
@@ -182,7 +185,7 @@ def _launched_on(log: Log) -> set[str]:
 
 
 def _mentioned(log: Log) -> list[str]:
-    lists = {note.who.host for note in log.notes if "host" in note.reading.fields} - _NOWHERE
+    lists = {x.who.host for x in log.notes if x.who.host and "host" in x.reading.fields} - _NOWHERE
     return [host for each in lists for host in expand(each)]
 
 

@@ -8,11 +8,13 @@ from importlib.resources import files
 _DATA = tomllib.loads((files("firstfault.analyze") / "paths.toml").read_text("utf-8"))
 _FORMATS = [re.compile(each, re.ASCII) for each in _DATA["formats"]]
 _UNREAD = re.compile(_DATA["unread"])
+_RANDOM: re.Pattern[str] = re.compile(_DATA["random"])
 _KERNEL_WORDS = frozenset(_DATA["kernel_words"])
 _KIND_WORDS = _KERNEL_WORDS.union(_DATA["kind_words"])
 _COMMON_WORDS = _KIND_WORDS.union(_DATA["common_words"])
 
 _WORD = re.compile(r"[a-z]+")
+_ROTATED = re.compile(r"[.-]\d+(?:\.gz)?$")  # logrotate's count or date
 ADDRESS = re.compile(r"\d{1,3}(?:\.\d{1,3}){3}")
 _TOKEN = re.compile(rf"{ADDRESS.pattern}|[A-Za-z0-9][A-Za-z0-9-]*")
 _KERNEL_WORD = re.compile(rf"(?:{'|'.join(sorted(_KERNEL_WORDS))})(?![a-z])")
@@ -24,6 +26,14 @@ _AROUND_A_NAME = re.compile(rf"^(?:(?:{_KIND}|\d+)-)+|(?:-(?:{_KIND}|\d{{5,}}))+
 def fields(path: str) -> dict[str, str]:
     found = filter(None, (each.search(path) for each in _FORMATS))
     return {name: text for match in found for name, text in match.groupdict().items() if text}
+
+
+def before_rotation(path: str) -> str:
+    return _ROTATED.sub("", path)
+
+
+def without_random_folders(path: str) -> str:
+    return _RANDOM.sub("run", path)
 
 
 def is_unread(path: str) -> bool:

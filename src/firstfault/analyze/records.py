@@ -2,11 +2,12 @@
 
 A kernel log reaches back to boot and covers other programs. A record is
 
-- left out if it is from before or after the job, is another program's, or the job stepped on;
+- left out if it is from before or after the job, is of another host or program, or the job
+  stepped on;
 - *firm* if the job's own processes tie it to this failure: they printed it, or it names one;
 - *timely* if only its date does. Its log may be in another time zone than theirs;
-- *plausible* if it has no date, came just after the job, is a port that came back, or by other
-  hosts' clocks came just before the last step;
+- *plausible* if it has no date, came just after the job, is a port that came back, is an error
+  that ends no process, or by other hosts' clocks came just before the last step;
 - *doubtful* if it is of a device that the job does not use, or is dated well after the job
   stalled, or, with no dated step, well before;
 - *shifted* if it is out of the job's time, but would be timely in another zone. It never counts.
@@ -18,8 +19,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Literal
 
+from firstfault.analyze.identities import Line
 from firstfault.analyze.logfile import RIDDEN_OUT_STEPS, Log
-from firstfault.analyze.roster import Line
 from firstfault.analyze.stories import TIMED_OUT, Stories
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
@@ -31,6 +32,9 @@ ZONE_STEP_S, MAX_ZONE_STEPS = 1800.0, 28  # zones are half hours from UTC, up to
 
 # What the kernel calls a training process. PyTorch names its own threads.
 _OF_A_TRAINING_JOB = re.compile(r"python|pt_|torch|ray::|train|deepspeed|cuda-|NCCL|<unknown>")
+_OF_OTHER_DEVICES = ("drive_error", "other_device_error")
+_ENDS_NOTHING = ("gpu_app_fault",)  # a process that dies of it prints a CUDA error of its own
+_OF_A_DRIVER = frozenset(("xid", "sxid", "pci", "device"))  # fields of its records
 _ETHERNET = re.compile(r"e(?:n|th)")
 
 Grade = Literal["firm", "timely", "plausible", "doubtful", "shifted"]
@@ -67,11 +71,16 @@ def weigh(stories: Stories, logs: Sequence[Log]) -> list[Record]:
     span, collected_at = _job_span(stories), _latest_stamp(logs)
     records = []
     for host, lines in sorted(stories.records.items()):
+        if stories.layout.leaves_out(host):
+            continue
         boots = sorted((x.note.last, x.log.path) for x in lines if x.kind == "driver_load")
         last_boot = {path: number for number, path in boots}
         timed_out = _first_time_outs(stories, host)
         came_back = _ports_that_came_back(lines)
+        other_devices = {x.text("pci") for x in lines if x.kind in _OF_OTHER_DEVICES} - {""}
         for at, line in enumerate(lines):
+            if line.kind == "pcie_fatal" and line.text("pci") in other_devices:
+                continue  # a port reports it first, and only the driver says what the device is
             stamp = line.stamp
             if stamp is not None:  # its date decides: a host may reboot because of this fault
                 in_time = span is None or span.holds(stamp)
@@ -97,6 +106,8 @@ def weigh(stories: Stories, logs: Sequence[Log]) -> list[Record]:
 def _weigh(stories: Stories, host: str, line: Line, late: bool) -> Record | None:
     if line.role in ("benign", "symptom") or line.note.steps_after >= RIDDEN_OUT_STEPS:
         return None
+    if _came_before_start_up(stories, host, line):
+        return None
     stamp, own_steps = line.stamp, _last_steps(stories, host)
     if stamp and any(step.since(stamp) > IN_FLIGHT_S for step in own_steps):
         return None
@@ -113,11 +124,10 @@ def _weigh(stories: Stories, host: str, line: Line, late: bool) -> Record | None
     if not own_process and not _is_recent(line, stamp):
         return None
     if line.role == "software":
-        if rank is not None:  # a victim may also crash, as it is torn down
-            blocked = rank in stories.of_rank and stories.of_rank[rank].blocked
-            return None if blocked else Record(host, line, "firm", rank)
-        if own_process or line.text("host"):
-            return Record(host, line, "firm")
+        if rank in stories.of_rank and stories.of_rank[rank].blocked:
+            return None  # a victim may also crash, as it is torn down
+        if rank is not None or own_process or line.text("host"):
+            return Record(host, line, "plausible" if line.kind in _ENDS_NOTHING else "firm", rank)
         return None if anothers else Record(host, line, "plausible")
     if line.role == "link":  # it breaks some connections, and only a failed path shows whose
         return Record(host, line, "plausible", rank)
@@ -131,6 +141,14 @@ def _weigh(stories: Stories, host: str, line: Line, late: bool) -> Record | None
     return Record(
         host, line, "plausible" if unsure and grade != "doubtful" else grade, rank, late=late
     )
+
+
+def _came_before_start_up(stories: Stories, host: str, line: Line) -> bool:
+    """Whether no rank printed it, and all of its host's then joined a group, as after a prolog."""
+    ranks = stories.layout.ranks_on(host)
+    told = map(stories.of_rank.get, ranks)
+    joined = (story is not None and story.joined_after(line) for story in told)
+    return bool(ranks) and not line.who.is_a_process and all(joined)
 
 
 def _is_unused(stories: Stories, host: str, line: Line) -> bool:
@@ -156,12 +174,15 @@ def _grade_by_date(stories: Stories, host: str, line: Line) -> Grade:
     stamp, stalled_at = line.stamp, stories.stalled_at
     if line.kind == "node_failure" and (stalled_at is None or stamp is None):
         return "firm"  # the scheduler's own reason for ending the job
+    in_output = any(log is line.log for log in stories.job_logs.get(host, ()))
     if stamp is None:
-        return "plausible" if line.kind == "port_down" and not stories.steps_are_dated else "firm"
+        may_be_a_flap = line.kind == "port_down" and not stories.steps_are_dated
+        from_any_time = not in_output and not _OF_A_DRIVER.isdisjoint(line.fields)
+        return "plausible" if may_be_a_flap or from_any_time else "firm"
     after_s = stamp.since(stalled_at) if stalled_at else 0.0
     if not stories.steps_are_dated and (stalled_at is None or after_s < -CLOCK_SLACK_S):
         return "doubtful"
-    if any(log is line.log for log in stories.job_logs.get(host, ())):
+    if in_output:
         return "firm"
     return "timely" if after_s <= CLOCK_SLACK_S else "doubtful"
 

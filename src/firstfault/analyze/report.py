@@ -10,12 +10,12 @@ from msgspec.structs import replace
 
 from firstfault.analyze import evidence, jobfile, runs
 from firstfault.analyze.collect import JOB_FILE, Collected, Skipped, collect
+from firstfault.analyze.identities import Identities
 from firstfault.analyze.layout import UNNAMED
-from firstfault.analyze.roster import Roster
 from firstfault.analyze.stories import Stories
+from firstfault.attribution import postmortem, rules
 from firstfault.attribution.bundle import Bundle
-from firstfault.attribution.case import name_ranks
-from firstfault.attribution.rules import attribute
+from firstfault.attribution.case import name_hosts, name_ranks
 from firstfault.attribution.verdict import Finding, Link, Verdict
 
 MAX_REASONS_SHOWN = 5
@@ -59,23 +59,37 @@ def analyze(*sources: Path, job_file: Path | None = None, patterns: Sequence[str
         where = ", ".join(map(str, sources[:MAX_REASONS_SHOWN]))
         raise NoEvidence("; ".join([f"{where} holds no log or dump that can be read", *reasons]))
     runs.keep_one_run(collected)
-    roster = Roster(collected, described)
-    bundle, stories = evidence.assemble(collected, roster)
-    verdict = attribute(bundle)
-    if verdict is None:
-        raise RuntimeError("the rules gave no verdict on final evidence")
+    identities = Identities(collected, described)
+    bundle, stories = evidence.assemble(collected, identities)
+    verdict, rejections = _judge(bundle)
     placed = {p.rank for event in bundle.events if event.snapshot for p in event.snapshot.positions}
-    notes = [f"{job_file} is not used: {roster.contradiction}"] if roster.contradiction else []
+    notes = (
+        [f"{job_file} is not used: {identities.contradiction}"] if identities.contradiction else []
+    )
     return Report(
-        verdict=_only_what_is_known(_reworded(verdict, bundle), roster.layout.ranks),
+        verdict=_only_what_is_known(_reworded(verdict, bundle), identities.layout.ranks),
         bundle=bundle,
         logs=len(collected.logs),
         lines=sum(log.lines for log in collected.logs),
         dumps=len(collected.dumps),
         skipped=collected.skipped,
-        ranks_without_files=[rank for rank in range(roster.layout.ranks) if rank not in placed],
-        notes=notes + _notes(collected, stories),
+        ranks_without_files=[rank for rank in range(identities.layout.ranks) if rank not in placed],
+        notes=notes + rejections + _notes(collected, stories),
     )
+
+
+def _judge(bundle: Bundle) -> tuple[Verdict, list[str]]:
+    """The verdict, and a note for each claim that the verifier kept out of it."""
+    case = rules.examine(bundle)
+    earlier_leads = len(case.leads)
+    if (verdict := rules.conclude(case)) is None:
+        case.claims.clear()
+        postmortem.no_root(case)
+        verdict = rules.conclude(case)
+    if verdict is None:
+        raise RuntimeError("the rules gave no verdict on final evidence")
+    rejected = case.leads[earlier_leads:]
+    return verdict, [f"{name_hosts(x.hosts)} is not named: {x.because}" for x in rejected]
 
 
 def _find_job_file(sources: Sequence[Path]) -> Path | None:

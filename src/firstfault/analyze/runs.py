@@ -2,18 +2,23 @@
 
 import statistics
 from collections.abc import Callable
+from math import inf
 
+from firstfault.analyze import paths
 from firstfault.analyze.collect import Collected, Skipped
 from firstfault.analyze.logfile import Log
+from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 
 # PyTorch's default time-out. The ranks of one run all block much sooner after the first does.
 RUNS_APART_S = 600
+ZONES_APART_S = 15 * 3600  # the most that two programs' stamps for one moment differ by
 
 
 def keep_one_run(collected: Collected) -> None:
     _keep_latest_job(collected)
     _keep_one_attempt(collected)
     _keep_latest_generations(collected)
+    _keep_logs_of_one_time(collected)
     _keep_dumps_of_one_time(collected)
 
 
@@ -50,6 +55,57 @@ def _keep(collected: Collected, name: str, wanted: Callable[[Log], int]) -> None
             collected.logs.append(log)
         else:
             collected.skipped.append(Skipped(log.path, f"{name} {wanted(log)} is read"))
+
+
+def _keep_logs_of_one_time(collected: Collected) -> None:
+    """Leaves out a log that had ended when a later one, of a run that trained, began.
+
+    Only the same host's or rank's stamps are sure to be in the same zone.
+    """
+    stepped = {log.path: stamp for log in collected.logs if (stamp := _last_step(log))}
+    if not stepped or len(collected.logs) < 2:
+        return
+    origin = next(iter(stepped.values()))
+    trained_s = max(stamp.since(origin) for stamp in stepped.values())
+    whole = [
+        (log, log.began.since(origin), log.ended.since(origin))
+        for log in collected.logs
+        if log.began and log.ended and paths.before_rotation(log.path) == log.path
+        if log.path in stepped or any(note.is_exit for note in log.notes)
+    ]
+    newest_s = max((began_s for _, began_s, _ in whole if began_s <= trained_s), default=-inf)
+    if all(ended_s + CLOCK_SLACK_S >= newest_s for *_, ended_s in whole):
+        return
+    whole = [(log, began_s, _ended_s(log, origin)) for log, began_s, _ in whole]
+    latest_s: dict[str | int, float] = {}
+    for log, began_s, _ in whole:
+        for voice in _voices(log) if began_s <= trained_s else ():
+            latest_s[voice] = max(latest_s.get(voice, began_s), began_s)
+    earlier = {
+        log.path
+        for log, _, ended_s in whole
+        if ended_s + ZONES_APART_S < newest_s
+        or any(ended_s + CLOCK_SLACK_S < latest_s.get(voice, -inf) for voice in _voices(log))
+    }
+    collected.logs = [log for log in collected.logs if log.path not in earlier]
+    collected.skipped += (Skipped(path, "it is of an earlier run") for path in sorted(earlier))
+
+
+def _last_step(log: Log) -> Stamp | None:
+    steps = (note.stamp for note in reversed(log.notes) if note.reading.kind == "progress")
+    return next(filter(None, steps), None)
+
+
+def _ended_s(log: Log, origin: Stamp) -> float:
+    """Not by its last line alone, which may quote an old record."""
+    stamps = filter(None, (log.ended, *(note.stamp for note in log.notes)))
+    return max(stamp.since(origin) for stamp in stamps)
+
+
+def _voices(log: Log) -> set[str | int]:
+    """The hosts and the ranks that it tells of."""
+    whos = {note.who for note in log.notes}
+    return {x for who in whos for x in (who.host, who.rank) if x is not None and x != ""}
 
 
 def _keep_dumps_of_one_time(collected: Collected) -> None:

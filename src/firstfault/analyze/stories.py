@@ -5,16 +5,17 @@ its last steps, says whether it failed by itself or was a victim. Whatever a sch
 stop comes before is teardown.
 """
 
-import re
 import statistics
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from firstfault.analyze import paths
+from firstfault.analyze.identities import Identities, Line
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.logfile import RIDDEN_OUT_STEPS, Log
-from firstfault.analyze.roster import Line, Roster
 from firstfault.analyze.who import NOBODY, Who
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
@@ -24,15 +25,15 @@ BLOCKED = TIMED_OUT | {"pg_status", "remote_closed", "remote_error"}
 NOTICED = BLOCKED | {"dump_signal", "store_lost", "sigterm", "ib_flushed"}
 # These describe the host, even when a rank prints them.
 _OF_THE_HOST = frozenset(
-    ("port_down", "port_up", "gid_changed", "driver_load", "oom_kill", "gpu_cleanup")
+    {"port_down", "port_up", "gid_changed", "driver_load", "oom_kill", "gpu_cleanup"}
+    | {"drive_error", "other_device_error"}
 )
 _OF_THE_LAUNCHER = frozenset(("cancelled", "launcher_summary", "node_slow", "unkillable_task"))
 _FAILING_EXITS = frozenset(("worker_exit", "abort"))  # a victim's, or the sequel to an own error
 _KERNELS = ("process", "xid", "pci")  # fields that a process does not print of its own crash
-_ROTATED = re.compile(r"[.-]\d+(?:\.gz)?$")  # logrotate's count or date
 
 
-@dataclass
+@dataclass(slots=True)
 class Story:
     """What one process printed, and what its launcher said of it.
 
@@ -45,6 +46,7 @@ class Story:
     survived: int = 0  # earlier error lines, which the job went on stepping after
     last_survived: Line | None = None
     progress: Line | None = None
+    joined: Line | None = None  # its last line about joining a group
     steps: dict[str, int] = field(default_factory=dict)  # the last in each of its files
     logs: list[Log] = field(default_factory=list)
     cut: bool = False  # its log has lost its end
@@ -54,7 +56,14 @@ class Story:
         return (self.progress.number("step") or 0) if self.progress else 0
 
     def first(self, kinds: frozenset[str]) -> Line | None:
-        return next((line for line in self.lines if line.kind in kinds), None)
+        for line in self.lines:
+            if line.kind in kinds:
+                return line
+        return None
+
+    def joined_after(self, line: Line) -> bool:
+        joined = self.joined
+        return joined is not None and joined.log is line.log and joined.note.last > line.note.last
 
     @property
     def blocked(self) -> bool:
@@ -80,10 +89,11 @@ class Story:
         last_words = not self.cut or self.failing_exit is not None
         error = None
         for line in (*self.lines, *self.exits):
-            if line.role == "software" and (last_words or line.kind != "exception"):
+            if line.role == "software" and line.note.of_a_thread:
+                error = error or line  # it stands only if nothing worse follows
+            elif line.role == "software" and (last_words or line.kind != "exception"):
                 error = line
-                # With no steps to show which exceptions it outlived, only the last can be fatal.
-                if self.steps or line.kind != "exception":
+                if line.kind != "exception":  # it outlived any exception but the last
                     break
             elif line.kind in NOTICED or line.kind == "forced_kill" or line.role == "link":
                 break
@@ -98,8 +108,12 @@ class Story:
 
 
 class Stories:
-    def __init__(self, logs: list[Log], roster: Roster) -> None:
-        self.layout, self._names, self._resolve = roster.layout, roster.names, roster.resolve
+    def __init__(self, logs: list[Log], identities: Identities) -> None:
+        self.layout, self._names, self._resolve = (
+            identities.layout,
+            identities.names,
+            identities.resolve,
+        )
         self.all: dict[Who, Story] = {}
         self.records: dict[str, list[Line]] = defaultdict(list)  # by the host they are about
         self.launcher: dict[str, list[Line]] = defaultdict(list)
@@ -110,12 +124,13 @@ class Stories:
         self.torn_down: list[Line] = []  # own errors that followed an order to stop
         self.unplaced: list[Line] = []  # errors of no known host or rank
         self._by_address: dict[str, set[str]] = defaultdict(set)
-        self._stopped: dict[str, Line] = {}  # by path: the scheduler's first order to stop
+        # The first order to stop, by path and host. The scheduler's is for every host.
+        self._stopped: dict[tuple[str, str], Line] = {}
         self._unsigned: dict[str, list[Line]] = defaultdict(list)  # by path
-        for line in roster.lines:
+        for line in identities.lines:
             self._learn(line)
         self._last_step_at = self._date_last_step()
-        errors = [x for x in roster.lines if x.role != "benign" or x.kind in _OF_THE_HOST]
+        errors = [x for x in identities.lines if x.role != "benign" or x.kind in _OF_THE_HOST]
         # If every error precedes the last step, the two are stamped in different time zones.
         self._dates_agree = any(
             line.stamp and self.before_last_step_s(line.stamp) <= CLOCK_SLACK_S
@@ -126,14 +141,14 @@ class Stories:
         # No process had failed when these orders came, so the job was stopped from outside.
         self._from_outside = {
             path
-            for path, line in self._stopped.items()
+            for (path, _), line in self._stopped.items()
             if line.text("reason") or path not in failed
         }
         for line in sorted(errors, key=lambda line: not line.note.is_exit):
             self._file(line)
         self._restore_last_words()
         self._adopt_unsigned()
-        self._note_logs(logs, roster.lines)
+        self._note_logs(logs, identities.lines)
         self.of_rank = {who.rank: story for who, story in self.all.items() if who.rank is not None}
         self.on_host: dict[str, list[Story]] = defaultdict(list)
         for who, story in self.all.items():
@@ -175,8 +190,12 @@ class Stories:
             story.steps[line.log.path] = step = line.number("step") or 0
             if step >= story.last_step:  # it may have several files, as when its log is rotated
                 story.progress = line
+        elif "group_size" in fields and line.role == "benign" and who.rank is not None:
+            self._story(who).joined = line
         elif line.kind == "cancelled":
-            self._stopped.setdefault(line.log.path, line)
+            self._stopped.setdefault((line.log.path, ""), line)
+        elif _is_a_launchers_order(line):
+            self._stopped.setdefault((line.log.path, who.host), line)
         if not who.host:
             return
         if line.note.who.pid is not None and ("gpu" in fields or line.note.is_exit):
@@ -208,13 +227,15 @@ class Stories:
     def _is_stepped_past(self, line: Line) -> bool:
         steps_after, path = line.note.steps_after, line.log.path
         steps = story.steps if (story := self.all.get(line.who)) else {}
-        if path in steps and (current := _ROTATED.sub("", path)) in steps:
+        if len(steps) > 1 and path in steps and (current := paths.before_rotation(path)) in steps:
             steps_after += max(0, steps[current] - steps[path])
         return steps_after >= RIDDEN_OUT_STEPS
 
     def _follows_a_stop(self, line: Line) -> bool:
-        stopped = self._stopped.get(line.log.path)
-        return stopped is not None and line.note.first > stopped.note.first
+        if not self._stopped:
+            return False
+        orders = (self._stopped.get((line.log.path, host)) for host in ("", line.who.host))
+        return any(order and line.note.first > order.note.first for order in orders)
 
     def _is_teardown(self, line: Line) -> bool:
         """Output can lag, so if a failure led to the order, the first of them may come after it.
@@ -231,12 +252,13 @@ class Stories:
     def _file(self, line: Line) -> None:
         """Exits come first."""
         who = line.who
-        if _is_record(line):
+        is_old = self._dates_agree and self.before_last_step_s(line.note.latest) > CLOCK_SLACK_S
+        if _is_record(line) and not (is_old and line.stamp is None):
             if who.host:
                 self.records[who.host].append(line)
             else:
                 self._unsigned[line.log.path].append(line)
-        elif self._dates_agree and self.before_last_step_s(line.note.latest) > CLOCK_SLACK_S:
+        elif is_old:
             self._story(who).survived += line.note.repeats
         elif line.kind != "cancelled" and self._is_stepped_past(line):
             story = self._story(who)
@@ -272,6 +294,8 @@ class Stories:
             if (exited := story.failing_exit) and not story.lines:
                 wordless[exited.log.path].append(story)
             for line in (*story.lines, *story.exits):
+                if line.log.path not in self._unsigned:
+                    continue
                 for key in ((line.log.path, story.who.host), (line.log.path, "")):
                     troubles[key] = min(troubles.get(key, line.note.first), line.note.first)
         for path, lines in self._unsigned.items():
@@ -302,12 +326,20 @@ class Stories:
             if log.who.is_a_process:
                 named = Who(self._names.of_file(log.path)).over(log.who)
                 covered[self._resolve(named), log.path] = log
-        kernels = {log.path for log in logs if paths.is_a_kernel_log(log.path)}
+        of_ranks = (any(note.who.rank is not None for note in log.notes) for log in logs)
+        kernels = {  # a journal may hold the job's output too
+            log.path
+            for log, has_ranks in zip(logs, of_ranks, strict=True)
+            if not has_ranks and paths.is_a_kernel_log(log.path)
+        }
+        last = None
         for line in lines:
+            if last and line.who is last.who and line.log is last.log:
+                continue
             if line.log.path in kernels or line.kind in _OF_THE_LAUNCHER:
                 continue
             if line.who != NOBODY and not _is_record(line):
-                covered[line.who, line.log.path] = line.log
+                covered[line.who, line.log.path], last = line.log, line
         hosts = {(who.host, path): log for (who, path), log in covered.items() if who.host}
         for (host, path), log in hosts.items():
             self.job_logs[host].append(log)
@@ -349,13 +381,21 @@ def _owners(error: Line, unsigned: Sequence[Line], wordless: Sequence[Story]) ->
     return [wordless[index].who for _, index in owners[: error.note.repeats]]
 
 
+def _is_a_launchers_order(line: Line) -> bool:
+    """Whether a launcher says that it was itself told to stop, as when its pod is deleted."""
+    note = line.note
+    return line.kind == "sigterm" and not (
+        note.is_exit or note.who.is_a_process or note.steps_after
+    )
+
+
 def _is_record(line: Line) -> bool:
     """Whether it is a host's word, and not a process's or its launcher's."""
     if line.note.is_exit:
         return False
-    fields = line.fields
-    by_the_kernel = line.kind in ("segfault", "gpu_app_fault") and any(map(fields.get, _KERNELS))
-    return line.role == "hardware" or line.kind in _OF_THE_HOST or by_the_kernel
+    if line.kind in ("segfault", "gpu_app_fault") and any(map(line.fields.get, _KERNELS)):
+        return True
+    return line.role == "hardware" or line.kind in _OF_THE_HOST
 
 
 def bare(address: str) -> str:

@@ -7,8 +7,8 @@ from msgspec import Struct
 
 from firstfault.analyze import paths
 from firstfault.analyze.dumps import MAX_RANKS
-from firstfault.evidence.logs.classify import Fields
-from firstfault.evidence.logs.prefixes import strip_colour
+from firstfault.evidence.logs.classify import MAX_CACHED_FORMS, Fields, Form
+from firstfault.evidence.logs.patterns import is_blind_to_digits
 
 MAX_CACHED_LABELS = 1 << 15
 _GROUP_NAME = re.compile(r"\(\?P<\w+>")
@@ -83,17 +83,26 @@ class Labels:
         either = "|".join(f"(?:{_GROUP_NAME.sub('(?:', each)})" for each in formats)
         self._find = re.compile(f"{_STAMP}(?P<labels>(?:{either}){{1,3}})", re.ASCII).match
         self._known: dict[str, Who] = {}
+        self._are_blind = all(map(is_blind_to_digits, formats))
+        self._places: dict[Form | None, slice] = {}
 
-    def read(self, line: str) -> Who | None:
-        if "\x1b" in line:
-            line = strip_colour(line)
-        if (found := self._find(line)) is None:
-            return None
-        if (who := self._known.get(text := found["labels"])) is None:
+    def read(self, line: str, form: Form | None = None) -> Who | None:
+        """Takes a line with no colours. Lines of one form have their labels in one place."""
+        if (at := self._places.get(form)) is None:
+            at = slice(*found.span("labels")) if (found := self._find(line)) else slice(0, 0)
+            if form and self._are_blind:
+                if len(self._places) >= MAX_CACHED_FORMS:
+                    self._places.clear()
+                self._places[form] = at
+        if (who := self._known.get(text := line[at])) is None:
             if len(self._known) >= MAX_CACHED_LABELS:
                 self._known.clear()
-            who = self._known[text] = self._parse(line, *found.span("labels"))
+            who = self._known[text] = self._parse(line, at.start, at.stop)
         return None if who is NOBODY else who
+
+    def place(self, form: Form) -> slice | None:
+        """Where the lines of a form that has been read have their labels, if that is fixed."""
+        return self._places.get(form)
 
     def _parse(self, line: str, at: int, end: int) -> Who:
         who = NOBODY
@@ -101,7 +110,8 @@ class Labels:
             found = next(filter(None, (each.match(line, at) for each in self._formats)), None)
             if found is None or found.end() == at:
                 break
-            label, at = named_in(found.groupdict()), found.end()
+            texts, at = found.groupdict(), found.end()
+            label = of_joined_file(texts["path"]) if texts.get("path") else named_in(texts)
             if not label.host or paths.could_be_a_host(label.host):
                 who = who.over(label)
         return who

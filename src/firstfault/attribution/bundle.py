@@ -9,13 +9,15 @@ from firstfault.attribution.verdict import Failure, Outcome
 from firstfault.evidence.batch import pack, unpack
 from firstfault.evidence.events import Event
 from firstfault.evidence.laggards import Slowness, Upsets
-from firstfault.job.spec import MAX_RANKS, Job
+from firstfault.evidence.positions import Position
+from firstfault.job.spec import MAX_RANKS, MAX_STALL_LIMIT_S, Job
 from firstfault.job.view import View
 
 FORMAT = 1
-RULES_VERSION = 3
+RULES_VERSION = 5
 FIRST_CERTIFIED_RULES = 3
 MAX_BUNDLE_BYTES = 1 << 30
+UNTIMED_S = MAX_STALL_LIMIT_S  # no stall limit is longer
 FILE_NAME = "bundle.msgpack.zst"  # in an exported folder, beside verdict.json
 
 
@@ -32,7 +34,10 @@ class Silence(Struct, frozen=True, order=True, array_like=True):
     idle_ranks: tuple[int, ...] = ()  # they had stalled, and waited on nobody
     idle_s: float = 0.0
     unheard_s: float = 0.0  # since its last heartbeat, whatever probes have found
-    dropped: bool = False  # its replica sits out on its account
+    dropped: bool = False  # its replica sits out because its ranks stopped, and not for an outage
+    never_heard: bool = False  # since this coordinator started, so the silence may be far older
+    # Of a host that is up, from that same report. What they had done or reached stays so.
+    last: tuple[Position, ...] = ()
 
 
 class Precedent(Struct, frozen=True, array_like=True):
@@ -51,6 +56,8 @@ class Ruled(Struct, frozen=True, array_like=True):
     outcome: Outcome
     hosts: tuple[str, ...]
     may_resume: bool
+    away: bool = False  # so it says nothing of what its hosts' own reports show once they are back
+    incident: int | None = None
 
 
 class Bundle(Struct, frozen=True, kw_only=True):
@@ -70,10 +77,12 @@ class Bundle(Struct, frozen=True, kw_only=True):
     # Earlier bundles, encoded. Only rules before version 3 wrote these, and cited their events.
     pinned: tuple[bytes, ...] = ()
     # True for evidence collected after the job died. No more will come and no probe can be
-    # sent, so every stall counts as past its limit.
+    # sent. Nothing timed its ranks, so each is taken to have been still for UNTIMED_S.
     final: bool = False
     refines: int | None = None  # the incident whose ambiguous verdict this evidence sharpens
     laggard: Slowness | Upsets | None = None  # if set, the verdict is about this alone
+    # Hosts that say that waiting may end there, and were not asked for a report. It proves nothing.
+    unasked: int = 0
 
     def contents(self) -> dict[str, Event]:
         """Every event that a verdict on this bundle could cite, by id."""

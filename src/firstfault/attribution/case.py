@@ -48,6 +48,7 @@ class Lead:
 
     hosts: tuple[str, ...]
     because: str
+    is_timed: bool = False  # its trouble began less than the stall limit ago, and is being timed
 
 
 class Case:
@@ -60,7 +61,7 @@ class Case:
         self.claims: list[Claim] = []
         self.leads: list[Lead] = []
         self.blamed: set[str] = set()
-        self.troubled: set[int] = set()  # the circles that have a claim or a lead
+        self.troubled = self.facts.circles(self.facts.faulted)  # by a fault, a claim or a lead
         self.want_report = self.controls.wanted  # hosts whose fresh positions would help
         self.want_ages = self.controls.timed  # hosts whose windows are being timed
         self.want_probe: dict[str, set[str]] = {}  # prober -> targets
@@ -72,9 +73,11 @@ class Case:
         if claim.outcome == "attributed":
             self.blamed.update(claim.hosts)
 
-    def suspect(self, hosts: Sequence[str], because: str, among: Sequence[str] = ()) -> None:
+    def suspect(
+        self, hosts: Sequence[str], because: str, among: Sequence[str] = (), is_timed: bool = False
+    ) -> None:
         """A lead with no hosts says where the trouble is by the hosts that it is `among`."""
-        self.leads.append(Lead(tuple(hosts), because))
+        self.leads.append(Lead(tuple(hosts), because, is_timed))
         self._note(hosts or among)
 
     def _note(self, hosts: Sequence[str]) -> None:

@@ -25,6 +25,7 @@ def finding(case: Case, claim: Claim) -> Finding:
     symptoms = [event for event in case.facts.symptoms if _explains(case, claim, waits, event)]
     kinds = dict(sorted(Counter(event.kind for event in symptoms).items()))
     waiting = sum(len(node.unordered) for node in waits)
+    waiting -= sum(case.graph.node_of[rank] in waits for rank in claim.ranks)  # the odd ones out
     chain = [
         *map(_clipped, claim.links),
         *_stack(case.facts, claim),
@@ -36,7 +37,7 @@ def finding(case: Case, claim: Claim) -> Finding:
             text += "; hosts first logged " + ", ".join(f"{n:,} {k}" for k, n in kinds.items())
         chain.append(Link("symptoms", claim.hosts[0], text))
     if survivors := _survivors(case.facts, claim):
-        text = f"its replica is out of the view, and {survivors:,} ranks wait for its return"
+        text = f"its replica is out, and {survivors:,} other ranks train on short-handed"
         chain.append(Link("symptoms", claim.hosts[0], text))
     if not waiting and (needs := _needs(case.facts, claim)):
         waiting, link = needs

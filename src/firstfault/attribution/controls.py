@@ -16,12 +16,15 @@ from firstfault.attribution.facts import TRAINING, Facts
 from firstfault.attribution.graph import WaitGraph
 from firstfault.evidence.positions import Pause, Position
 from firstfault.job import channels
+from firstfault.job.spec import OVERDUE_FACTOR
 
 TWINS_ASKED = 4  # for fresh positions; one that is ahead is enough
 MIN_CROWD_HOSTS = 4  # and over a quarter of the job: so many never stop alike by chance
+MIN_MAJORITY_HOSTS = 3  # nor do so many, if they are most of it
 MAX_SEPARATE_HOSTS = 64  # nor do more than this, wherever each of them has stopped
-# One pass can take this many times the usual, and up to this share of the stall limit, and be work.
-UNEVEN_FACTOR, UNEVEN_SHARE = 3.0, 0.75
+UNEVEN_FACTOR = 3.0  # one pass can take this many times the usual, and be work
+LATEST_S = OVERDUE_FACTOR * 45.0  # a verdict on a stall this long still comes within a minute
+SAMPLED_HOSTS = 8  # of those that start together, to see whether most have loaded
 
 Point = tuple[str, int, int]
 
@@ -30,8 +33,23 @@ def progress(position: Position) -> tuple[int, int]:
     return position.step, position.enqueued
 
 
+def has_run(position: Position, step: int) -> bool:
+    """Whether it took part in this step's passes. One that joins, or stands by, only votes."""
+    return not position.joining and position.step >= step
+
+
+def _completed(position: Position) -> tuple[int, int]:
+    return position.step, position.enqueued - len(position.pending)
+
+
 def point(position: Position) -> Point:
     return position.state, position.step, position.enqueued
+
+
+def _is_first_stage(position: Position) -> bool:
+    """Whether it has sent and received, and only ever with later ranks."""
+    pairs = [channels.members(name) for name in position.done if ">" in name]
+    return len(pairs) > 1 and all(min(pair) == position.rank for pair in pairs)
 
 
 class Controls:
@@ -40,6 +58,8 @@ class Controls:
         self.wanted: set[str] = set()  # hosts of twins that have not reported
         self.timed: set[str] = set()  # hosts of twins whose pauses time a suspect
         self._training = cache(self._find_training)
+        self._most_have_loaded = cache(self._find_most_have_loaded)
+        self._member_may_move = cache(self._find_member_may_move)
         self._furthest = cache(self._find_furthest)
         self._pauses = cache(self._find_pauses)
         self._idle_at = cache(self._find_idle_at)
@@ -70,14 +90,18 @@ class Controls:
         in_touch = (facts.positions[r] or facts.host(r) not in facts.silences for r in moving)
         return not facts.is_older and any(in_touch)
 
-    def waiter(self, rank: int, as_control: bool = False) -> Position | None:
-        """A rank in the smallest operation that this one owes. A control is in a collective."""
-        owed = self._graph.owed_by.get(rank, ())
+    def waiter(self, rank: int, as_control: bool = False, alike: bool = False) -> Position | None:
+        """A rank in the smallest operation that this one owes.
+
+        A control has run this step's passes. The best kind has entered a collective.
+        """
+        owed, at = self._graph.owed_by.get(rank, ()), self._facts.positions[rank]
+        step = at.step if at else 0
         waiters = (
             (len(channels.members(node.op.channel)), waiter.rank, waiter)
             for node in owed
-            if node.is_collective or not as_control
-            for waiter in islice((w for w in node.waiters if not (as_control and w.joining)), 1)
+            if node.is_collective or not alike
+            for waiter in islice((w for w in node.waiters if not as_control or has_run(w, step)), 1)
         )
         return min(waiters, default=(0, 0, None))[-1]
 
@@ -92,14 +116,51 @@ class Controls:
         idle = (p.rank for p in self._graph.idle if facts.circle(p.rank) == TRAINING)
         return len(facts.hosts(idle))
 
+    def a_peer_may_move(self, at: Position) -> bool:
+        """Whether a twin, or a member of one of its collectives, may yet prove to be a control."""
+        circle, twins = self._facts.circle(at.rank), self.twins(at.rank)
+        self.ask(twins)
+        members = [self._member_may_move(group, circle) for group in self._groups(at)]
+        return any(members) or self.may_move(twins)
+
+    def _find_member_may_move(self, group: Sequence[int], circle: int) -> bool:
+        members = [rank for rank in group if self._facts.circle(rank) == circle]
+        self.ask(members)
+        return self.may_move(members)
+
+    def may_await_data(self, at: Position) -> bool:
+        """Whether it heads an unchanged script's pipeline, and nothing shows that data has come.
+
+        Only a first stage reads data, so the proof is another, or a later stage, that got further.
+        """
+        if self._facts.job.elastic or at.state != "running" or not _is_first_stage(at):
+            return False
+        members = self._seen(rank for group in self._groups(at) for rank in group)
+        if any(_is_first_stage(each) and _completed(each) > _completed(at) for each in members):
+            return False
+        waiter = self.waiter(at.rank)
+        return not any(map(self.twin_has_done_more, filter(None, (at, waiter))))
+
+    def twin_has_done_more(self, at: Position) -> bool:
+        """Ranks that wait at one point may have enqueued more or less, so only the rest counts."""
+        self.ask(self.twins(at.rank))
+        twins = filter(self._has_survived, self._seen(self.twins(at.rank)))
+        return any(_completed(twin) > _completed(at) for twin in twins)
+
+    def _groups(self, at: Position) -> list[Sequence[int]]:
+        """Those in which it has completed an operation. Before its first, an elastic job's own."""
+        job, names = self._facts.job, (name for name in at.done if ">" not in name)
+        groups = [channels.members(name) for name in names if channels.is_within(name, job.ranks)]
+        is_new = job.elastic and at.state == "running" and not at.step
+        return [*groups, self._facts.topology.tensor_group(at.rank)] if is_new else groups
+
     def hosts_stopped_with(self, at: Position) -> int:
         """The most hosts over which a whole group of this rank's is idle at the same point.
 
         0 if there is no such group. Joiners, and members that nobody reports, do not count.
         """
         facts, topology = self._facts, self._facts.topology
-        names = (name for name in at.done if ">" not in name)
-        groups = [channels.members(n) for n in names if channels.is_within(n, facts.job.ranks)]
+        groups = self._groups(at)
         if facts.heals(at.rank) and at.state == "loading":
             groups = [tuple(topology.ranks_of(topology.replica(at.rank)))]
         else:
@@ -107,24 +168,92 @@ class Controls:
         circle = facts.circle(at.rank)
         return max(self._hosts_if_alike(group, point(at), circle) for group in groups)
 
-    def own_stall_s(self, at: Position) -> float:
+    def own_stall_s(self, at: Position, control: Position) -> float:
         """How long this rank has been still, less any pause that a twin shared at this point."""
         facts, timing, topology = self._facts, self._facts.timing, self._facts.topology
         twins = topology.data_group(at.rank)
         controls = twins if len(twins) > 1 else range(facts.job.ranks)
+        known_s = self._known_past_s(at, (control, *self._ahead(at, self.twins(at.rank))))
+        peers = self._ahead(at, topology.tensor_group(at.rank))
+        if known_s < inf and peers and self._known_past_s(at, peers) == inf:
+            controls, known_s = topology.tensor_group(at.rank), inf  # they ran the same code too
         where = at.step, at.enqueued, bool(at.pending), at.between_steps
         pauses = self._pauses(controls).get(where, [])
         # Ranks of its own host may share its trouble, so any other comes first.
         elsewhere = (each for each in pauses if topology.place(each[1]) != topology.place(at.rank))
         pause, rank = next(elsewhere, pauses[0] if pauses else (None, 0))
-        uneven_s = max(UNEVEN_FACTOR * at.usual_s, timing.step_s)
-        uneven_s = min(uneven_s, UNEVEN_SHARE * timing.stall_limit_s)
-        still_s = at.still_s - at.allowed_s
-        if pause is None or pause.lasted_s <= uneven_s:
-            return still_s
+        still_s = self.unexcused_s(at)
+        if pause is None:
+            return min(still_s, known_s)
         self.timed.add(facts.host(rank))
         since_s = inf if pause.ago_s is None else pause.ago_s  # the twin may have come to it later
-        return min(still_s - pause.lasted_s, since_s) + uneven_s
+        own_s = min(still_s - pause.lasted_s, since_s) + (pause.usual_s or 0.0)
+        longest_pass_s = inf if pause.usual_s is None else UNEVEN_FACTOR * pause.usual_s
+        is_long = pause.lasted_s >= min(max(longest_pass_s, timing.step_s), timing.stall_limit_s)
+        if is_long or pause.between_steps:
+            return own_s
+        # The twin may only have worked slowly, so it excuses no more than there is time for.
+        spare_s = min(LATEST_S, timing.collective_timeout_s) - timing.overdue_after_s(at.usual_s)
+        return max(own_s, still_s - max(0.0, spare_s))
+
+    def unexcused_s(self, at: Position) -> float:
+        """Whatever has held up the job while a rank loaded may have held up that rank too."""
+        twin = self._furthest(self._facts.topology.shard(at.rank))
+        pauses = twin.pauses if twin and at.state == "loading" else ()
+        shared_s = sum(
+            each.lasted_s for each in pauses if each.ago_s is not None and each.ago_s < at.still_s
+        )
+        return at.still_s - at.allowed_s - shared_s
+
+    def _ahead(self, at: Position, ranks: Iterable[int]) -> list[Position]:
+        return [each for each in self._seen(ranks) if progress(each) > progress(at)]
+
+    def _known_past_s(self, at: Position, controls: Sequence[Position]) -> float:
+        """For how long controls are known to be past here. A new agent missed earlier pauses."""
+        facts, longest_s = self._facts, 0.0
+        for each in controls:
+            watched_s = facts.snapshots[facts.host(each.rank)].watched_s
+            if watched_s is None or each.loaded_s is not None:  # its agent saw it start
+                return inf
+            if watched_s >= at.still_s or each.step > at.step + 1:
+                return inf
+            longest_s = max(longest_s, watched_s, each.still_s)
+        self.timed.add(facts.host(controls[0].rank))
+        return longest_s
+
+    def loads_alone(self, rank: int) -> bool:
+        """Whether nothing shows a wider cause, which may have come too late to stop the rest."""
+        circle = self._facts.circle(rank)
+        is_shared = self.another_is_idle(rank, circle) or self.another_is_idle(rank, TRAINING)
+        return not is_shared and self._most_have_loaded(circle)
+
+    def another_is_idle(self, rank: int, circle: int) -> bool:
+        """Whether all ranks are idle on some other host of this circle, as when storage stalls."""
+        own = self._facts.host(rank)
+        return any(host != own for host in self._wholly_idle.get(circle, ()))
+
+    @cached_property
+    def _wholly_idle(self) -> dict[int, list[str]]:
+        """By circle."""
+        facts, hosts = self._facts, dict[int, list[str]]()
+        idle = {p.rank for p in self._graph.idle if p.state in ("loading", "running")}
+        for host in facts.hosts(idle):
+            for circle in facts.circles([host]) if idle.issuperset(facts.ranks_on(host)) else ():
+                hosts.setdefault(circle, []).append(host)
+        return hosts
+
+    def _find_most_have_loaded(self, circle: int) -> bool:
+        """Of the hosts that start together. If not, they share whatever holds them up."""
+        facts = self._facts
+        hosts = [host for host in facts.places if circle in facts.circles([host])]
+        sample = hosts[:: max(1, len(hosts) // SAMPLED_HOSTS)]
+        in_touch = [host for host in sample if host not in facts.silences]
+        self.wanted.update(in_touch)
+        states = [
+            [p.state == "loading" and not p.pending for p in facts.positions_on(host)]
+            for host in in_touch
+        ]
+        return all(states) and 2 * sum(map(any, states)) <= max(2, len(states))
 
     def _find_training(self, shard: int) -> list[int]:
         topology, view = self._facts.topology, self._facts.view
@@ -160,8 +289,9 @@ class Controls:
         return ranks
 
     def _find_is_crowded(self, at: Point) -> bool:
-        crowd = max(MIN_CROWD_HOSTS, len(self._facts.places) // 4 + 1)
-        return len(self._facts.hosts(self._idle_at()[at])) >= crowd
+        idle, hosts = len(self._facts.hosts(self._idle_at()[at])), len(self._facts.places)
+        is_most = idle >= MIN_MAJORITY_HOSTS and 2 * idle > hosts
+        return is_most or (idle >= MIN_CROWD_HOSTS and 4 * idle > hosts)
 
     def _find_hosts_if_alike(self, group: Sequence[int], at: Point, circle: int) -> int:
         facts, idle = self._facts, self._idle_at()[at]
@@ -169,13 +299,13 @@ class Controls:
         for rank in (rank for rank in group if facts.circle(rank) == circle):
             if rank in idle:
                 alike.append(rank)
-            elif self._counts(rank):
+            elif self._counts(rank, step=at[1]):
                 return 0
         return len(facts.hosts(alike)) if len(alike) > 1 else 0
 
-    def _counts(self, rank: int) -> bool:
+    def _counts(self, rank: int, step: int) -> bool:
         facts, position = self._facts, self._facts.positions[rank]
-        return not position.joining if position else facts.host(rank) not in facts.silences
+        return has_run(position, step) if position else facts.host(rank) not in facts.silences
 
     def _seen(self, ranks: Iterable[int]) -> Iterable[Position]:
         return filter(None, map(self._facts.positions.__getitem__, ranks))

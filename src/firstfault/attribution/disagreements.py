@@ -2,6 +2,10 @@
 
 from collections import Counter
 from collections.abc import Sequence
+from dataclasses import replace
+from itertools import islice
+
+from msgspec import structs
 
 from firstfault.attribution.case import NOBODY, Case, Claim, name_hosts, name_ranks, outcome_for
 from firstfault.attribution.graph import Node
@@ -16,7 +20,7 @@ def mismatches(case: Case) -> None:
         if not (node.mixed and node.is_collective):
             continue
         usual, count = Counter(w.pending[0].name for w in node.waiters).most_common(1)[0]
-        unseen = [rank for rank in node.blockers if case.reach.is_unseen(facts.host(rank))]
+        unseen = [rank for rank in node.blockers if case.reach.is_blind(facts.host(rank))]
         majority = 2 * count > len(node.members) - len(unseen)
         if not majority and len(unseen) < len(node.blockers):
             case.suspect(case.hosts_in(node), "they entered different operations")
@@ -25,9 +29,12 @@ def mismatches(case: Case) -> None:
         odd = [w for w in node.waiters if not majority or w.pending[0].name != usual]
         hosts = facts.hosts(waiter.rank for waiter in odd)
         if case.blamed.isdisjoint(hosts):
-            others = f"its peers ({usual})" if majority else "each other"
+            others = f"its peers, which entered {usual}" if majority else "each other"
             what = f"entered a different operation from {others}"
-            case.claim(_claim(case, "mismatch", what, odd, [node], majority))
+            claim = _claim(case, "mismatch", what, odd, [node], majority)
+            peers = islice((waiter for waiter in node.waiters if waiter not in odd), 1)
+            shown = [structs.replace(case.entered(peer, "entered"), kind="twin") for peer in peers]
+            case.claim(replace(claim, links=[*claim.links, *shown]))
 
 
 def _is_in_doubt(case: Case, node: Node, usual: str) -> bool:

@@ -7,8 +7,10 @@ A dead or stalled agent is neither a dead host nor an alibi. Nobody saw the last
 so their stall is timed by those that wait on them.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from math import inf
 
+from firstfault.attribution.bundle import Silence
 from firstfault.attribution.case import (
     NOBODY,
     Case,
@@ -18,12 +20,13 @@ from firstfault.attribution.case import (
     name_ranks,
     outcome_for,
 )
-from firstfault.attribution.facts import position_in
+from firstfault.attribution.controls import has_run
 from firstfault.attribution.graph import Node
 from firstfault.attribution.stalls import with_noted_record
 from firstfault.attribution.verdict import Link, Proof
 from firstfault.evidence.positions import Position
-from firstfault.job.spec import MAX_STALL_LIMIT_S
+from firstfault.job import channels
+from firstfault.job.spec import MAX_STALL_LIMIT_S, SETTLED_FACTOR
 
 # A host that nobody reports is named this long after it was last known to move, if it is late.
 UNSEEN_DEADLINE_S = MAX_STALL_LIMIT_S + 7.0
@@ -45,11 +48,11 @@ def inside_operations(case: Case, circle: int) -> None:
         if not case.blamed.isdisjoint(hosts):
             continue
         # A peer that has only just finished may have sent what they wait for.
-        peers = (facts.positions[rank] for rank in sink.finished)
-        settled = all(peer and (facts.held(peer) or peer.state == "ready") for peer in peers)
+        peers = filter(None, (facts.positions[rank] for rank in sink.finished))
+        settled = all(facts.held(peer) or peer.state == "ready" for peer in peers)
         if not (settled and _paths_are_open(case, hosts)):
             case.suspect(hosts, f"stuck in {name_op(sink.op)}")
-        elif all(map(facts.overdue, sink.waiters)):
+        elif all(map(facts.overdue, sink.waiters)) and not _is_newer_than_its_wait(case, sink):
             timeout_s = min(waiter.timeout_s for waiter in sink.waiters)
             limit_s = facts.timing.overdue_after_s(0, timeout_s)
             noted = [host for host in hosts if facts.snapshots[host].noted]
@@ -62,21 +65,25 @@ def inside_operations(case: Case, circle: int) -> None:
             case.suspect(hosts, f"stuck in {name_op(sink.op)}")
 
 
-def _timed_out_on_open_paths(case: Case, sink: Node) -> bool:
-    """Whether its peers finished, and probes got through for the second half of its time-out.
-
-    Stillness runs on after a failure. Only the rank's first symptom says how long it had waited.
-    """
+def _is_newer_than_its_wait(case: Case, sink: Node) -> bool:
+    """Entering a view is no move, so a rank that regroups has been still since an older one."""
     facts = case.facts
+    ages_s = (facts.snapshots[facts.host(waiter.rank)].view_age_s for waiter in sink.waiters)
+    return channels.label(sink.op.channel) == "regroup" and not all(map(facts.past_limit, ages_s))
+
+
+def _timed_out_on_open_paths(case: Case, sink: Node) -> bool:
+    """Whether its peers finished, and probes got through for the second half of its time-out."""
+    facts, is_local = case.facts, len(case.hosts_in(sink)) == 1
     for waiter in sink.waiters:
         host, timeout_s = facts.host(waiter.rank), facts.timeout_s(waiter)
-        firsts = (position_in(each, waiter.rank) for each in facts.symptoms if each.host == host)
-        waited_s = max((p.still_s for p in firsts if p and p.pending == waiter.pending), default=0)
-        probes = facts.snapshots[host].probes
-        open_s = min((p.for_s if p.result != "silent" else 0.0 for p in probes), default=0.0)
-        if waited_s < TIMED_OUT_SHARE * timeout_s or waiter.still_s > open_s + timeout_s / 2:
+        waited_s = waiter.failed_after_s if waiter.state == "failed" else waiter.still_s
+        peers = {probe.host for probe in facts.snapshots[host].probes} & {*case.hosts_in(sink)}
+        open_s = min((case.reach.open_s(host, peer) for peer in peers), default=0.0)
+        was_open = is_local or waiter.still_s <= open_s + timeout_s / 2
+        if waited_s < TIMED_OUT_SHARE * timeout_s or not was_open:
             return False
-    return bool(sink.finished)
+    return is_local or bool(sink.finished)
 
 
 def _all_reached(case: Case) -> list[Node]:
@@ -90,14 +97,14 @@ def _all_reached(case: Case) -> list[Node]:
 
 
 def _are_unseen(case: Case, ranks: Iterable[int]) -> bool:
-    return all(map(case.reach.is_unseen, case.facts.hosts(ranks)))
+    return all(map(case.reach.is_blind, case.facts.hosts(ranks)))
 
 
 def _paths_are_open(case: Case, hosts: Iterable[str]) -> bool:
     """Whether a probe has got through on each path that was asked about, to or from these hosts."""
     reach, ours = case.reach, set(hosts)
     return case.facts.bundle.final or all(
-        reach.is_open(prober, target) or reach.is_mute(target) or prober in case.facts.silences
+        reach.is_clear(prober, target) or reach.is_mute(target) or prober in case.facts.silences
         for prober, targets in case.want_probe.items()
         for target in (targets if prober in ours else targets & ours)
     )
@@ -107,13 +114,13 @@ def _stuck_claim(case: Case, sink: Node, hosts: tuple[str, ...], limit_s: float)
     facts = case.facts
     stuck = [waiter for waiter in sink.waiters if facts.host(waiter.rank) in hosts]
     ranks = tuple(waiter.rank for waiter in stuck)
-    control = facts.positions[sink.finished[0]] if sink.finished else None
+    control = next(filter(None, map(facts.positions.__getitem__, sink.finished)), None)
     links = [case.entered(stuck[0], "never finished")]
     if control:
         peer = facts.host(control.rank)
         text = f"rank {control.rank} on {peer} completed it"
         links.append(Link("twin", peer, text, facts.cite(peer), control.rank, sink.op))
-    how = "which its peers completed" if control else "which every member entered"
+    how = "which its peers completed" if sink.finished else "which every member entered"
     window_s = min(waiter.still_s - waiter.allowed_s for waiter in stuck)
     witness = facts.witness(control) if control else None
     named = outcome_for(hosts) != "unattributed"
@@ -190,34 +197,121 @@ def unseen_hosts(case: Case, circle: int) -> None:
         return
     lost = [w for w in waiters if w.state == "failed" and len(hosts) == 1]
     overdue = lost or [waiter for waiter in waiters if _has_waited_out(case, waiter, ends)]
+    if not lost and _may_await_data(case, nodes, ends):
+        overdue = []
     if not overdue or not _paths_are_open(case, hosts):
         case.want_ages.update(askers[:3])
         case.suspect(hosts, "all waiting ends there, and its agent is not heard")
         return
     first, unheard = overdue[0], name_hosts(hosts)
     asker, by = facts.host(first.rank), ", ".join(facts.silences[hosts[0]].by)
-    for node in nodes:  # nobody is seen to agree with a lone waiter
-        alone = facts.hosts(waiter.rank for waiter in node.waiters)
-        if node.is_collective and len(alone) == 1 and any(map(_may_be_astray, node.waiters)):
-            hosts = tuple(dict.fromkeys((*hosts, *alone)))
+    others = sorted(set(_other_suspects(case, nodes, ends)).difference(hosts))
+    hosts = (*hosts, *others)
+    if outcome_for(hosts) == "unattributed":
+        return
     text = f"rank {first.rank} on {asker} has waited {first.still_s:.1f} s in "
     text += f"{name_op(first.pending[0])}, which all have reached but ranks on {unheard}"
     case.claim(
         Claim(
             rule="unseen_root",
             outcome=outcome_for(hosts),
-            summary=f"all waiting ends at {unheard}, where no agent reports",
+            summary=f"all waiting ends at {unheard}, where no agent reports"
+            + (f", or at {name_hosts(others)}" if others else ""),
             hosts=hosts,
             proof=Proof("unseen_stall", first.still_s, waiter=facts.witness(first)),
             links=[
                 Link("absence", hosts[0], f"{by} do not hear {hosts[0]}'s agent"),
                 Link("absence", asker, text, facts.cite(asker), first.rank, first.pending[0]),
             ],
-            ends=ends,
+            ends=() if others else ends,  # or the chain would say who waits for whom
+            sinks=nodes if others else (),
             may_resume=facts.may_resume(waiters),
-            check="" if len(hosts) == 1 else "Start their agents, and read their logs.",
+            check="" if len(hosts) == 1 else "Start the missing agents, and read the hosts' logs.",
         )
     )
+
+
+def _may_await_data(case: Case, nodes: Sequence[Node], ends: Sequence[int]) -> bool:
+    """Whether waiting may end at an unseen first stage, and nothing shows that data has come."""
+    facts, topology = case.facts, case.facts.topology
+    replicas = {topology.replica(rank) for rank in ends}
+    first = [r for each in replicas for r in topology.ranks_of(each) if topology.stage(r) == 0]
+    if case.timed_out or not any(map(case.reach.is_unseen, facts.hosts(first))):
+        return False
+    beside = (facts.positions[rank] for each in replicas for rank in topology.ranks_of(each))
+    step = min((at.step for at in beside if at), default=0)
+
+    def is_control(at: Position | None) -> bool:
+        return bool(at and at.pending and at.state != "loading" and has_run(at, step))
+
+    waiters = [(node, waiter) for node in nodes for waiter in node.waiters if is_control(waiter)]
+    return not (
+        any(is_control(facts.positions[rank]) for rank in first)
+        or any(node.is_collective or case.controls.twin_has_done_more(w) for node, w in waiters)
+    )
+
+
+def _other_suspects(case: Case, nodes: Sequence[Node], ends: Sequence[int]) -> Iterator[str]:
+    """The hosts whose fault would leave the same waits, with the unseen ranks as its victims."""
+    facts, topology = case.facts, case.facts.topology
+    uncorroborated = _uncorroborated(case, nodes)
+    for node in () if _lost_connections(case, nodes) else nodes:
+        alone = facts.hosts(waiter.rank for waiter in node.waiters)
+        if len(alone) == 1 and _may_be_at_fault(case, node, node in uncorroborated):
+            yield alone[0]
+    if not any(facts.silences[host].idle_ranks for host in facts.hosts(ends)):
+        replicas = {topology.replica(rank) for rank in ends}
+        beside = facts.hosts(rank for replica in replicas for rank in topology.ranks_of(replica))
+        yield from filter(case.reach.is_unseen, beside)  # they may wait on it, out of sight
+
+
+def _lost_connections(case: Case, nodes: Sequence[Node]) -> bool:
+    """Whether ranks gave up before any time-out. A process has ended, which no waiter explains."""
+    failed = [waiter for node in nodes for waiter in node.waiters if waiter.state == "failed"]
+    early = (w.failed_after_s < TIMED_OUT_SHARE * case.facts.timeout_s(w) for w in failed)
+    return bool(failed) and all(early)
+
+
+def _uncorroborated(case: Case, nodes: Sequence[Node]) -> Sequence[Node]:
+    """The waits that all come down to one host's word, and to one GPU there.
+
+    Other replicas wait for whatever stops this one. Ranks that stopped alike bear each other out.
+    """
+    facts = case.facts
+    first = [n for n in nodes if len(set(map(facts.topology.replica, n.members))) == 1] or nodes
+    waiters = [waiter for node in first for waiter in node.waiters]
+    are_alike = len(waiters) > 1 and len({(node.op.name, node.op.seq) for node in first}) == 1
+    return () if are_alike or len(facts.hosts(w.rank for w in waiters)) > 1 else first
+
+
+def _may_be_at_fault(case: Case, node: Node, is_uncorroborated: bool) -> bool:
+    """Whether the one host that waits in this operation may be stuck there by a dead GPU."""
+    facts, waiter = case.facts, node.waiters[0]
+    host = facts.host(waiter.rank)
+    if node.is_collective and any(map(_may_be_astray, node.waiters)):
+        return True
+    if waiter.view < facts.view.regroup and host not in facts.silences:
+        return True  # it was told of a view, and has not followed
+    if any(host in ruled.hosts for ruled in facts.bundle.ruled):
+        return True  # nothing has cleared it since
+    owing = [facts.silences[each] for each in facts.hosts(node.blockers)]
+    if any(_was_behind(case, silence, node) for silence in owing):
+        return False
+    if is_uncorroborated and not (facts.heals(waiter.rank) and waiter.view >= facts.view.regroup):
+        return True  # no view has shown that it is alive
+    # It was stuck already while the others could be seen.
+    seen_s = waiter.still_s - max(silence.unheard_s or inf for silence in owing)
+    is_inside = facts.topology.replica(node.blockers[0]) == facts.topology.replica(waiter.rank)
+    return (
+        is_inside
+        and seen_s > facts.timing.settled_after_s(waiter.usual_s) + 2 * facts.timing.settle_s
+    )
+
+
+def _was_behind(case: Case, silence: Silence, node: Node) -> bool:
+    """Whether its last report was of a stall, short of this operation."""
+    short = any(each.rank in node.blockers and not node.holds(each) for each in silence.last)
+    return bool(silence.idle_ranks) or (short and any(map(case.facts.held, silence.last)))
 
 
 def _was_late(case: Case, host: str, node: Node) -> bool:
@@ -268,20 +362,22 @@ def _has_waited_out(case: Case, waiter: Position, ends: Sequence[int]) -> bool:
     if max(waiter.still_s, waiter.apart_s) - waiter.allowed_s < limit_s:
         return False
     peers = filter(None, map(facts.positions.__getitem__, _peers(case, ends)))
-    paused_s = max(map(_paused_s, peers), default=0.0) - _paused_s(waiter)
+    ours = {facts.topology.replica(rank) for rank in ends}  # other replicas' waits were for them
+    pauses_s = (_paused_s(each, facts.topology.replica(each.rank) in ours) for each in peers)
+    paused_s = max(pauses_s, default=0.0) - _paused_s(waiter, with_waits=True)
     excused_s = waiter.allowed_s + max(0.0, paused_s - waiter.usual_s)
-    is_late = waiter.still_s - excused_s >= timing.stopped_after_s(max(waiter.usual_s, 1.0))
-    return waiter.still_s - excused_s >= limit_s or (
-        is_late and waiter.apart_s - excused_s >= max(limit_s, UNSEEN_DEADLINE_S)
-    )
+    # They meet this often. A sound host can take twice as long over it, and still be working.
+    round_s = waiter.apart_s - waiter.still_s + waiter.usual_s
+    due_s = max(limit_s, UNSEEN_DEADLINE_S, SETTLED_FACTOR * round_s + timing.settle_s)
+    return waiter.still_s - excused_s >= limit_s or waiter.apart_s - excused_s >= due_s
 
 
-def _paused_s(position: Position) -> float:
+def _paused_s(position: Position, with_waits: bool) -> float:
     pauses = (pause for pause in position.pauses if pause.step == position.step)
-    return max((pause.lasted_s for pause in pauses), default=0.0)
+    return max((each.lasted_s for each in pauses if with_waits or not each.waiting), default=0.0)
 
 
 def _may_be_astray(waiter: Position) -> bool:
     """Whether its operation is not what it has done there before, or nothing has been done yet."""
-    has_a_past = waiter.pending[0].channel in waiter.done or not (waiter.step or waiter.done)
-    return has_a_past and not waiter.familiar and waiter.state == "running"
+    has_a_past = waiter.pending[0].channel in waiter.done or not waiter.step
+    return has_a_past and not waiter.familiar and waiter.state != "loading"

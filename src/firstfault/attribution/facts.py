@@ -16,7 +16,6 @@ from firstfault.attribution.bundle import FIRST_CERTIFIED_RULES, Bundle
 from firstfault.attribution.verdict import Witness
 from firstfault.evidence.events import SYMPTOM_ROLES, Event
 from firstfault.evidence.positions import Position
-from firstfault.job import channels
 from firstfault.job.spec import SETTLED_FACTOR, Timing
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
@@ -86,6 +85,7 @@ class Facts:
         self.places = self.view.places(self.job)
         self.events = _distinct(bundle.events)
         self.silences = {silence.host: silence for silence in sorted(bundle.silences)}
+        self.last_seen = {each.rank: each for silence in bundle.silences for each in silence.last}
         self.faults = [
             event
             for event in self.events
@@ -99,13 +99,13 @@ class Facts:
         self.reports = {event.host: event for event in self.events if event.snapshot}  # the latest
         self.snapshots = {host: e.snapshot for host, e in self.reports.items() if e.snapshot}
         self._settle_share = settle_share
-        self._settle_s = -1.0 if bundle.final else settle_share * self.timing.settle_s
+        self._settle_s = settle_share * self.timing.settle_s
         self.positions: list[Position | None] = [None] * self.job.ranks
         # The same, in the order in which they lie in memory, which is twice as quick to walk.
         # No verdict may depend on that order.
         self.unordered: list[Position | None] = []
         self._read_positions()
-        if not self.job.elastic:
+        if not (self.job.elastic or bundle.final):  # files show no allowance
             self._end_allowances()
 
     def _read_positions(self) -> None:
@@ -119,10 +119,16 @@ class Facts:
             silence = self.silences.get(host)
             if snapshot.view < regroup and not silence:
                 reported = ()
-            elif snapshot.view < regroup and silence and not silence.dropped:
+            elif snapshot.view < regroup and silence:
                 # It may never hear of the view, so a wait in an older one shows nothing, unless
                 # that wait is why it was dropped.
-                reported = (p for p in reported if p.view >= regroup or self._is_idle(p))
+                reported = [
+                    p
+                    for p in reported
+                    if p.view >= regroup
+                    or self._outlives_views(p)
+                    or (silence.dropped and not self._began_in_a_dead_view(p))
+                ]
             # A rank gets a moment to follow a new view before it counts as left behind.
             oldest_view = regroup if snapshot.view_age_s < self._settle_s / 2 else 0
             first = place * per_host
@@ -151,8 +157,15 @@ class Facts:
                 generations[first : first + width] = [generation] * width
         return generations
 
-    def _is_idle(self, position: Position) -> bool:
-        return position.state == "running" and not position.pending and self.held(position)
+    def _began_in_a_dead_view(self, position: Position) -> bool:
+        """Whether its wait is newer than the view, allowing for the age of a relayed report."""
+        current = (each for each in self.snapshots.values() if each.view >= self.view.regroup)
+        age_s = max((each.view_age_s for each in current), default=0.0)
+        return bool(position.pending) and position.still_s + 3 * self.timing.settle_s < age_s
+
+    def _outlives_views(self, position: Position) -> bool:
+        is_idle = position.state == "running" and not position.pending and self.held(position)
+        return is_idle or self.waits_inside(position)
 
     def replicas_at(self, place: int) -> set[int]:
         if self.topology.width % self.job.ranks_per_host == 0:  # spares a look at every rank
@@ -191,10 +204,9 @@ class Facts:
         replicas = (replica for place in places for replica in self.replicas_at(place))
         return {TRAINING if self.view.trains(replica) else replica for replica in replicas}
 
-    def spans_replicas(self, channel: str) -> bool:
-        """Whether its counts belong to one view. Inside a replica, they live through views."""
-        members, replica = channels.members(channel), self.topology.replica
-        return self.job.elastic and replica(members[0]) != replica(members[-1])
+    def waits_inside(self, position: Position) -> bool:
+        """Whether it waits within its replica, and so goes on waiting whatever views come."""
+        return any(not self.topology.spans_replicas(op.channel) for op in position.pending[:1])
 
     def is_running(self, host: str) -> bool:
         place = self.places.get(host)
@@ -206,14 +218,14 @@ class Facts:
         still_s = position.still_s - position.allowed_s
         if still_s >= self._settle_s and still_s >= SETTLED_FACTOR * position.usual_s:
             return True
-        return self.bundle.final or is_held(position, self.timing, self._settle_share)
+        return is_held(position, self.timing, self._settle_share)
 
     def past_limit(self, seconds: float) -> bool:
-        return self.bundle.final or seconds >= self.timing.stall_limit_s
+        return seconds >= self.timing.stall_limit_s
 
     def overdue(self, position: Position) -> bool:
         limit_s = self.timing.overdue_after_s(position.usual_s, position.timeout_s)
-        return self.bundle.final or position.still_s - position.allowed_s >= limit_s
+        return position.still_s - position.allowed_s >= limit_s
 
     def timeout_s(self, position: Position) -> float:
         return position.timeout_s or self.timing.collective_timeout_s

@@ -50,6 +50,11 @@ class Node:
     def is_collective(self) -> bool:
         return ">" not in self.op.channel
 
+    def holds(self, position: Position) -> bool:
+        return any(
+            (op.channel, op.seq) == (self.op.channel, self.op.seq) for op in position.pending[:1]
+        )
+
     @property
     def members(self) -> list[int]:
         return sorted([waiter.rank for waiter in self.unordered] + self.finished + self.blockers)
@@ -62,6 +67,12 @@ class Wait:
     node: Node
     on_rank: int | None  # the member nearest to the root; None if the operation is the root's own
     other_ends: int  # members that it also waits on, for reasons that the root may not explain
+
+
+def _has_finished(last: Position, node: Node, of_one_view: bool) -> bool:
+    """Going by an old report, since counts never fall."""
+    compares = last.state == "running" and (last.view == node.view or not of_one_view)
+    return compares and not node.is_check and last.done.get(node.op.channel, 0) >= node.op.seq
 
 
 class WaitGraph:
@@ -86,8 +97,9 @@ class WaitGraph:
         for position in facts.unordered:
             if position is None or not facts.held(position):
                 continue
-            # A healthy rank leaves an old view at once, whatever it was waiting for.
-            if position.view < regroup or position.state not in ("running", "loading", "failed"):
+            # A healthy rank leaves an old view at once, and with it any wait across replicas.
+            is_behind = position.view < regroup and not facts.waits_inside(position)
+            if is_behind or position.state not in ("running", "loading", "failed"):
                 self.idle.append(position)
             elif position.pending:
                 op, rank = position.pending[0], position.rank
@@ -95,7 +107,7 @@ class WaitGraph:
                 if node is None or node.view != position.view:
                     if not channels.is_within(op.channel, facts.job.ranks):
                         continue
-                    view = position.view if facts.spans_replicas(op.channel) else regroup
+                    view = position.view if facts.topology.spans_replicas(op.channel) else regroup
                     new = Node(position.view, op, True, rank)
                     node = recent[op] = nodes.setdefault((view, op.channel, op.seq), new)
                     node.mixed |= op != node.op
@@ -116,14 +128,19 @@ class WaitGraph:
         facts, node_of = self._facts, self.node_of
         positions, replica = facts.positions, facts.topology.replica
         channel, seq, is_check = node.op.channel, node.op.seq, node.is_check
-        of_one_view = facts.spans_replicas(channel)
+        of_one_view = facts.topology.spans_replicas(channel)
+        # An unchanged script counts its operations only once its ranks have met.
+        is_meeting = not facts.job.elastic and node.unordered[0].state == "loading"
         for rank in channels.members(channel):
             if node_of[rank] is node or (replicas_out and replica(rank) in replicas_out):
                 continue
             if (position := positions[rank]) is None:
-                finished = False
+                last = facts.last_seen.get(rank)
+                finished = last is not None and _has_finished(last, node, of_one_view)
             elif is_check:
                 finished = node_of[rank] is not None or not facts.held(position)
+            elif is_meeting and position.state not in ("loading", "crashed"):
+                finished = True
             elif of_one_view and position.view != node.view:
                 finished = position.view > node.view and position.state not in ("loading", "ready")
             else:
@@ -147,6 +164,13 @@ class WaitGraph:
     def open_ended(self) -> list[Node]:
         """The operations that no rank is known to hold up: sinks, and those owed out of sight."""
         return [node for node in self.nodes if not any(map(self.is_known_still, node.blockers))]
+
+    @cached_property
+    def is_starting(self) -> bool:
+        """Whether a rank of the view has yet to load, so that no step has been made."""
+        facts = self._facts
+        loading = (each for each in facts.unordered if each and each.state == "loading")
+        return not all(facts.heals(each.rank) for each in loading)
 
     @cached_property
     def longest_wait_s(self) -> float:

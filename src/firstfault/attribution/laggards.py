@@ -1,5 +1,6 @@
 """The verdict on a slow or flaky host. Nobody is stalled, so its bundle holds no events."""
 
+from datetime import UTC, datetime
 from statistics import fmean
 
 from firstfault.attribution.bundle import RULES_VERSION, Bundle
@@ -59,11 +60,13 @@ def _slow(seen: Slowness) -> tuple[str, tuple[Link, ...]] | None:
 def _flaky(seen: Upsets) -> tuple[str, tuple[Link, ...]] | None:
     if len(seen.slots) <= MAX_UPSETS:
         return None
+    moments = (datetime.fromtimestamp(ns // 10**9, UTC) for ns in seen.wall_ns)
+    times = [f"{each:%Y-%m-%dT%H:%M:%SZ}" for each in moments] or [f"entry {n}" for n in seen.slots]
     chain = [
-        Link("measure", seen.host, f"its replica sat out at ledger entry {slot} ({reason})")
-        for slot, reason in zip(seen.slots, seen.reasons, strict=True)
+        Link("measure", seen.host, f"its replica sat out at {when} ({reason})")
+        for when, reason in zip(times, seen.reasons, strict=True)
     ]
-    cost = f"its replica was out for {seen.out_s:.0f} s in the earlier ones"
+    cost = f"before this time, its replica missed {seen.out_s:.0f} s of training"
     count = f"{len(seen.slots)} times in {seen.within_s:.0f} s"
-    summary = f"{seen.host} has frozen or lost its port {count}; {cost}"
+    summary = f"{seen.host} has frozen or lost its network {count}; {cost}"
     return summary, (*chain, Link("symptoms", seen.host, cost))

@@ -1,24 +1,36 @@
 """How evidence that was collected after the job died is judged.
 
-Records, deaths, stalls and disagreements have the same proofs as in a live job, with every window
-taken to be long enough. The rest of this file stands in for what a live job would ask and nobody
-now can. The ranks' own link errors take the place of probes, a log that stops takes that of lost
-heartbeats, and a rank with no last words is named only when nothing else can be the cause.
+Records, deaths, stalls and disagreements are found by the live rules. A live job would also ask
+questions, which nobody now can, and this file finds the same shapes of proof without them. The
+ranks' own link errors take the place of probes, a log that stops takes that of lost heartbeats, and
+a rank with no last words is named only when nothing else can be the cause. Every claim carries a
+certificate for the verifier.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable
+from functools import partial
 
 from firstfault.attribution import disagreements, elimination, records, stalls
-from firstfault.attribution.case import Case, Claim, Rule, name_hosts, name_op, name_ranks
+from firstfault.attribution.bundle import UNTIMED_S
+from firstfault.attribution.case import (
+    MAX_AMBIGUOUS_HOSTS,
+    NOBODY,
+    Case,
+    Claim,
+    Rule,
+    name_hosts,
+    name_op,
+    name_ranks,
+    outcome_for,
+)
 from firstfault.attribution.facts import TRAINING
 from firstfault.attribution.reach import WITNESSES_NEEDED
-from firstfault.attribution.verdict import Link, Outcome
+from firstfault.attribution.verdict import Link, Proof, Witness
 from firstfault.evidence.events import Event
 from firstfault.evidence.positions import Op
 from firstfault.job import channels
 
-MAX_CANDIDATES = 16  # hosts; a longer list is no better than none
 # One member can finish these before another has begun.
 _ONE_SIDED = frozenset(("broadcast", "reduce", "gather", "scatter", "coalesced", "operation"))
 _ROLL_CALLS = ("peer_lost", "stall_warning")
@@ -45,6 +57,7 @@ def silent_host(case: Case) -> None:
         return
     # Only the nearest stage waits on a host, so hosts that stopped together share the verdict.
     hosts = tuple(host for host in facts.silences if host not in case.blamed)
+    ranks = [rank for host in hosts for rank in facts.ranks_on(host)]
     text = f"the logs of {name_hosts(hosts)} stop at the last step, with no error and no exit"
     case.claim(
         Claim(
@@ -52,7 +65,8 @@ def silent_host(case: Case) -> None:
             summary=f"{name_hosts(hosts)} went silent",
             hosts=hosts,
             links=[Link("absence", hosts[0], text, facts.cite(hosts[0]))],
-            ends=[rank for host in hosts for rank in facts.ranks_on(host)],
+            proof=Proof("unseen_stall", waiter=_waiter(case, ranks)),
+            ends=ranks,
         )
     )
 
@@ -87,7 +101,7 @@ def left_behind(case: Case) -> None:
 def failed_link(case: Case) -> None:
     """Either end of a failed path may be at fault, unless several hosts fail to reach one."""
     errors = _link_errors(case)
-    if not errors or case.claims:
+    if not errors:
         return
     paths = {(event.host, event.peer or event.host): event for event in errors}
     accused = Counter(peer for host, peer in paths if peer != host)
@@ -97,7 +111,7 @@ def failed_link(case: Case) -> None:
     # A host that dies of its own failed path is then accused by the next one along.
     first = [path for path in paths if path[1] not in {host for host, _ in paths}]
     ends = unreachable or {host for path in mutual or first or paths for host in path}
-    hosts = tuple(sorted(ends))
+    hosts, cited = tuple(sorted(ends)), tuple(event.id for event in paths.values())
     if unreachable:
         summary = f"{accused[hosts[0]]} hosts failed to reach {hosts[0]}"
     elif len(hosts) > 2:
@@ -111,6 +125,7 @@ def failed_link(case: Case) -> None:
             outcome="attributed" if unreachable else "ambiguous",
             summary=summary,
             hosts=hosts,
+            proof=Proof("unreachable" if unreachable else "path", events=cited),
             links=[Link("record", e.host, e.text, (e.id,)) for e in list(paths.values())[:3]],
             ends=[rank for host in hosts for rank in case.facts.ranks_on(host)],
             check="" if unreachable else "No end logs a fault. Check the cables and switches.",
@@ -127,7 +142,7 @@ def lost_peer(case: Case) -> None:
     # A framework's own coordinator needs no second witness.
     enough = len(witnesses) >= WITNESSES_NEEDED or any(e.kind in _ROLL_CALLS for e in losses)
     hosts = tuple(sorted({event.peer for event in losses}))
-    if case.claims or not enough or len(hosts) > 1:
+    if not enough or len(hosts) > 1:
         return
     case.claim(
         Claim(
@@ -135,6 +150,7 @@ def lost_peer(case: Case) -> None:
             summary=f"its peers lost {hosts[0]}, which logged no trouble of its own",
             hosts=hosts,
             ranks=tuple(sorted(case.graph.blocking.intersection(case.facts.ranks_on(hosts[0])))),
+            proof=Proof("unseen_stall", events=tuple(event.id for event in losses[:3])),
             links=[Link("record", event.host, event.text, (event.id,)) for event in losses[:3]],
             ends=case.facts.ranks_on(hosts[0]),
         )
@@ -150,17 +166,18 @@ def no_last_words(case: Case) -> None:
         if (position := facts.positions[rank]) is None
         or (position.state == "failed" and not position.pending)
     ]
-    if not ranks or case.claims:
+    if not ranks:
         return
     # When one rank gives up, its launcher stops the others on that host before they can speak.
     gave_up = {event.host for event in facts.symptoms}
     ranks = [rank for rank in ranks if facts.host(rank) not in gave_up] or ranks
     hosts, leads = facts.hosts(ranks), _leads(case)
     candidates = tuple(dict.fromkeys((*hosts, *leads)))
-    outcome = "unattributed" if 1 < len(hosts) == len(facts.job.hosts) else _outcome(candidates)
+    outcome = "unattributed" if 1 < len(hosts) == len(facts.job.hosts) else outcome_for(candidates)
     if 2 * sum(facts.positions[rank] is None for rank in ranks) >= facts.job.ranks:
         outcome = "ambiguous" if len(hosts) == 1 else "unattributed"  # few files were collected
     named = outcome != "unattributed"
+    proof = Proof("unseen_stall", events=_cited(leads.values()), waiter=_waiter(case, ranks))
     text = f"rank {ranks[0]} shows no error and no pending operation"
     if facts.positions[ranks[0]] is None:
         text = f"rank {ranks[0]} left no log or dump"
@@ -171,6 +188,7 @@ def no_last_words(case: Case) -> None:
             summary=f"all waiting ends at {name_ranks(ranks)} on {name_hosts(hosts)}",
             hosts=candidates if named else (),
             ranks=tuple(ranks) if named else (),
+            proof=proof if named else NOBODY,
             links=[
                 Link("absence", hosts[0], text, facts.cite(hosts[0]), ranks[0]),
                 *leads.values(),
@@ -186,7 +204,7 @@ def no_last_words(case: Case) -> None:
 def unproven_record(case: Case) -> None:
     """Nothing else explains the failure, but nothing ties these records to it either."""
     leads = _leads(case)
-    if case.claims or not 0 < len(leads) <= MAX_CANDIDATES:
+    if not 0 < len(leads) <= MAX_AMBIGUOUS_HOSTS:
         return
     case.claim(
         Claim(
@@ -195,6 +213,7 @@ def unproven_record(case: Case) -> None:
             summary=f"{name_hosts(tuple(leads))} logged an error that may not be of this failure",
             hosts=tuple(leads),
             ranks=tuple(sorted({link.rank for link in leads.values() if link.rank is not None})),
+            proof=Proof("record", events=_cited(leads.values())),
             links=list(leads.values()),
             check="Check when it happened, and whether the job went on after it.",
         )
@@ -205,18 +224,11 @@ def stuck_in_operation(case: Case) -> None:
     """As in a live job, except that a list of every host, or of very many, names nobody."""
     hosts = {case.facts.host(waiter.rank) for sink in case.graph.sinks for waiter in sink.waiters}
     everyone = len(hosts) == len(case.facts.job.hosts) > 1
-    if len(hosts) <= MAX_CANDIDATES and not everyone and not case.claims:
+    if len(hosts) <= MAX_AMBIGUOUS_HOSTS and not everyone:
         elimination.inside_operations(case, TRAINING)
 
 
-def wait_cycle(case: Case) -> None:
-    if not case.claims:
-        disagreements.cycles(case, TRAINING)
-
-
 def no_root(case: Case) -> None:
-    if case.claims:
-        return
     waiting = sum(len(node.waiters) for node in case.graph.nodes)
     case.claim(
         Claim(
@@ -225,6 +237,7 @@ def no_root(case: Case) -> None:
             summary=f"{waiting:,} ranks were waiting, and the evidence points at no host"
             if waiting
             else "no rank failed by itself, and none was waiting for another",
+            proof=NOBODY,
             check="Check what all hosts share: the fabric, storage, the code and the scheduler.",
         )
     )
@@ -250,6 +263,7 @@ def _link_errors(case: Case) -> list[Event]:
 def _left_behind(case: Case, ranks: list[int], op: Op, peer: int) -> Claim:
     facts = case.facts
     hosts, peer_host = facts.hosts(ranks), facts.host(peer)
+    control = Witness(peer, facts.reports[peer_host].id)
     # Where most members are stuck, the few that finished may only have been lucky.
     few = len(ranks) <= max(2, len(channels.members(op.channel)) // 2) or len(hosts) == 1
     stuck = f"rank {ranks[0]} on {hosts[0]} never finished {name_op(op)}"
@@ -261,6 +275,7 @@ def _left_behind(case: Case, ranks: list[int], op: Op, peer: int) -> Claim:
         "which its peers completed",
         hosts=hosts,
         ranks=tuple(ranks),
+        proof=Proof("stall", UNTIMED_S, UNTIMED_S, facts.cite(*hosts), None, control),
         links=[
             Link("absence", hosts[0], stuck, facts.cite(hosts[0]), ranks[0], op),
             Link("twin", peer_host, finished, facts.cite(peer_host), peer, op),
@@ -270,10 +285,25 @@ def _left_behind(case: Case, ranks: list[int], op: Op, peer: int) -> Claim:
     )
 
 
-def _outcome(hosts: Sequence[str]) -> Outcome:
-    if len(hosts) > MAX_CANDIDATES:
-        return "unattributed"
-    return "attributed" if len(hosts) == 1 else "ambiguous"
+def _waiter(case: Case, ranks: Iterable[int]) -> Witness | None:
+    waiter = next(filter(None, map(case.controls.waiter, ranks)), None)
+    return case.facts.witness(waiter) if waiter else None
+
+
+def _cited(leads: Iterable[Link]) -> tuple[str, ...]:
+    return tuple(name for link in leads for name in link.events)
+
+
+def _eliminate(case: Case) -> None:
+    """Other trouble could look like any of these, so only the first that finds a claim counts."""
+    cycles = partial(disagreements.cycles, circle=TRAINING)
+    rules: tuple[Rule, ...] = (
+        *(failed_link, lost_peer, no_last_words, stuck_in_operation),
+        *(cycles, unproven_record, no_root),
+    )
+    for rule in rules:
+        if not case.claims:
+            rule(case)
 
 
 RULES: tuple[Rule, ...] = (
@@ -283,11 +313,5 @@ RULES: tuple[Rule, ...] = (
     stalls.idle_ranks,
     disagreements.mismatches,
     left_behind,
-    failed_link,
-    lost_peer,
-    no_last_words,
-    stuck_in_operation,
-    wait_cycle,
-    unproven_record,
-    no_root,
+    _eliminate,
 )

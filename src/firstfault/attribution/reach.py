@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from firstfault.attribution.facts import Facts
 from firstfault.evidence.positions import REFUSAL_GAP_S, Probe
 
+STAND_IN_S = 4.0  # for an agent's stand-in to start, and its first report to be passed on
 WITNESSES_NEEDED = 2  # one failed probe may be one dead path
 
 
@@ -28,6 +29,14 @@ class Reach:
             for probe in snapshot.probes if snapshot.port_down_s is None else ():
                 if probe.result != "silent" or back.isdisjoint((host, probe.host)):
                     self.probes.setdefault(probe.host, {})[host] = probe
+        for results in self.probes.values():
+            if any(probe.result == "answered" for probe in results.values()):
+                # It no longer refuses, so a refusal is from before, and the path may have died.
+                for prober in [by for by, probe in results.items() if probe.result == "refused"]:
+                    del results[prober]
+        placed = (results for host, results in self.probes.items() if host in facts.places)
+        failures_s = (p.for_s for each in placed for p in each.values() if p.result == "silent")
+        self.oldest_failure_s = max(failures_s, default=0.0)
         # A tiny job has few probers.
         self.heard = len(facts.places) - sum(host in facts.places for host in facts.silences)
 
@@ -42,6 +51,11 @@ class Reach:
         """Whether it is up, and its agent is down. One that is only cut off still answers."""
         results = {probe.result for probe in self.probes.get(host, {}).values()}
         return host in self._facts.silences and "answered" not in results and self.is_up(host)
+
+    def is_blind(self, host: str) -> bool:
+        """Whether it has been unseen for so long that no stand-in is about to speak for it."""
+        unheard_s = self._facts.silences[host].unheard_s if self.is_unseen(host) else -1.0
+        return unheard_s == 0 or unheard_s >= STAND_IN_S  # earlier rules did not record it
 
     def answers_others(self, host: str, during_s: float) -> bool:
         """Whether it has responded to someone within this long, and is not only just back."""
@@ -58,6 +72,16 @@ class Reach:
 
     def is_open(self, one: str, other: str) -> bool:
         return any(probe.result != "silent" for _, probe in self.between(one, other))
+
+    def is_clear(self, one: str, other: str) -> bool:
+        """Whether it is open, and not so newly that the other end still finds it shut."""
+        results = [probe.result for _, probe in self.between(one, other)]
+        return bool(results) and "silent" not in results
+
+    def open_s(self, one: str, other: str) -> float:
+        """For how long probes have got through, in either direction."""
+        passed = (probe for _, probe in self.between(one, other) if probe.result != "silent")
+        return max((probe.for_s for probe in passed), default=0.0)
 
     def between(self, one: str, other: str) -> Iterator[tuple[str, Probe]]:
         """The results on this path, each with its prober."""

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Sequence
 from math import inf
 
 from firstfault.attribution.case import NOBODY, Case, Claim, count_hosts, name_ranks
-from firstfault.attribution.controls import progress
+from firstfault.attribution.controls import LATEST_S, progress
 from firstfault.attribution.facts import position_in
 from firstfault.attribution.recurrence import failure_of
 from firstfault.attribution.verdict import Link, Proof, Trouble
@@ -30,10 +30,10 @@ _SUMMARY = {
     "device": "{host} logged a fatal hardware error ({kind})",
     "killed": "{ranks} on {host} {ended}",
     "lost": "{host} came back without its ranks, so it has rebooted",
-    "exception": "{ranks} on {host} failed by its own error, which its twins do not share",
+    "exception": "{ranks} on {host} failed by {its} own error, which {its} twins do not share",
 }
 _ENDED = {
-    "oom_kill": "was killed for want of memory",
+    "oom_kill": "{was} killed for want of memory",
     "segfault": "crashed with a segmentation fault",
     "aborted": "aborted",
     "vanished": "ended without a word",
@@ -76,13 +76,13 @@ def _ranks(case: Case, event: Event) -> Sequence[int]:
 
 
 def _is_shared(case: Case, cause: str, dead: Sequence[int]) -> bool:
-    """Whether they died on many hosts, and most twins of one of them are among them.
+    """Whether they died on many hosts, or all of a small job's, with most of one's twins.
 
     In collected files no twin can show that it would have lived, so none counts as living.
     """
     facts, hosts, alike = case.facts, case.facts.hosts(dead), set(dead)
     many = min(MIN_KILLED_ALIKE_HOSTS, len(facts.places)) if cause == "killed" else 2
-    if len(hosts) < max(2, many):
+    if len(hosts) < many or len(dead) < 2:
         return False
     for rank in {facts.topology.shard(rank): rank for rank in dead}.values():
         died = sum(twin in alike for twin in facts.topology.data_group(rank)) - 1
@@ -103,9 +103,9 @@ def _judge_death(case: Case, event: Event, cause: str) -> None:
     elif cause != "exception" or not at:
         rule = "own_exception" if cause == "exception" else "fatal_record"
         case.claim(record_claim(case, rule, event, []))
-    elif control := ahead or _survivor(case, at):
+    elif control := ahead or _survivor(case, at, known_s):
         case.claim(record_claim(case, "own_exception", event, [], control))
-    elif _control_may_come(case, at, known_s):
+    elif known_s < LATEST_S and _control_may_come(case, at, known_s):
         case.suspect([event.host], f"rank {rank} raised; its twins may too")
     else:
         case.claim(_untried_claim(event, rank))
@@ -123,15 +123,19 @@ def _controls_of(case: Case, rank: int) -> list[int]:
     return [*twins, *facts.topology.ranks_of(facts.topology.replica(rank))]
 
 
-def _survivor(case: Case, dead: Position) -> Position | None:
-    """A control that lived at the same point."""
+def _survivor(case: Case, dead: Position, known_s: float) -> Position | None:
+    """A control that lived at the same point. In a pause, it must live on for the stall limit."""
     facts, graph = case.facts, case.graph
     behind = {wait.node for wait in graph.behind([dead.rank], [])}
     for theirs in filter(None, map(facts.positions.__getitem__, _controls_of(case, dead.rank))):
         if theirs.state == "crashed" or theirs.step < dead.step:
             continue
         waits_for_it = graph.node_of[theirs.rank] in behind
-        as_far = theirs.pending and progress(theirs) == progress(dead) and dead.pending
+        is_level = progress(theirs) == progress(dead) and theirs.between_steps == dead.between_steps
+        outlived = theirs.state == "running" and facts.past_limit(min(known_s, theirs.still_s))
+        if is_level and facts.past_limit(known_s):
+            case.want_ages.add(facts.host(theirs.rank))
+        as_far = is_level and ((theirs.pending and dead.pending) or outlived)
         # Nothing of firstfault's makes an unchanged script's ranks catch up with each other.
         blocked = graph.node_of[theirs.rank] or (theirs.state == "loading" and not theirs.done)
         goes_on = not (facts.job.elastic or blocked)
@@ -145,9 +149,11 @@ def _control_may_come(case: Case, dead: Position, known_s: float) -> bool:
     """Whether a twin still moves, or is held up by trouble that may yet be dealt with."""
     facts = case.facts
     others = [each for each in case.leads if not facts.faulted.keys() & set(each.hosts)]
-    if not facts.job.elastic:
-        return bool(others)
     controls = _controls_of(case, dead.rank)
+    if not facts.job.elastic:
+        twins = filter(None, map(facts.positions.__getitem__, case.controls.twins(dead.rank)))
+        runs_on = any(twin.state == "running" for twin in twins) or case.controls.may_move(controls)
+        return bool(others) or (runs_on and not facts.past_limit(known_s))
     twins_may = case.controls.twins(dead.rank) and (case.claims or not facts.past_limit(known_s))
     return case.controls.may_move(controls) or bool(others or twins_may)
 
@@ -159,11 +165,13 @@ def record_claim(
     same_host = facts.faulted.get(event.host, [])
     named = {rank for each in same_host if each.fault for rank in each.fault.ranks}
     ranks = [rank for rank in facts.ranks_on(event.host) if rank in named]
+    was, its = ("were", "their") if len(ranks) > 1 else ("was", "its")
     summary = _SUMMARY[cause].format(
         host=event.host,
         kind=event.kind,
         ranks=name_ranks(ranks) if ranks else "a rank",
-        ended=_ENDED.get(event.kind, "was killed by a signal"),
+        ended=_ENDED.get(event.kind, "{was} killed by a signal").format(was=was),
+        its=its,
     )
     chain = [Link("record", event.host, event.text, (event.id,)), *links]
     witness = facts.witness(control) if control else None

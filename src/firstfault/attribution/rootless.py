@@ -12,7 +12,7 @@ MAX_WAIT_S = 55.0  # but operators hear of it within a minute
 
 def no_root(case: Case) -> None:
     facts, timing = case.facts, case.facts.timing
-    if case.claims:
+    if case.claims or case.open_faults:  # a death has its own verdict within the minute
         return
     _ask_for_missing_reports(case)
     stalled_s = facts.bundle.stalled_s
@@ -26,6 +26,8 @@ def no_root(case: Case) -> None:
     answered = case.reach.recovering or any(ruled.hosts for ruled in facts.bundle.ruled)
     if stalled_s < (patience_s if answered else min(patience_s, MAX_WAIT_S)):
         return
+    if stalled_s < 2 * MAX_WAIT_S and any(lead.is_timed for lead in case.leads):
+        return  # that trouble is newer than the stall, and gets its own verdict within its minute
     lost_a_rank = not facts.job.elastic and any(p and p.state in LOST for p in facts.unordered)
     # New ranks would wait again for a host that gets no orders.
     owing = facts.hosts(case.graph.unknown_ends(TRAINING))

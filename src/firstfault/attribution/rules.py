@@ -32,6 +32,7 @@ FIRST_HAND: tuple[Rule, ...] = (
     disagreements.mismatches,
     unreachable.cuts,
     stalls.idle_ranks,
+    stalls.slow_starts,
     records.deaths,
     unreachable.healed_paths,
 )
@@ -40,7 +41,6 @@ BY_ELIMINATION = (
     elimination.inside_operations,
     disagreements.cycles,
     elimination.unseen_hosts,
-    stalls.slow_starts,
 )
 
 _STRENGTH = ("attributed", "ambiguous", "unattributed")
@@ -85,10 +85,8 @@ def conclude(case: Case) -> Verdict | None:
 
 
 def _verified(case: Case, claims: list[Claim]) -> list[tuple[Claim, Finding]]:
-    """One that the verifier rejects is never proposed. Collected files allow no proof."""
+    """One that the verifier rejects is never proposed."""
     found = [(claim, chain.finding(case, claim)) for claim in claims]
-    if case.facts.bundle.final:
-        return found
     evidence, proved = verifier.Evidence(case.facts.bundle), []
     for claim, finding in found:
         if objection := verifier.objection(finding, evidence):
@@ -109,8 +107,16 @@ def _verdict(case: Case, claims: list[Claim], findings: list[Finding]) -> Verdic
         findings=tuple(findings),
         cleared=chain.cleared(case),
         rules_version=RULES_VERSION,
-        refines=next((claim.refines for claim in claims if claim.refines), bundle.refines),
+        refines=_refined(bundle, claims),
     )
+
+
+def _refined(bundle: Bundle, claims: list[Claim]) -> int | None:
+    """The incident that these clear of its host, or whose suspects they tell apart."""
+    named = {host for claim in claims if claim.outcome == "attributed" for host in claim.hosts}
+    unsure = (each for each in bundle.ruled if each.outcome == "ambiguous" and not each.away)
+    narrowed = (each.incident for each in unsure if not named.isdisjoint(each.hosts))
+    return next(filter(None, (*(each.refines for each in claims), *narrowed)), bundle.refines)
 
 
 def _weakness(claim: Claim) -> tuple[bool, int]:
@@ -125,10 +131,12 @@ def _already_ruled(claim: Claim, case: Case) -> bool:
         named = {host for ruled in bundle.ruled for host in ruled.hosts}
         if named.issuperset(case.facts.hosts(claim.ranks)):
             return True
+    is_own = claim.proof is not None and claim.proof.shape in ("record", "disagreement")
     earlier = [
         ruled
         for ruled in bundle.ruled
         if ruled.outcome == claim.outcome
+        and not (ruled.away and is_own)
         and (ruled.rule == claim.rule or claim.may_resume or not ruled.may_resume)
     ]
     return bool(earlier) and set(claim.hosts) <= {host for each in earlier for host in each.hosts}

@@ -38,14 +38,11 @@ def slowdown(seen: Slowness) -> Slowdown | None:
     found = []
     for count in (each for each in WINDOWS if each <= len(seen.samples) and not seen.of_passes):
         window = seen.samples[-count:]
-        ratio = median_low(each.ratio for each in window)
-        if ratio >= NOTED_RATIO and (
-            _stands_out([log(each.ratio) for each in window], seen.spread)
-            or _stands_out(
-                [log(min(each.ratio, each.own_ratio)) for each in window], seen.own_spread
-            )
-        ):
-            found.append(Slowdown(ratio, count))
+        beside_twins = [each.ratio for each in window], seen.spread
+        beside_peers = [each.own_ratio(seen.spread) for each in window], seen.own_spread
+        for ratios, spread in (beside_twins, beside_peers):
+            if median_low(ratios) >= NOTED_RATIO and _stands_out(list(map(log, ratios)), spread):
+                found.append(Slowdown(median_low(ratios), count))
     return max(found, default=None)
 
 

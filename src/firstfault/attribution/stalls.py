@@ -18,7 +18,7 @@ from firstfault.attribution.case import (
     name_op,
     name_ranks,
 )
-from firstfault.attribution.controls import MIN_CROWD_HOSTS
+from firstfault.attribution.controls import LATEST_S, MIN_CROWD_HOSTS, UNEVEN_FACTOR
 from firstfault.attribution.facts import STOPPED, TRAINING
 from firstfault.attribution.recurrence import unless_recurring
 from firstfault.attribution.verdict import Link, Proof, Trouble
@@ -43,8 +43,10 @@ def idle_ranks(case: Case) -> None:
         if host in case.blamed or host in facts.faulted:
             continue
         first = max(idle, key=lambda position: position.still_s - position.allowed_s)
-        if first.pending and host in unreachable:
-            continue  # it is still in an older view's operation, and may not have heard of the new
+        # News of a view, or a donor's answer, may not get through to it.
+        is_cut_off = host in unreachable or (unreachable and host in facts.silences)
+        if is_cut_off and (first.pending or first.state == "ready"):
+            continue
         if first.state == "crashed":
             case.suspect([host], f"rank {first.rank} crashed; its record is on its way")
         elif control := _control(case, first):
@@ -69,18 +71,20 @@ def _control(case: Case, at: Position) -> Position | None:
     controls.ask(controls.twins(at.rank))
     if controls.hosts_stopped_with(at) > 1:
         return None
-    if member := controls.waiter(at.rank, as_control=True):
-        return member
     if at.state == "loading":
+        if not controls.loads_alone(at.rank):
+            return None
         return controls.waiter(at.rank) or _has_loaded(case, at)
-    if (
-        at.between_steps
-        or controls.hosts_stopped_with(at)
-        or controls.may_move(controls.twins(at.rank))
-    ):
+    if member := controls.waiter(at.rank, as_control=True, alike=True):
+        return member
+    # No sound job waits for its data until the time-out.
+    if at.between_steps or (controls.may_await_data(at) and not case.timed_out):
+        return None
+    if controls.hosts_stopped_with(at) or controls.a_peer_may_move(at):
         return None
     # A waiter runs other code. It serves only if no other trouble keeps a better control away.
-    return None if facts.circle(at.rank) in case.troubled else controls.waiter(at.rank)
+    is_alone = facts.circle(at.rank) not in case.troubled
+    return controls.waiter(at.rank, as_control=True) if is_alone else None
 
 
 def _has_loaded(case: Case, at: Position) -> Position | None:
@@ -97,24 +101,33 @@ def _has_loaded(case: Case, at: Position) -> Position | None:
 def _may_be_alone(case: Case, at: Position) -> bool:
     controls = case.controls
     in_company = controls.is_crowded(at) or controls.hosts_stopped_with(at) > 1
+    if at.state == "loading":
+        in_company |= controls.another_is_idle(at.rank, case.facts.circle(at.rank))
     dropped = case.facts.heals(at.rank) and at.state != "loading"  # its twins go on without it
-    return not in_company and (dropped or controls.may_move(controls.twins(at.rank)))
+    return not in_company and (dropped or controls.a_peer_may_move(at))
 
 
 def _judge(case: Case, at: Position, idle: list[Position], control: Position) -> None:
     facts, host = case.facts, case.facts.host(at.rank)
     waiter = case.controls.waiter(at.rank)
-    window_s = case.controls.own_stall_s(at)
+    window_s = case.controls.own_stall_s(at, control)
     limit_s = facts.timing.overdue_after_s(at.usual_s, waiter.timeout_s if waiter else 0.0)
     if at.state in ("ready", "loading") and waiter:  # until then, the others were no further
         window_s = min(window_s, waiter.still_s)
     elif at.state == "finished" and waiter and waiter.state == "failed":
         limit_s = 0.0
-    elif at.state == "terminated" and facts.bundle.ended_s.get(host, inf) >= facts.timing.settle_s:
-        limit_s = 0.0  # by then, a signal for the whole job would have reached the others
-    if (window_s < limit_s and not facts.bundle.final) or not (waiter or facts.job.elastic):
+    elif at.state == "terminated":
+        # A signal for the whole job soon ends the others too, unless they are stuck in a wait.
+        known_s, timing = facts.bundle.ended_s.get(host, inf), facts.timing
+        was_stuck = at.pending and at.still_s - known_s > timing.settled_after_s(at.usual_s)
+        if was_stuck:
+            window_s = min(window_s, known_s)
+        elif known_s >= timing.settle_s:
+            limit_s = 0.0
+    if window_s < limit_s or not (waiter or facts.job.elastic):
         case.want_ages.add(host)
-        case.suspect([host], f"rank {at.rank} waits on nobody")
+        because = f"rank {at.rank} holds still, and waits on nobody"
+        case.suspect([host], because, is_timed=window_s < limit_s)
         return
     hung = [at, *(each for each in idle if each is not at and facts.overdue(each))]
     claim = _hung(case, hung, control, window_s, limit_s)
@@ -149,6 +162,8 @@ def _hung(
     missed = node.op if node and not node.is_check else None
     trouble: Trouble = "stuck"
     what = f"never entered {name_op(missed)}" if missed else "stopped responding"
+    if missed and node and not node.is_collective:
+        what = f"never entered its side of {name_op(missed)}"
     if first.state in STOPPED:
         trouble = "crashed"
         what = "was terminated" if first.state == "terminated" else "exited early"
@@ -156,7 +171,8 @@ def _hung(
         what = "never finished loading"
     elif all(position.between_steps for position in hung):
         trouble = "between_steps"
-        what = f"is still in the script's own code, after step {first.step}"
+        what = "is" if len(ranks) == 1 else "are"
+        what += f" still in the script's own code, after step {first.step}"
     still = "is alive" if facts.bundle.final else f"has not moved for {first.still_s:.1f} s"
     text = f"rank {first.rank} {still}, and waits on nobody"
     witnesses = facts.witness(waiter) if waiter else None, facts.witness(control)
@@ -199,9 +215,11 @@ def _judge_together(case: Case, circle: int, stuck: list[Position]) -> None:
         p
         for p in stuck
         if p.state not in STOPPED
-        and p.still_s - p.allowed_s >= facts.timing.overdue_after_s(p.usual_s, timeout_s)
+        and case.controls.unexcused_s(p) >= facts.timing.overdue_after_s(p.usual_s, timeout_s)
     ]
-    if not overdue or circle in case.troubled:
+    # When a shared stall ends, their agents notice it one by one.
+    resuming = overdue and facts.bundle.moving and case.controls.twin_ahead(overdue[0])
+    if not overdue or circle in case.troubled or (resuming and circle == TRAINING):
         case.want_ages.update(hosts[:1])
         case.suspect([], f"ranks on {name_hosts(hosts)} are still, as their twins are", hosts)
         return
@@ -209,15 +227,20 @@ def _judge_together(case: Case, circle: int, stuck: list[Position]) -> None:
     text = f"rank {first.rank} waits on nobody at step {first.step}, and no twin got further"
     few = not case.controls.is_crowded(first)  # so they may be separate faults after all
     trouble: Trouble = "stalled" if circle == TRAINING else "healing"
-    what = "stopped at the same point, with no error"
+    summary = f"ranks on {count_hosts(hosts)} stopped at the same point, with no error"
     if circle != TRAINING and all(position.between_steps for position in stuck):
         trouble = "between_steps"
-        what = f"are still in the script's own code, after step {first.step}"
+        summary = f"ranks on {count_hosts(hosts)} are still in the script's own code"
+        summary += f", after step {first.step}"
+    elif len(stuck) == 1 and case.controls.may_await_data(first):
+        summary = f"the pipeline waits for rank {first.rank} on {host}, which may wait for data"
+    if circle == TRAINING and (unasked := facts.bundle.unasked):
+        summary += f", and {unasked:,} more hosts say that they have stopped too"
     case.claim(
         Claim(
             rule="healing_stalled" if trouble == "healing" else "stuck_alike",
             outcome="unattributed",
-            summary=f"ranks on {count_hosts(hosts)} {what}",
+            summary=summary,
             ranks=tuple(each.rank for each in stuck) if few or circle != TRAINING else (),
             proof=NOBODY,
             links=[Link("absence", host, text, facts.cite(host), first.rank)],
@@ -228,21 +251,40 @@ def _judge_together(case: Case, circle: int, stuck: list[Position]) -> None:
     )
 
 
-def slow_starts(case: Case, circle: int) -> None:
+def slow_starts(case: Case) -> None:
     """A rank is allowed minutes to load. That delays its plan, but not its verdict."""
-    facts = case.facts
-    waiters = (node.waiters[0] for node in case.graph.nodes if facts.circle(node.lowest) == circle)
-    control = max(waiters, key=lambda waiter: waiter.still_s, default=None)
-    hosts = facts.hosts(case.graph.unknown_ends(circle)) if control else ()
-    if not control or not 0 < len(hosts) <= min(MIN_CROWD_HOSTS, len(facts.places) / 2):
-        return
-    if not any(p.state == "running" for host in hosts for p in facts.positions_on(host)):
-        case.want_ages.update((*hosts, facts.host(control.rank)))
-    for host in hosts if control.still_s >= MAX_STALL_LIMIT_S else ():
-        loading = (p for p in facts.positions_on(host) if p.state == "loading" and not p.pending)
-        if late := [position for position in loading if position.still_s >= MAX_STALL_LIMIT_S]:
-            claim = _hung(case, late, control, late[0].still_s, MAX_STALL_LIMIT_S)
-            case.claim(replace(claim, trouble="starting", may_resume=True))
+    facts, graph = case.facts, case.graph
+    owing: dict[int, list[int]] = {}  # by circle
+    for rank in graph.blocking:
+        at = facts.positions[rank]
+        if not at or (at.state == "loading" and not at.pending):
+            owing.setdefault(facts.circle(rank), []).append(rank)
+    for circle, ranks in sorted(owing.items()):
+        hosts = facts.hosts(ranks)
+        if len(hosts) > min(MIN_CROWD_HOSTS, len(facts.places) / 2):
+            continue
+        for host in (host for host in hosts if host not in case.blamed):
+            ours = (at for at in facts.positions_on(host) if at.rank in ranks)
+            waits = ((at, case.controls.waiter(at.rank)) for at in ours)
+            # Only a rank that was started with it has had the same loading to do.
+            timed = [(at, by) for at, by in waits if by and by.generation == at.generation]
+            if timed or circle not in case.troubled:
+                case.want_ages.update((host, *facts.hosts(waiter.rank for _, waiter in timed[:1])))
+            late = [pair for pair in timed if _overrun_s(*pair) >= MAX_STALL_LIMIT_S]
+            if late and case.controls.loads_alone(late[0][0].rank):
+                hung, control = [at for at, _ in late], late[0][1]
+                claim = _hung(case, hung, control, hung[0].still_s, MAX_STALL_LIMIT_S)
+                case.claim(replace(claim, trouble="starting", may_resume=True))
+
+
+def _overrun_s(loading: Position, waiter: Position) -> float:
+    """How much longer it has taken than its waiter did, which may have been started sooner."""
+    if loading.loaded_s is None or waiter.loaded_s is None:
+        return min(loading.still_s, waiter.still_s)
+    # A short start excuses no more than there is time for, unless uneven work could take longer.
+    patience_s = max(LATEST_S, UNEVEN_FACTOR * waiter.loaded_s)
+    excused_s = min(waiter.loaded_s, patience_s - MAX_STALL_LIMIT_S)
+    return min(loading.still_s, loading.loaded_s - excused_s)
 
 
 def past_stalls(case: Case) -> None:

@@ -7,6 +7,7 @@ stopped. Probes begin only once ranks have waited, so a wait that began just bef
 
 from collections.abc import Sequence
 from itertools import islice
+from math import inf
 from statistics import median
 
 from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, Case, Claim, name_hosts
@@ -14,11 +15,13 @@ from firstfault.attribution.facts import lone_donor
 from firstfault.attribution.graph import Node
 from firstfault.attribution.reach import WITNESSES_NEEDED
 from firstfault.attribution.verdict import Link, Proof
-from firstfault.evidence.positions import Probe
+from firstfault.evidence.positions import REFUSAL_GAP_S, Probe
 from firstfault.job.spec import MAX_SETTLING_S
 
 MAX_ALL_PAIRS_HOSTS = 256  # a larger group is probed only where its ranks say they wait
+MAX_HOSTS_SHOWN = 2  # in a chain, which stays within ten lines. The bundle has them all
 APART_BEATS = 3  # hosts whose last heartbeats were this close fell silent together
+AGENTLESS_S = 1.0  # more, since an agent may have died just before, with no stand-in yet
 TOGETHER_BEATS = 5  # and wait this long to share one verdict
 
 
@@ -29,7 +32,8 @@ def ports(case: Case) -> None:
         if down_s is None or host in case.blamed or not facts.is_running(host):
             continue
         waits = (p.pending and p.still_s >= facts.timing.settle_s for p in facts.positions_on(host))
-        if not (_is_needed(case, host) or any(waits)):
+        is_starting = facts.job.elastic and not facts.view.under_way
+        if not (is_starting or _is_needed(case, host) or any(waits)):
             case.want_ages.add(host)  # a host that only computes for long is not held up by a port
             continue
         # An agent that was down meanwhile times the port only from when it read the record.
@@ -38,7 +42,7 @@ def ports(case: Case) -> None:
         window_s = max([down_s, *(probe.for_s - facts.timing.ping_s for probe in older.values())])
         if not facts.past_limit(window_s):
             case.want_ages.update(islice(older, WITNESSES_NEEDED))
-            case.suspect([host], "its training port is down")
+            case.suspect([host], "its training port is down", is_timed=True)
             continue
         logged = [e for e in facts.events if e.host == host and e.kind == "port_down"][-1:]
         links = [Link("record", host, event.text, (event.id,)) for event in logged]
@@ -56,33 +60,42 @@ def silent_hosts(case: Case) -> None:
     windows_s = {host: _silent_s(case, host) for host in silent if host not in case.blamed}
     due = [host for host, window_s in windows_s.items() if facts.past_limit(window_s)]
     ages_s = {host: facts.silences[host].for_s for host in windows_s}
-    apart_s = APART_BEATS * timing.heartbeat_s + 1.0  # one with no agent refused once a second
-    newest_s = min(map(ages_s.__getitem__, due), default=0.0) - apart_s
-    latest_s = timing.stall_limit_s + TOGETHER_BEATS * timing.heartbeat_s
+    # One that had no agent is timed from its last heartbeat or refusal, which come now and then.
+    refused = (s for s in facts.silences.values() if s.unheard_s - s.for_s > timing.heartbeat_s)
+    gap_s = REFUSAL_GAP_S if any(refused) else 0.0
+    newest_s = min(map(ages_s.__getitem__, due), default=0.0)
+    newest_s -= APART_BEATS * timing.heartbeat_s + max(gap_s, AGENTLESS_S)
+    latest_s = timing.stall_limit_s + TOGETHER_BEATS * timing.heartbeat_s + gap_s
     company_is_near = all(windows_s[host] < latest_s for host in due) and any(
         newest_s <= ages_s[host] < latest_s for host in windows_s.keys() - due
     )
+    if any(map(case.reach.is_unseen, facts.silences)):  # its refusal may be from before the others
+        company_is_near |= all(windows_s[host] < gap_s + 2 * timing.settle_s for host in due)
     # Those that wait on it may be out of sight, or still within their allowance for starting.
     all_need_it = not (facts.bundle.moving and facts.view.under_way)
     if company_is_near or not (all_need_it or any(_is_needed(case, host) for host in due)):
         due = []
     for host in sorted(windows_s.keys() - due):
-        case.suspect([host], "it has gone silent")
+        case.suspect([host], "it has gone silent", is_timed=ages_s[host] < latest_s)
     if due:
-        silence, failed = facts.silences[due[0]], case.reach.witnesses_against(due[0])
-        unheard = f"{', '.join(silence.by)} have not heard {due[0]} for {silence.for_s:.1f} s"
-        links = [Link("absence", due[0], unheard), _probe_link(case, due[0], failed)]
+        links = [link for host in due[:MAX_HOSTS_SHOWN] for link in _silence_links(case, host)]
         probers = {prober for host in due for prober in case.reach.witnesses_against(host)}
         summary = f"{name_hosts(due)} went silent on both networks"
         window_s, events = min(map(windows_s.__getitem__, due)), facts.cite(*sorted(probers))
         case.claim(_absent(case, "silent_host", summary, due, window_s, events, links))
 
 
+def _silence_links(case: Case, host: str) -> tuple[Link, Link]:
+    silence, failed = case.facts.silences[host], case.reach.witnesses_against(host)
+    unheard = f"{', '.join(silence.by)} have not heard {host} for {silence.for_s:.1f} s"
+    return Link("absence", host, unheard), _probe_link(case, host, failed)
+
+
 def _silent_s(case: Case, host: str) -> float:
     """Two of three clocks must agree.
 
-    A coordinator's restart resets its count. Probes start late, and can miss a short return. The
-    job may have been waiting on another host.
+    Probes start late, and can miss a short return. The job may have been waiting on another host.
+    A coordinator that has restarted has no count, so then the other two must agree.
     """
     facts, failed = case.facts, case.reach.witnesses_against(host)
     # It may have run on for a whole period after its last heartbeat.
@@ -91,8 +104,19 @@ def _silent_s(case: Case, host: str) -> float:
     if not failed or silence.for_s < facts.timing.settle_s:
         return 0.0
     probed_s = max(probe.for_s for probe in failed.values())
+    waited_s = _missed_s(case, host) if silence.never_heard else case.graph.longest_wait_s
     # Its own word about its port needs no second clock.
-    return max(median([unheard_s, probed_s, case.graph.longest_wait_s]), silence.unplugged_s)
+    return max(median([unheard_s, probed_s, waited_s]), silence.unplugged_s)
+
+
+def _missed_s(case: Case, host: str) -> float:
+    """How long the job has gone without it. One that is out, or has yet to start, serves nobody."""
+    facts, graph = case.facts, case.graph
+    if facts.is_healing(host) or graph.is_starting:
+        return inf
+    owed = [node for rank in facts.ranks_on(host) for node in graph.owed_by.get(rank, ())]
+    case.want_ages.update(facts.hosts(node.lowest for node in owed[:1]))
+    return max([graph.longest_wait_s, *(node.waiters[0].apart_s for node in owed)])
 
 
 def cuts(case: Case) -> None:
@@ -111,6 +135,8 @@ def cuts(case: Case) -> None:
         if (failed := reach.witnesses_against(host)) and _is_needed(case, host):
             _judge_host(case, host, failed)
             known.add(host)
+    named = (each.hosts for each in facts.bundle.ruled if each.outcome == "attributed")
+    known.update(*named)  # its own evidence may be out of sight for a moment
     for ends in sorted(failing):
         if known.isdisjoint(ends) and not reach.is_open(*ends) and _holds_traffic(case, *ends):
             _judge_path(case, ends)
@@ -129,7 +155,7 @@ def _judge_host(case: Case, host: str, failed: dict[str, Probe]) -> None:
     window_s = max(_cut_s(case, prober, probe) for prober, probe in failed.items())
     if not case.facts.past_limit(window_s):
         case.want_ages.update(islice(sorted(failed), WITNESSES_NEEDED + 1))
-        case.suspect([host], "no probe reaches it")
+        case.suspect([host], "no probe reaches it", is_timed=True)
         return
     summary = f"no host can reach {host} on the training network"
     events, links = case.facts.cite(*sorted(failed)), [_probe_link(case, host, failed)]
@@ -137,13 +163,15 @@ def _judge_host(case: Case, host: str, failed: dict[str, Probe]) -> None:
 
 
 def _judge_path(case: Case, ends: tuple[str, ...]) -> None:
-    facts, reach = case.facts, case.reach
+    facts, reach, timing = case.facts, case.reach, case.facts.timing
     case.want_witnesses.update(ends)
     case.probe(ends, ends)  # either end may lose its agent before the limit
     timed = ((_cut_s(case, by, probe), by, probe) for by, probe in reach.between(*ends))
     window_s, prober, probe = max(timed, key=lambda each: each[:2])
     doubtful = [end for end in ends if not reach.answers_others(end, probe.for_s)]
-    both_are_sound = not doubtful or reach.heard <= WITNESSES_NEEDED
+    # A tiny job has no third host to ask. Even so, a refusal may be older than the silence.
+    may_be_dark = any(map(reach.is_unseen, ends)) and probe.for_s <= REFUSAL_GAP_S + timing.settle_s
+    both_are_sound = not doubtful or (reach.heard <= WITNESSES_NEEDED and not may_be_dark)
     sinks = _stuck_between(case, *ends)
     if not (both_are_sound and facts.past_limit(window_s)):
         case.want_ages.update(by for by, _ in reach.between(*ends))
@@ -151,7 +179,8 @@ def _judge_path(case: Case, ends: tuple[str, ...]) -> None:
             case.want_ages.update(islice(reach.probes.get(host, ()), WITNESSES_NEEDED + 1))
         # A path that only a healing host needs holds up nobody at its other end.
         held_up = ends if any(n.in_view for n in sinks) else tuple(filter(facts.is_healing, ends))
-        case.suspect(held_up or ends, f"no probe passes between {name_hosts(ends)}")
+        because = f"no probe passes between {name_hosts(ends)}"
+        case.suspect(held_up or ends, because, is_timed=not facts.past_limit(window_s))
         return
     text = f"{prober} cannot reach {probe.host}, though other hosts reach both"
     waiter = facts.witness(sinks[0].waiters[0]) if sinks else None
@@ -178,7 +207,8 @@ def _cut_s(case: Case, prober: str, probe: Probe) -> float:
     if facts.is_older:  # its agents sent a last ping at the limit, and its rules took any wait
         return max([probe.for_s, *(waiter.still_s for waiter in waiters)])
     window_s = probe.for_s
-    for waiter in waiters:
+    is_first = probe.for_s >= case.reach.oldest_failure_s - timing.settle_s
+    for waiter in waiters if is_first else ():  # or else the wait may be an earlier cut's
         unprobed_s = timing.settled_after_s(waiter.usual_s) + 2 * timing.settle_s
         if waiter.still_s <= probe.for_s + unprobed_s:
             window_s = max(window_s, waiter.still_s - min(waiter.usual_s, MAX_SETTLING_S))
@@ -229,7 +259,8 @@ def _ask_for_probes(case: Case) -> None:
         hinted = len(hosts) > MAX_AMBIGUOUS_HOSTS and any(w.awaits for w in node.unordered)
         for waiter in node.waiters if hinted or len(hosts) <= MAX_ALL_PAIRS_HOSTS else ():
             awaited = facts.hosts(rank for rank in waiter.awaits if 0 <= rank < facts.job.ranks)
-            targets = awaited if hinted else (*awaited, *owing) if owing else hosts
+            is_large = owing and len(hosts) > MAX_AMBIGUOUS_HOSTS
+            targets = awaited if hinted else (*awaited, *owing) if is_large else hosts
             case.probe([facts.host(waiter.rank)], targets)
     if (place := lone_donor(facts.topology, facts.view)) is not None:
         healing = (facts.host(facts.topology.rank(replica, 0)) for replica in facts.view.healing)

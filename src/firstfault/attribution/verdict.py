@@ -117,7 +117,7 @@ class Finding(Struct, frozen=True):
     check: str = ""  # unless attributed: what is missing, and what to look at
     trouble: Trouble | None = None  # None only as rules version 1 wrote it
     failure: Failure | None = None
-    proof: Proof | None = None  # None from rules before version 3, and for collected files
+    proof: Proof | None = None  # None from rules before version 3
 
 
 class Cleared(Struct, frozen=True):

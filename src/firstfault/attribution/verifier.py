@@ -7,6 +7,8 @@ best answer, only that the evidence proves what it claims:
 - Its window is as long as the limit, and its own facts cover all of it.
 - A rank that is named for a stall waits on nobody, and its control got past it.
 - It explains no symptom that came before its window.
+
+Collected files hold no probe and no heartbeat, so there the ranks' own errors are the witnesses.
 """
 
 from collections.abc import Callable, Iterator
@@ -21,6 +23,7 @@ from firstfault.job.spec import MAX_STALL_LIMIT_S
 from firstfault.job.topology import Topology
 
 _EXITED = ("terminated", "finished")
+_OWN_ERRORS = ("hardware", "software")
 
 
 class Rejected(Exception):
@@ -48,6 +51,9 @@ class Evidence:
         for host, event in self.latest.items():
             for probe in event.snapshot.probes if event.snapshot else ():
                 self.probes.setdefault(probe.host, {})[host] = probe
+        for target, results in self.probes.items():  # one that answers has stopped refusing
+            if any(probe.result == "answered" for probe in results.values()):
+                self.probes[target] = {by: p for by, p in results.items() if p.result != "refused"}
 
     def event(self, name: str) -> Event:
         require(name in self.events, f"event {name} is not in the bundle")
@@ -98,7 +104,7 @@ def objection(finding: Finding, evidence: Evidence) -> str:
         for link in (link for link in finding.chain if link.kind == "waits"):
             waiter = evidence.position(link.rank) if link.rank is not None else None
             require(waiter and waiter.pending[:1] == (link.op,), f"no report shows: {link.text}")
-        _SHAPES[proof.shape](finding, proof, evidence)
+        (_COLLECTED if evidence.bundle.final else _SHAPES)[proof.shape](finding, proof, evidence)
         _causes_come_first(finding, proof, evidence)
     except Rejected as rejection:
         return str(rejection)
@@ -127,10 +133,16 @@ def _stall(finding: Finding, proof: Proof, evidence: Evidence) -> None:
         if root.state not in _EXITED:
             waiter = evidence.witness(proof.waiter, "waiter") if proof.waiter else root
             require(proof.limit_s >= _limit_s(evidence, waiter), "its limit is too short")
-        if root.pending and root.view >= evidence.view.regroup and root.state not in _EXITED:
+        if root.pending and not _is_left_behind(root, evidence) and root.state not in _EXITED:
             _inside_an_operation(root, proof, evidence)
         else:
             _outside_any_operation(root, proof, evidence)
+
+
+def _is_left_behind(waiter: Position, evidence: Evidence) -> bool:
+    """A wait across replicas ends with its view."""
+    across = Topology(evidence.job).spans_replicas(waiter.pending[0].channel)
+    return across and waiter.view < evidence.view.regroup
 
 
 def _gave_up(evidence: Evidence) -> bool:
@@ -149,7 +161,14 @@ def _inside_an_operation(root: Position, proof: Proof, evidence: Evidence) -> No
             trains = rank == root.rank or _share_a_circle(evidence, rank, root.rank)
             require(in_it or not _owes(member, op) or not trains, f"it waits on rank {rank}")
         probe = evidence.probes.get(evidence.host(rank), {}).get(host)
-        served = (silence := evidence.silences.get(evidence.host(rank))) and silence.served
+        silence = evidence.silences.get(evidence.host(rank))
+        if silence and not (member or proof.control or evidence.bundle.final):
+            had_done = any(each.rank == rank and not _owes(each, op) for each in silence.last)
+            require(
+                had_done or not _share_a_circle(evidence, rank, root.rank),
+                f"rank {rank} is not seen",
+            )
+        served = silence and silence.served
         back = evidence.probes.get(host, {}).get(evidence.host(rank))
         shut = probe and probe.result == "silent" and (not back or back.result == "silent")
         require(served or not shut, f"its path to rank {rank} is shut")
@@ -246,7 +265,8 @@ def _laggard(finding: Finding, proof: Proof, evidence: Evidence) -> None:
     if isinstance(seen, Upsets):
         require(len(set(seen.slots)) >= 4, "it has dropped out fewer than four times")
     elif seen:
-        ratios = [sample.own_s / sample.twins_s for sample in seen.samples if sample.twins_s > 0]
+        timed = (each for each in seen.samples if each.twins_s > 0)
+        ratios = [each.own_s / each.twins_s / min(1.0, each.peers_ratio) for each in timed]
         windows = (sorted(ratios[-count:]) for count in range(5, len(ratios) + 1))
         stays = any(window[len(window) // 2] >= 1.4 for window in windows)
         require(stays or (len(ratios) >= 2 and min(ratios[-2:]) >= 4), "it has not stayed slow")
@@ -254,6 +274,47 @@ def _laggard(finding: Finding, proof: Proof, evidence: Evidence) -> None:
 
 def _nobody(finding: Finding, proof: Proof, evidence: Evidence) -> None:
     require(finding.outcome == "unattributed", "it names nobody")
+
+
+def _logged_record(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    """An error that nothing ties to this failure makes its host a candidate, and no more."""
+    if finding.outcome == "attributed":
+        _record(finding, proof, evidence)
+    logged = {e.host for e in map(evidence.event, proof.events) if e.role in _OWN_ERRORS}
+    require(logged == set(finding.hosts), "a host has no record")
+
+
+def _logged_nothing(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    """Others wait on it, or name it as lost, and it shows no wait of its own."""
+    cited = [evidence.event(name) for name in proof.events]
+    leads = {event.host for event in cited if event.role in _OWN_ERRORS}
+    require(not leads or finding.outcome == "ambiguous", "another host may be at fault")
+    quiet = set(finding.hosts) - leads
+    for position in filter(None, map(evidence.position, finding.ranks)):
+        require(not position.pending, f"rank {position.rank} waits too")
+    if proof.waiter:
+        waits = evidence.witness(proof.waiter, "waiter").pending[:1]
+        members = (rank for op in waits for rank in channels.members(op.channel))
+        awaited = (evidence.position(r) for r in members if evidence.host(r) in finding.hosts)
+        require(any(not (each and each.pending) for each in awaited), "waiting does not end there")
+    else:
+        require(quiet and quiet <= {event.peer for event in cited}, "nothing waits on it")
+    several = len(quiet) > 1 and finding.outcome == "attributed"
+    require(not several or quiet <= evidence.silences.keys(), "they did not fall silent together")
+
+
+def _logged_unreachable(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    errors = [event for event in map(evidence.event, proof.events) if event.role == "link"]
+    for host in finding.hosts:
+        witnesses = {event.host for event in errors if event.peer == host} - {host}
+        require(len(witnesses) >= 2, "it has too few witnesses")
+
+
+def _logged_path(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    errors = [event for event in map(evidence.event, proof.events) if event.role == "link"]
+    ends = {end for event in errors for end in (event.host, event.peer)}
+    require(ends.issuperset(finding.hosts), "a host is at the end of no failed path")
+    require(finding.outcome == "ambiguous", "a path has two ends")
 
 
 def _causes_come_first(finding: Finding, proof: Proof, evidence: Evidence) -> None:
@@ -322,4 +383,10 @@ _SHAPES: dict[str, Callable[[Finding, Proof, Evidence], None]] = {
     "disagreement": _disagreement,
     "laggard": _laggard,
     "nobody": _nobody,
+}
+_COLLECTED = _SHAPES | {
+    "record": _logged_record,
+    "unseen_stall": _logged_nothing,
+    "unreachable": _logged_unreachable,
+    "path": _logged_path,
 }

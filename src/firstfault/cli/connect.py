@@ -60,7 +60,7 @@ class Failure(click.ClickException):
         self.exit_code = exit_code  # type: ignore[misc]  # click declares one for the class
 
 
-def with_client(command: _Command) -> _Command:
+def with_client(command: _Command, only_reads: bool = False) -> _Command:
     """Gives a command the connection options, and a Client as its first argument."""
 
     @functools.wraps(command)
@@ -72,7 +72,8 @@ def with_client(command: _Command) -> _Command:
         **arguments: Any,
     ) -> None:
         try:
-            source = _archive(data_dir) if data_dir else connect(config, endpoints, credentials)
+            live = functools.partial(connect, config, endpoints, credentials, only_reads)
+            source = _archive(data_dir) if data_dir else live()
             exit_code = command(source, **arguments)
         except Unreachable as error:
             raise Failure(error, EXIT_UNREACHABLE) from error
@@ -91,7 +92,8 @@ def with_client(command: _Command) -> _Command:
 def with_source(command: _Command) -> _Command:
     """The same, for a read that a stopped coordinator's data directory can answer too."""
     about = "Read a coordinator's data directory, with no cluster."
-    return click.option("--data-dir", "-d", type=EXISTING_FOLDER, help=about)(with_client(command))
+    option = click.option("--data-dir", "-d", type=EXISTING_FOLDER, help=about)
+    return option(with_client(command, only_reads=True))
 
 
 def _archive(data_dir: Path) -> Archive:
@@ -100,19 +102,24 @@ def _archive(data_dir: Path) -> Archive:
     return Archive(data_dir)
 
 
-def connect(config: Path | None, endpoints: Sequence[str], credentials: Path | None) -> Client:
+def connect(
+    config: Path | None,
+    endpoints: Sequence[str],
+    credentials: Path | None,
+    only_reads: bool = False,
+) -> Client:
     """Raises ValueError for a bad file, address or credential."""
     from firstfault.coordinator.api.client import Client
     from firstfault.coordinator.api.tokens import strongest_token
 
     listed = [one for several in endpoints for one in several.replace(",", " ").split()]
     if config or not listed:
-        from firstfault.config.cluster import load_config
+        from firstfault.config.endpoints import read_endpoints
 
         if not config and not DEFAULT_CONFIG.exists():
             raise click.UsageError(f"There is no ./{DEFAULT_CONFIG}: pass --config or --endpoint.")
-        cluster = load_config(config or DEFAULT_CONFIG)
-        listed = listed or [str(table.api_address) for table in cluster.coordinators]
+        cluster = read_endpoints(config or DEFAULT_CONFIG, check_all=not only_reads)
+        listed = listed or list(map(str, cluster.apis))
         credentials = credentials or cluster.credentials
     if credentials is None:
         return Client(listed)

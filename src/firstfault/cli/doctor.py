@@ -103,6 +103,9 @@ def _sizing(config: Config, job: Job | None) -> Iterator[Check]:
     if len(machines) < 3:
         where = count(len(machines), "machine")
         yield Check("warn", "coordinators", f"they are on {where}; use five to survive losing two")
+    if len(config.names) % 2 == 0:
+        found = f"there are {len(config.names)}, which survive no more losses than one fewer would"
+        yield Check("warn", "coordinators", found)
     if job is None:
         return
     topology = Topology(job)
@@ -195,12 +198,22 @@ def _greet(folder: Path, me: Peer, table: CoordinatorTable) -> Check:
     return Check("ok", table.name, "this host reaches it, and trusts its certificate")
 
 
+def _file_against_ledger(config: Config, status: Status) -> Iterator[Check]:
+    in_file, members = config.locations, status.quorum.members if status.quorum else ()
+    for each in members:
+        if each.name not in in_file or each.location not in (None, in_file[each.name]):
+            where = f" at {each.location.peer_address}" if each.location else ""
+            yield Check(
+                "warn", each.name, f"the coordinators have it{where}, and this file does not"
+            )
+
+
 def _cluster(path: Path, config: Config) -> Iterator[Check]:
     from concurrent.futures import ThreadPoolExecutor
 
     def ask(table: CoordinatorTable) -> Status | str:
         try:
-            return connect(path, [str(table.api_address)], None).status()
+            return connect(path, [str(table.api_address)], None, only_reads=True).status()
         except (Unreachable, Rejected, ValueError) as error:
             return str(error).split("\n")[-1].strip()
 
@@ -217,7 +230,8 @@ def _cluster(path: Path, config: Config) -> Iterator[Check]:
             yield Check("ok", name, f"it votes, and holds {count(answer.slot, 'ledger slot')}")
     if found := [answer for answer in answers.values() if isinstance(answer, Status)]:
         status = max(found, key=lambda answer: answer.slot)
-        yield Check("ok" if status.condition == "training" else "warn", "job", status.headline)
-        yield from (Check("warn", "job", text) for text in status.attention + status.notes)
+        yield from _file_against_ledger(config, status)
+        yield Check("ok" if status.condition == "training" else "warn", "status", status.headline)
+        yield from (Check("warn", "status", text) for text in status.attention + status.notes)
         if status.unheard:
             yield Check("warn", "agents", f"not heard from: {render.hosts(status.unheard)}")

@@ -39,13 +39,13 @@ REMIND_EVERY_S = 10.0
 _hosts_argument = click.argument("hostlists", nargs=-1, required=True)
 _yes_option = click.option("--yes", "-y", is_flag=True, help="Do not ask first.")
 _reason_option = click.option("--reason", default="", help="For the history.")
-_wait_option = click.option(
+wait_option = click.option(
     "--wait", "wait_s", type=click.FloatRange(min=0), default=900, show_default=True,
     metavar="SECONDS", help="How long to follow the work. 0 returns once it is recorded.",
 )  # fmt: skip
 
 
-def _actor() -> str:
+def actor() -> str:
     try:
         user = getpass.getuser()
     except (KeyError, OSError):  # a container's user may have no name
@@ -62,7 +62,7 @@ def _confirm(harm: str, yes: bool) -> None:
 
 
 def _act(client: Client, as_json: bool, verb: str, **fields: Any) -> Done:
-    done = client.act(verb, actor=_actor(), **fields)
+    done = client.act(verb, actor=actor(), **fields)
     if as_json:
         print_json(done)
     else:
@@ -104,7 +104,7 @@ def _from_checkpoint(found: Status) -> str:
 @click.option(
     "--fresh", is_flag=True, help="Begin at step 0, whatever the checkpoint folder holds."
 )
-@_wait_option
+@wait_option
 @_yes_option
 @with_client
 def start(
@@ -128,7 +128,7 @@ def start(
 
 @click.command()
 @click.option("--now", is_flag=True, help="End it with no new checkpoint, as a stuck job needs.")
-@_wait_option
+@wait_option
 @_yes_option
 @with_client
 def stop(client: Client, now: bool, wait_s: float, yes: bool, as_json: bool) -> None:
@@ -164,7 +164,7 @@ def resume(client: Client, as_json: bool) -> None:
 @click.command()
 @_hosts_argument
 @_reason_option
-@_wait_option
+@wait_option
 @_yes_option
 @with_client
 def evict(
@@ -203,13 +203,27 @@ def spares() -> None:
 @with_client
 def add(client: Client, hostlists: tuple[str, ...], as_json: bool) -> None:
     """Add hosts to the pool. Each is used once its agent reports it healthy."""
-    _act(client, as_json, "spares", hosts=(some_hosts(hostlists),))
+    _act(client, as_json, "spares", hosts=(listed := some_hosts(hostlists),))
+    if idle := [row.host for row in client.hosts(listed) if row.doing in ("unheard", "not ready")]:
+        click.echo(f"Not ready yet: {render.hosts(idle)}. Each needs a healthy agent.", err=True)
+
+
+@spares.command()
+@_hosts_argument
+@with_client
+def remove(client: Client, hostlists: tuple[str, ...], as_json: bool) -> None:
+    """Take hosts that hold no place out of the pool, until they are added by name.
+
+    An agent's --spare no longer adds them. What stands against a host is kept, so adding it
+    again releases nothing.
+    """
+    _act(client, as_json, "remove-spares", hosts=(some_hosts(hostlists),))
 
 
 @click.command()
 @click.option("--full", is_flag=True, help="Required: it says that you mean every rank.")
 @click.option("--reason", required=True, help="For the history.")
-@_wait_option
+@wait_option
 @_yes_option
 @with_client
 def restart(
@@ -236,7 +250,7 @@ def recover(client: Client, yes: bool, as_json: bool) -> None:
     if quorum is None or quorum.has_quorum:
         raise Rejected("the coordinators have a quorum, so there is nothing to recover")
     _confirm(f"{quorum.waiting_for} {quorum.risk}", yes)
-    found = client.recover(_actor())
+    found = client.recover(actor())
     if as_json:
         print_json(found)
     else:

@@ -11,7 +11,7 @@ import click
 from msgspec.structs import replace
 
 from firstfault.attribution.verdict import to_json
-from firstfault.cli import screens
+from firstfault.cli import screens, ticket
 from firstfault.cli.connect import (
     EXIT_ATTENTION,
     Failure,
@@ -99,12 +99,13 @@ def explain(source: Source, incident: int | None, full: bool, as_json: bool) -> 
 
 @click.command()
 @click.argument("host")
+@click.option("--incident", type=click.IntRange(min=1), help="Its errors in this one.")
 @with_source
-def why(source: Source, host: str, as_json: bool) -> None:
+def why(source: Source, host: str, incident: int | None, as_json: bool) -> None:
     """Say why a host was or was not blamed."""
     if len(names := read_hosts([host])) != 1:
         raise click.UsageError("Name one host. `firstfault hosts` takes a list.")
-    found = source.why(names[0])
+    found = source.why(names[0], incident)
     if as_json:
         print_json(found)
     else:
@@ -151,9 +152,15 @@ def history(source: Source, last: int, as_json: bool) -> None:
 
 @click.command()
 @click.option("--hours", type=click.FloatRange(0, 1e6, min_open=True), help="Only the latest.")
+@click.option("--incident", type=click.IntRange(min=1), help="Write it up for a vendor's ticket.")
 @with_source
-def report(source: Source, hours: float | None, as_json: bool) -> None:
+def report(source: Source, hours: float | None, incident: int | None, as_json: bool) -> None:
     """Show goodput, lost time by cause, and the hosts with incidents, worst first."""
+    if incident:
+        if hours or as_json:
+            raise click.UsageError("--incident gives text, and takes neither --hours nor --json.")
+        print_lines(ticket.write(source, source.incident(incident)))
+        return
     found = source.report(hours and hours * 3600)
     if as_json:
         print_json(found)
@@ -228,6 +235,7 @@ def export(
         bundle.FILE_NAME: data,
         "verdict.json": to_json(found.verdict),
         "report.txt": "\n".join([*screens.incident(found, full=True), ""]).encode(),
+        "ticket.txt": "\n".join([*ticket.write(source, found), ""]).encode(),
     }
     if trace:
         files["trace.json"] = perfetto(found.verdict, bundle.decode(data))

@@ -6,7 +6,8 @@ import click
 import msgspec
 
 from firstfault.attribution import bundle as bundles
-from firstfault.attribution import verifier
+from firstfault.attribution import older, verifier
+from firstfault.attribution.case import name_hosts
 from firstfault.attribution.rules import attribute
 from firstfault.attribution.verdict import Verdict, to_json
 from firstfault.cli.render import headline, verdict_lines
@@ -27,11 +28,14 @@ def replay(bundle: Path, as_json: bool) -> None:
     try:
         expected = recorded.read_bytes() if recorded.exists() else None
         evidence = bundles.decode(file.read_bytes())
-        verdict = attribute(evidence)
-        if older := evidence.rules_version != bundles.RULES_VERSION:
-            _show_stored(evidence.rules_version, expected)
-        elif expected is not None and not evidence.final:
-            _verify(msgspec.json.decode(expected, type=Verdict), evidence, recorded)
+        stored = None if expected is None else msgspec.json.decode(expected, type=Verdict)
+        if is_older := evidence.rules_version < bundles.RULES_VERSION:
+            verdict = older.attribute(evidence)
+            _compare(evidence.rules_version, stored, verdict)
+        else:
+            verdict = attribute(evidence)
+            if stored:
+                _verify(stored, evidence, recorded)
     except (OSError, ValueError) as error:
         raise click.ClickException(f"cannot replay {file}: {error}") from error
     except LookupError as error:
@@ -42,7 +46,7 @@ def replay(bundle: Path, as_json: bool) -> None:
         click.echo(to_json(verdict), nl=False)
     else:
         click.echo("\n".join(verdict_lines(verdict)))
-    if not older and expected not in (None, to_json(verdict)):
+    if not is_older and expected not in (None, to_json(verdict)):
         raise click.ClickException(f"this verdict differs from the one recorded in {recorded}")
 
 
@@ -51,11 +55,21 @@ def _verify(stored: Verdict, evidence: bundles.Bundle, path: Path) -> None:
         raise click.ClickException(f"the verdict in {path} is not proved: {objections[0]}")
 
 
-def _show_stored(version: int, stored: bytes | None) -> None:
+def _compare(version: int, stored: Verdict | None, replayed: Verdict | None) -> None:
     lines = [
         f"The rule version differs: this bundle was decided by version {version}, "
         f"and is replayed by version {bundles.RULES_VERSION}."
     ]
-    if stored is not None:
-        lines.append(f"Stored verdict: {headline(msgspec.json.decode(stored, type=Verdict))}")
+    if stored:
+        lines.append(f"Stored verdict: {headline(stored)}")
+        lines += _differences(stored, replayed) or ["Both name the same roots."]
     click.echo("\n".join(lines), err=True)
+
+
+def _differences(stored: Verdict, replayed: Verdict | None) -> list[str]:
+    hosts, lines = replayed.hosts if replayed else (), []
+    if dropped := [host for host in stored.hosts if host not in hosts]:
+        lines.append(f"The roots differ: this evidence proves no fault of {name_hosts(dropped)}.")
+    if added := [host for host in hosts if host not in stored.hosts]:
+        lines.append(f"The roots differ: the stored verdict left out {name_hosts(added)}.")
+    return lines

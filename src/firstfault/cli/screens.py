@@ -22,6 +22,7 @@ from firstfault.coordinator.api.models import (
 _COLOURS = {"training": "green", "degraded": "yellow"} | dict.fromkeys(
     ("stalled", "unheard", "held"), "red"
 )
+STAGES_SHOWN = ("notice", "acknowledge", "decide")  # only these are in the ledger, and so last
 MAX_STORM_KINDS = 4
 MAX_SWAPS = 3
 MAX_OFFENDERS = 20
@@ -58,8 +59,8 @@ def _job_facts(found: Status) -> Iterable[tuple[str, str]]:
     )
     yield "Progress", f"{step}{saved}, epoch {found.epoch}, view {found.view}"
     ready = f", {len(found.ready_spares)} ready" if found.coordinator else ""
-    listed = f": {render.hosts(found.spares)}" if found.spares else ""
-    yield "Spares", f"{len(found.spares)} in the pool{ready}{listed}"
+    listed = f" ({render.hosts(found.spares)})" if found.spares else ""
+    yield "Spares", f"{len(found.spares)} in the pool{listed}{ready}"
 
 
 def _trouble_facts(found: Status) -> Iterable[tuple[str, str]]:
@@ -75,7 +76,7 @@ def _trouble_facts(found: Status) -> Iterable[tuple[str, str]]:
         if last.closing:
             yield "", f"closed as {last.closing}"
         if last.cost:
-            yield "", words.cost_line(last.cost)
+            yield "", last.cost.text
 
 
 def incidents(rows: Iterable[IncidentRow]) -> list[str]:
@@ -93,7 +94,7 @@ def incidents(rows: Iterable[IncidentRow]) -> list[str]:
 def _lost(cost: Cost | None) -> str:
     if cost is None or cost.lost_s is None:
         return "-"
-    return words.seconds(cost.lost_s) + ("" if cost.settled else " so far")
+    return cost.brief + ("" if cost.settled else " so far")
 
 
 def incident(found: IncidentDetail, *, full: bool) -> list[str]:
@@ -112,19 +113,21 @@ def incident(found: IncidentDetail, *, full: bool) -> list[str]:
     if not full and len(found.swaps) > MAX_SWAPS:
         facts.append(f"  swap     and {len(found.swaps) - MAX_SWAPS} more; see --full")
     if row.cost:
-        facts.append(f"  cost     {words.cost_line(row.cost)}")
+        facts.append(f"  cost     {row.cost.text}")
     if steps := found.milestones[1:]:
         reached = (
             f"{m.name} pending" if m.after_s is None else f"{m.name} +{words.seconds(m.after_s)}"
             for m in steps
         )
         facts.append(f"  progress {', '.join(reached)}")
-    if found.spent_s:
-        spent = (f"{stage} {words.seconds(value)}" for stage, value in found.spent_s.items())
+    if stages := [stage for stage in STAGES_SHOWN if stage in found.spent_s]:
+        spent = (f"{stage} {words.seconds(found.spent_s[stage])}" for stage in stages)
         facts.append(f"  response {', '.join(spent)}")
     if found.sat_out_s is not None:
         earlier = words.seconds(found.sat_out_s)
         facts.append(f"  sat out  {earlier} before the verdict; the others trained on from then")
+        facts.append(f"  because  {found.sat_out_because}")
+    facts += [f"To do: {text}" for text in found.advice]
     if found.logged:
         facts.append(f"Afterwards: {found.logged}")
     if found.storm:
@@ -142,11 +145,17 @@ def why(found: Why) -> list[str]:
     now = f"Now: {'holds no place' if row.place is None else where}"
     lines = [found.answer, f"{now}, {row.doing}" if row.doing else now]
     lines += [f"Against it: {each.kind}, {clip(each.text)}" for each in row.against]
+    parts = [
+        (m.incident, [f"Incident {m.incident}, {m.part}: {m.because}"]) for m in found.mentions
+    ]
     for logged in found.logged:
-        lines.append(f"Incident {words.numbers(logged.incidents)}: {logged.because}")
-        lines += [f"  path     {link}" for link in logged.path]
-        lines += [f"  kinds    {render.by_kind(logged.kinds)}", f"  sample   {clip(logged.sample)}"]
-    lines += [f"Incident {m.incident}, {m.part}: {m.because}" for m in found.mentions]
+        part = [f"Incident {words.numbers(logged.incidents)}: {logged.because}"]
+        part += [f"  path     {link}" for link in logged.path]
+        part += [f"  kinds    {render.by_kind(logged.kinds)}", f"  sample   {clip(logged.sample)}"]
+        parts.append((max(logged.incidents), part))
+    lines += [line for _, part in sorted(parts, key=lambda each: -each[0]) for line in part]
+    if found.unsearched:
+        lines.append(f"For its errors in incident {found.unsearched} or before, add --incident N.")
     return [inert(line) for line in lines]
 
 
@@ -179,24 +188,27 @@ def report(found: Report) -> list[str]:
     lines = [
         f"Goodput {found.goodput:.2%} over {words.seconds(found.trained_s)} of training, "
         f"from {stamp(found.from_ns)} to {stamp(found.to_ns)}.",
-        f"{words.seconds(found.lost_s)} lost, and "
-        f"{words.count(found.replica_steps_dropped, 'replica-step')} dropped.",
+        f"Lost: {found.brief}. "
+        f"Dropped: {words.count(found.replica_steps_dropped, 'replica-step')}.",
     ]
     if found.unmeasured:
         older = words.count(found.unmeasured, "disturbance")
         lines.append(f"That leaves out {older}, whose cost an earlier release did not record.")
     if found.causes:
-        causes = [
-            (c.cause, c.times, words.seconds(c.lost_s), c.replica_steps_dropped)
-            for c in found.causes
-        ]
+        causes = [(c.label, c.times, c.brief, c.replica_steps_dropped) for c in found.causes]
         lines += ["", *table(["CAUSE", "TIMES", "LOST", "DROPPED"], causes)]
     if found.offenders:
         offenders = [
-            (o.host, words.seconds(o.lost_s), o.replica_steps_dropped, words.numbers(o.incidents))
+            (
+                o.host,
+                len(o.incidents),
+                o.brief,
+                o.replica_steps_dropped,
+                f"#{words.numbers(o.incidents)}",
+            )
             for o in found.offenders[:MAX_OFFENDERS]
         ]
-        lines += ["", *table(["HOST", "LOST", "DROPPED", "INCIDENTS"], offenders)]
+        lines += ["", *table(["HOST", "TIMES", "LOST", "DROPPED", "INCIDENTS"], offenders)]
     if found.slow:
         slow = [(s.host, f"{s.ratio:.2f}", words.seconds(s.delay_s)) for s in found.slow]
         lines += [

@@ -1,6 +1,7 @@
 """The configuration file: a cluster's coordinators, its job, and their settings.
 
 cluster             the whole file
+endpoints           only what a reading command needs of it
 job, agent, hooks   its tables
 loading, writing    TOML in and out, for scenarios too
 """

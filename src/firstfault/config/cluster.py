@@ -1,6 +1,5 @@
 """A cluster's file. Every coordinator, agent and operator reads the same one."""
 
-import zlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Any
@@ -8,17 +7,17 @@ from typing import Annotated, Any
 from pydantic import AfterValidator, BeforeValidator, Field
 
 from firstfault.config.agent import AgentTable
+from firstfault.config.endpoints import API_PORT_OFFSET, DEFAULT_HOST, DEFAULT_PORT
 from firstfault.config.hooks import HooksTable
 from firstfault.config.job import JobTable, PolicyTable, RealTimingTable
 from firstfault.config.loading import FilePath, Name, Table, load
 from firstfault.job import hostlist
 from firstfault.job.spec import Job
+from firstfault.wire.members import MAX_COORDINATORS, Location
 from firstfault.wire.peers import Address, is_ip_address, is_loopback, parse_address
 
-DEFAULT_PORT = 7400
 DEFAULT_FRONTS = DEFAULT_GATEWAYS = 4
 MAX_GATEWAYS = 64
-MAX_COORDINATORS = 7
 MAX_GIB = 1 << 30
 
 Port = Annotated[int, Field(ge=1, le=65_535)]
@@ -37,7 +36,7 @@ def _endpoint(text: str) -> str:
 
 class CoordinatorTable(Table):
     name: Name
-    host: Annotated[str, AfterValidator(_machine)] = "127.0.0.1"
+    host: Annotated[str, AfterValidator(_machine)] = DEFAULT_HOST
     port: Port  # for the other coordinators
     api_port: Port
     urgent_ports: tuple[Port, ...] = Field(min_length=1, max_length=MAX_GATEWAYS)
@@ -45,23 +44,22 @@ class CoordinatorTable(Table):
     data: FilePath
 
     @property
+    def location(self) -> Location:
+        return Location(self.host, self.port, self.api_port, self.urgent_ports, self.bulk_ports)
+
+    @property
     def peer_address(self) -> Address:
-        return Address(self.host, self.port)
+        return self.location.peer_address
 
     @property
     def api_address(self) -> Address:
-        return Address(self.host, self.api_port)
+        return self.location.api_address
 
     def urgent_address(self, host: str) -> Address:
-        ports = self.urgent_ports
-        return Address(self.host, ports[zlib.crc32(host.encode()) % len(ports)])
-
-    def shard(self, host: str) -> int:
-        """Which gateway takes a host's bulk events. It is the same at every coordinator."""
-        return zlib.crc32(host.encode()) % len(self.bulk_ports)
+        return self.location.urgent_address(host)
 
     def bulk_address(self, host: str) -> Address:
-        return Address(self.host, self.bulk_ports[self.shard(host)])
+        return self.location.bulk_address(host)
 
 
 def _with_defaults(table: Any) -> Any:
@@ -72,7 +70,7 @@ def _with_defaults(table: Any) -> Any:
     base = port if isinstance(port, int) and 0 < port <= 65_535 else DEFAULT_PORT
     defaults = {
         "port": base,
-        "api_port": base + 1,
+        "api_port": base + API_PORT_OFFSET,
         "bulk_ports": [base + 2 + shard for shard in range(DEFAULT_GATEWAYS)],
         "urgent_ports": [base + 2 + DEFAULT_GATEWAYS + front for front in range(DEFAULT_FRONTS)],
         "data": f"data/{table.get('name')}",
@@ -121,6 +119,10 @@ class Config(Table):
     def names(self) -> tuple[str, ...]:
         return tuple(coordinator.name for coordinator in self.coordinators)
 
+    @property
+    def locations(self) -> dict[str, Location]:
+        return {table.name: table.location for table in self.coordinators}
+
     def coordinator(self, name: str) -> CoordinatorTable:
         if name not in self.names:
             raise ValueError(f"no coordinator is named {name!r}; there are {', '.join(self.names)}")
@@ -132,8 +134,6 @@ class Config(Table):
         return self.job.with_tables(self.timing, self.policy)
 
     def problems(self) -> Iterator[tuple[str, str]]:
-        if len(self.coordinators) % 2 == 0:
-            yield "coordinator", f"there are {len(self.names)}; use 3 or 5, or 1 to try it out"
         remote = [table.host for table in self.coordinators if not is_loopback(table.host)]
         if remote and self.credentials is None:
             reason = f"{remote[0]} is not a loopback address"

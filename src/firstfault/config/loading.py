@@ -22,9 +22,9 @@ from pydantic import (
 )
 from pydantic_core import ErrorDetails, InitErrorDetails, PydanticCustomError
 
+from firstfault.config.endpoints import MAX_FILE_BYTES
 from firstfault.job import hostlist
 
-MAX_FILE_BYTES = 16 << 20
 MAX_PROBLEMS = 100  # more would be slow to find, and of no help
 MAX_PROBLEM_LENGTH = 1000
 MAX_TITLE_CHARS = 255

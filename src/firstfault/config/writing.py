@@ -1,37 +1,33 @@
 """Writes tables as TOML, which the standard library can only read."""
 
-import json
-import re
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any
+
+import tomli_w
 
 
 def dump_toml(data: Mapping[str, Any]) -> str:
-    """TOML for keys, tables and arrays of tables. Anything deeper is written inline."""
-    keys: list[str] = []
-    tables: list[str] = []
-    for key, value in data.items():
-        if isinstance(value, Mapping):
-            tables += ["", f"[{key}]", *_pairs(value)]
-        elif isinstance(value, list | tuple) and value and isinstance(value[0], Mapping):
-            for table in value:
-                tables += ["", f"[[{key}]]", *_pairs(table)]
-        else:
-            keys += _pairs({key: value})
-    return "\n".join(keys + tables).lstrip("\n") + "\n"
+    """An array of tables is always written as `[[name]]`, so that a person can append to it."""
+    plain = _plain(data)
+    arrays = {
+        key: plain.pop(key)
+        for key, value in list(plain.items())
+        if isinstance(value, list) and value and isinstance(value[0], dict)
+    }
+    parts = [tomli_w.dumps(plain)]
+    for key, tables in arrays.items():
+        parts += [
+            f"[[{key}]]\n" + tomli_w.dumps({key: table}).removeprefix(f"[{key}]\n")
+            for table in tables
+        ]
+    return "\n".join(filter(None, parts))
 
 
-def _pairs(table: Mapping[str, Any]) -> list[str]:
-    return [
-        f"{key if re.fullmatch(r'[A-Za-z0-9_-]+', key) else _inline(key)} = {_inline(value)}"
-        for key, value in table.items()
-        if value is not None
-    ]
-
-
-def _inline(value: Any) -> str:
+def _plain(value: Any) -> Any:
+    """TOML has no null and no path."""
     if isinstance(value, Mapping):
-        return "{" + ", ".join(_pairs(value)) + "}"
+        return {key: _plain(each) for key, each in value.items() if each is not None}
     if isinstance(value, list | tuple):
-        return "[" + ", ".join(map(_inline, value)) + "]"
-    return json.dumps(value, ensure_ascii=False, default=str)
+        return list(map(_plain, value))
+    return str(value) if isinstance(value, Path) else value

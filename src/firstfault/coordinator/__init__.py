@@ -1,12 +1,22 @@
-"""A coordinator: keeps the evidence, votes in the ledger, and decides.
+"""A coordinator keeps the evidence, votes in the ledger, and decides. `process` starts it.
 
-core, witness            the pure core, which wires the store, the ledger and the decider
-process                  starts the four kinds of process below
-server, desk             the one that decides
-front, fronts            those that hold the hosts' urgent connections, and its end of them
-gateway                  those that store the bulk lane
-local, poster            the API process's end
-calls                    what they say to each other
-station, agenda, shelf   their sockets, the work that can wait, and their disks
-machine                  what a simulation replaces
+Its pure core is `core`, which wires the store, the ledger and `decider` together:
+
+membership                     when the list of coordinators may change
+replay, sifting                what a decider that has just started is shown
+rollback_check                 whether agents have seen records that the ledger has lost
+
+It runs as four kinds of process, and `calls` is what they say to each other:
+
+server, call_server            the one that decides, and its answers to the API
+front, front_links, backlog    those that hold the hosts' urgent connections, and its end of them
+gateway                        those that store the bulk lane
+api, local, poster             the API, and its end of the others
+
+They share these:
+
+endpoint, agenda               their sockets, and the work that can wait
+ledger_files, ledger_disk      the ledger's files, and the thread that writes them
+store_disk                     the same for evidence
+machine                        what a simulation replaces
 """

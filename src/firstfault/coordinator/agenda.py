@@ -31,6 +31,10 @@ class Agenda:
         self._rest: deque[Callable[[], None]] = deque()
         self._working = False
 
+    @property
+    def busy(self) -> bool:
+        return self._working
+
     def add(self, work: Callable[[], None], *, first: bool = False) -> None:
         """Work is done in order, but for what is marked to go `first`."""
         queue = self._first if first else self._rest

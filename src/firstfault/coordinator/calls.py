@@ -8,15 +8,17 @@ from firstfault.coordinator.decider.live import Live
 from firstfault.evidence.batch import Batch
 from firstfault.ledger.status import Quorum
 from firstfault.recovery.records import Request
+from firstfault.wire.members import Members
 from firstfault.wire.messages import Heartbeat
 
 Outcome = Literal["done", "refused", "no_quorum"]
 
 
-class Heard(Struct, frozen=True, array_like=True, gc=False, tag=True):
+class FromHosts(Struct, frozen=True, array_like=True, gc=False, tag=True):
     """From a front: what hosts have sent, each with the name that its connection proved."""
 
     messages: list[tuple[str, Heartbeat | Batch]]
+    read_to_s: float  # on the machine's clock: all that arrived before this is now passed on; or 0
 
 
 class FrontStatus(Struct, frozen=True, array_like=True, tag=True):
@@ -30,13 +32,13 @@ class Tell(Struct, frozen=True, array_like=True, gc=False):
     can_wait: bool
 
 
-class Told(Struct, frozen=True, array_like=True, gc=False, tag=True):
+class ToHosts(Struct, frozen=True, array_like=True, gc=False, tag=True):
     """To a front: messages for hosts."""
 
     tells: list[Tell]
 
 
-class Dismiss(Struct, frozen=True, array_like=True, tag=True):
+class Disconnect(Struct, frozen=True, array_like=True, tag=True):
     """To a front: end this host's connection."""
 
     host: str
@@ -48,6 +50,7 @@ class Grant(Struct, frozen=True):
 
     caught_up: bool
     lives: dict[str, int]
+    members: Members
     waived: tuple[str, ...] = ()  # the coordinators that an operator's `recover` did without
 
 
@@ -65,13 +68,15 @@ class StoreStatus(Struct, frozen=True, kw_only=True):
     refusals: int = 0  # connections ended for a bad frame or a forbidden message
     unrepaired: tuple[str, ...] = ()  # coordinators that may lack acknowledged events of this share
     covered: str | None = None  # by a gateway: the excused coordinator that a majority covers for
+    settled: int | None = None  # by a gateway: the list of coordinators, once a majority has
 
 
-class Status(Struct, frozen=True):
+class CoordinatorStatus(Struct, frozen=True):
     name: str
     live: Live
     quorum: Quorum
     stores: tuple[StoreStatus, ...]  # the urgent lane first
+    members: Members = Members(())
 
 
 class _Call(Struct, frozen=True, tag=True):
@@ -111,7 +116,7 @@ class Question(Struct, frozen=True):
     wait_s: float
 
 
-class Answer(Struct, frozen=True):
+class CallResult(Struct, frozen=True):
     number: int
     outcome: Outcome
     value: Raw  # the result if done, else the reason

@@ -5,37 +5,44 @@
   acknowledged and the decider is inactive.
 - The decider sees urgent batches on arrival, not once they are synced: a verdict carries its own
   evidence into the ledger.
-- Every chosen value reaches the decider once, in slot order.
+- Every chosen value reaches the decider once, in slot order, unless a snapshot stands for it.
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import lru_cache
 
 import msgspec
 from msgspec.structs import replace
 
-from firstfault.coordinator.decider.core import Decider
+from firstfault.coordinator.decider.core import Decider, Refused
 from firstfault.coordinator.decider.live import Live
-from firstfault.coordinator.witness import Witness
+from firstfault.coordinator.membership import Membership, members_in
+from firstfault.coordinator.replay import Archived, LedgerReplay
+from firstfault.coordinator.rollback_check import RollbackCheck
+from firstfault.coordinator.sifting import sift
 from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import BadBatch, Batch
 from firstfault.evidence.events import Lane
 from firstfault.job.spec import Job
+from firstfault.ledger.chosen import Trimming, Volume
 from firstfault.ledger.core import Ledger
 from firstfault.ledger.member import Member
-from firstfault.ledger.messages import Envelope, Ping, Report, Write
+from firstfault.ledger.messages import Envelope, PeerPing, Recall, StateReport, Write
+from firstfault.ledger.snapshot import StateSnapshot
 from firstfault.ledger.status import Quorum
 from firstfault.recovery import records
-from firstfault.store.core import EvidenceStore, Load, Store
+from firstfault.store.core import EvidenceStore, LoadPage, Store
 from firstfault.store.holdings import Holdings, Inventory
-from firstfault.store.messages import Fetch, Fill, Have
+from firstfault.store.messages import FetchPage, Fill, Have
 from firstfault.wire.lives import Lives
+from firstfault.wire.members import MAX_COORDINATORS, Location, Members
 from firstfault.wire.messages import Heartbeat, Unheard
 
 FromHost = Heartbeat | Batch
-FromPeer = Envelope | Have | Fetch | Fill | Unheard
-Effect = Send | Broadcast | Write | Store | Load
+FromPeer = Envelope | Have | FetchPage | Fill | Unheard
+Effect = Send | Broadcast | Write | Recall | Store | LoadPage
 
 LOST_RECORDS_RISK = (
     "The lost records stay lost, and later plans may contradict them. Restart the job afterwards."
@@ -47,20 +54,31 @@ class Forbidden(ValueError):
 
 
 class _UrgentEvidence:
-    """The urgent store, as the ledger sees it while catching up."""
+    """The urgent store, as the ledger sees it while catching up.
+
+    The ledger asks at every message and every sync, and an inventory has a stream for each host.
+    So each is unpacked once, and only what it still lacked is looked at again.
+    """
 
     def __init__(self, store: EvidenceStore) -> None:
         self._store = store
+        self.sought = lru_cache(2 * MAX_COORDINATORS)(_Sought)
 
     def inventory(self) -> bytes:
         return msgspec.msgpack.encode(self._store.inventory())
 
     def covers(self, inventory: bytes) -> bool:
-        return self._store.covers(_decode_inventory(inventory))
+        sought, store = self.sought(inventory), self._store
+        if sought.looked_at != store.stored_events:
+            sought.looked_at = store.stored_events
+            sought.lacking = store.gaps.lacking(sought.lacking).inventory()
+        return not sought.lacking.streams or store.gaps.is_exhausted(sought.whole)
 
 
-def _decode_inventory(inventory: bytes) -> Inventory:
-    return msgspec.msgpack.decode(inventory, type=Inventory)
+class _Sought:
+    def __init__(self, inventory: bytes) -> None:
+        self.whole = self.lacking = msgspec.msgpack.decode(inventory, type=Inventory)
+        self.looked_at = -1  # how many events had been stored then
 
 
 class CoordinatorCore:
@@ -76,38 +94,54 @@ class CoordinatorCore:
         urgent: Iterable[Batch] = (),
         bulk: Iterable[Batch] | None = None,
         member: type[Member] = Member,
+        locations: Mapping[str, Location] | None = None,
+        release: str = "",
+        trimming: Trimming | None = None,
+        archived: Archived = lambda first, end: iter(()),
+        snapshot: StateSnapshot | None = None,
     ) -> None:
-        """`log`, `urgent` and `bulk` are what the disk holds; `bulk` is None if gateways own it."""
+        """`log`, `urgent` and `bulk` are what the disk holds; `bulk` is None if gateways own it.
+
+        With `trimming`, the ledger's earlier values are in volumes, which `archived` reads.
+        """
         self.name = name
-        self.peers = tuple(peer for peer in coordinators if peer != name)
-        urgent = list(urgent)
-        self.store = EvidenceStore("urgent", self.peers, Holdings.of(urgent))
+        self.members = Members(coordinators)
+        self.peers = self.members.peers_of(name)
+        self._ever_peers = set(self.peers)
+        held, backlog = sift(urgent)
+        self.store = EvidenceStore("urgent", self.peers, held)
         self.bulk = None if bulk is None else EvidenceStore("bulk", self.peers, Holdings.of(bulk))
         self._stores = [self.store] if self.bulk is None else [self.store, self.bulk]
-        evidence = _UrgentEvidence(self.store)
-        self.ledger = Ledger(name, coordinators, log, evidence, now, nonce, member)
+        evidence = self._evidence = _UrgentEvidence(self.store)
+        self.ledger = Ledger(
+            name, coordinators, log, evidence, now, nonce, member,
+            locations=locations, members_in=members_in, trimming=trimming, release=release,
+        )  # fmt: skip
+        self.membership = Membership(self.ledger, (locations or {}).get(name))
         self.entries = self.ledger.chosen
         self.lives: Lives = {}
         self.caught_up = False
         self.decider = Decider(name, coordinators, job, now)
-        self._witness = Witness()
+        self._rollback = RollbackCheck()
         self._recovery: records.Entry | None = None  # an operator's `recover`, until recorded
-        self._applied = 0
-        self._apply_chosen(now)
-        self._show_decider(urgent, now)
+        self.replay = LedgerReplay(self.entries, self.decider)
+        self.replay.resume(snapshot, archived, now)
+        self._follow_members()
+        self.replay.advance(now)
+        self._show_decider(backlog, now)
 
     @property
     def wake_at(self) -> float:
         wake_at = min(self.ledger.wake_at, self.decider.wake_at, self.store.wake_at)
         if self.bulk is not None:
             wake_at = min(wake_at, self.bulk.wake_at)
-        return min(wake_at, self._witness.wake_at)
+        return min(wake_at, self._rollback.wake_at)
 
     def on_host(self, host: str, message: FromHost, now: Now) -> list[Effect]:
         """`host` is who the connection proved to be. Raises Forbidden or BadBatch."""
         if isinstance(message, Heartbeat):
-            if self._witness.listening and message.slot > self._witness.slot:
-                self._witness.hear(host, message.slot)
+            if self._rollback.listening and message.slot > self._rollback.slot:
+                self._rollback.hear(host, message.slot)
                 self._activate(now)
             return [*self.decider.on_heartbeat(host, message, now)]
         if not isinstance(message, Batch):
@@ -124,13 +158,15 @@ class CoordinatorCore:
         return [*store.on_batch(sender, batch), *seen]
 
     def on_peer(self, peer: str, message: FromPeer, now: Now) -> list[Effect]:
-        if peer not in self.peers:
+        if peer not in self._ever_peers:
             raise Forbidden(f"{peer} is not one of {self.name}'s fellow coordinators")
         if isinstance(message, Envelope):
             return self._on_ledger_message(peer, message, now)
+        if peer not in self.peers:  # it may have been retired a moment ago
+            return []
         if isinstance(message, Unheard):
             return [*self.decider.on_unheard(peer, message, now)]
-        if not isinstance(message, Have | Fetch | Fill):
+        if not isinstance(message, Have | FetchPage | Fill):
             raise Forbidden(f"{peer} is a coordinator, and may not send {type(message).__name__}")
         store = self._store_of(message.lane)
         filled = message.batches if isinstance(message, Fill) and store is self.store else ()
@@ -140,6 +176,9 @@ class CoordinatorCore:
     def on_written(self, now: Now, error: str = "") -> list[Effect]:
         return self._follow(self.ledger.on_written(now, error), now)
 
+    def on_recalled(self, peer: str, volume: Volume, now: Now) -> list[Effect]:
+        return self._follow(self.ledger.on_recalled(peer, volume, now), now)
+
     def on_stored(self, stored: Store, ok: bool, now: Now) -> list[Effect]:
         effects: list[Effect] = [*self._store_of(stored.lane).on_stored(ok)]
         if self.ledger.member.wants_reports:
@@ -147,9 +186,14 @@ class CoordinatorCore:
         return effects
 
     def on_loaded(
-        self, load: Load, batches: Sequence[Batch], older: int | None, now: Now
+        self, load: LoadPage, batches: Sequence[Batch], older: int | None, now: Now
     ) -> list[Effect]:
         return [*self._store_of(load.lane).on_loaded(load, batches, older)]
+
+    def look(self, now: Now) -> list[Effect]:
+        """The part of `tick` that looks for replicas to drop, for a shell that times it."""
+        asks = self.decider.look(now) if now.mono_s >= self.decider.wake_at else []
+        return [*asks, *self._follow([], now)]
 
     def tick(self, now: Now) -> list[Effect]:
         effects: list[Effect] = []
@@ -164,9 +208,23 @@ class CoordinatorCore:
     def request(
         self, request: records.Request, request_id: str, actor: str, now: Now
     ) -> list[Effect]:
-        """Raises Refused. Follow it with `decider.outcome(request_id)`."""
-        self.decider.request(request, request_id, actor, now)
+        """Raises Refused. Follow it with `outcome`."""
+        if isinstance(request, records.Coordinators):
+            entry = records.Entry(
+                record=request, by=self.name, wall_ns=0, actor=actor, request_id=request_id
+            )
+            self.membership.request(entry, self.decider.state.known, now)
+        else:
+            self.decider.request(request, request_id, actor, now)
         return self._follow([], now)
+
+    def outcome(self, request_id: str) -> int | Refused | None:
+        """The slot that records a request, why it was refused, or None while it waits."""
+        return self.membership.refusals.pop(request_id, None) or self.decider.outcome(request_id)
+
+    def cancel(self, request_id: str) -> None:
+        self.membership.cancel(request_id)
+        self.decider.cancel(request_id)
 
     def read(self, now: Now) -> tuple[int, list[Effect]]:
         """Once the ticket `is_fresh`, `entries` holds all that any client had seen by this call."""
@@ -174,7 +232,7 @@ class CoordinatorCore:
         return ticket, self._follow(effects, now)
 
     def is_fresh(self, ticket: int) -> bool:
-        return self.ledger.member.is_fresh(ticket) and not self._witness.missing(len(self.entries))
+        return self.ledger.member.is_fresh(ticket) and not self._rollback.missing(len(self.entries))
 
     def end_read(self, ticket: int) -> None:
         self.ledger.end_read(ticket)
@@ -194,7 +252,7 @@ class CoordinatorCore:
 
     def quorum(self, now: Now) -> Quorum:
         quorum = self.ledger.quorum(now)
-        if not (quorum.has_quorum and self.caught_up and self._witness.missing(quorum.slot)):
+        if not (quorum.has_quorum and self.caught_up and self._rollback.missing(quorum.slot)):
             return quorum
         return replace(
             quorum,
@@ -203,7 +261,7 @@ class CoordinatorCore:
             needs_recover=True,
             risk=LOST_RECORDS_RISK,
             waiting_for=(
-                f"Verdicts and plans wait: {self._witness.host} has seen {self._witness.slot}"
+                f"Verdicts and plans wait: {self._rollback.host} has seen {self._rollback.slot}"
                 f" records, and the coordinators hold {quorum.slot}. Restore a coordinator's data"
                 " directory, or run `firstfault recover`."
             ),
@@ -217,14 +275,19 @@ class CoordinatorCore:
         effects = self._follow(self.ledger.on_message(peer, envelope, now), now)
         source = self.ledger.member.source(peer)
         # Each ping renews the chase, which gives up if its peer is cut off for long.
-        if isinstance(envelope.body, Report | Ping) and source and source.inventory is not None:
-            effects += self.store.chase(peer, _decode_inventory(source.inventory), now)
+        if (
+            isinstance(envelope.body, StateReport | PeerPing)
+            and source
+            and source.inventory is not None
+        ):
+            effects += self.store.chase(peer, self._evidence.sought(source.inventory).whole, now)
         return effects
 
     def _follow(self, from_ledger: Sequence[Effect], now: Now) -> list[Effect]:
         """Passes on whatever the ledger has just learned, and proposes if there is cause to."""
         effects = [*from_ledger]
         member = self.ledger.member
+        self._follow_members()
         if self.lives is not member.memory.lives:
             self.lives = member.memory.lives
             for store in self._stores:
@@ -233,7 +296,7 @@ class CoordinatorCore:
             self.caught_up = member.caught_up
             for store in self._stores:
                 effects += store.set_serving(self.caught_up)
-        effects += self._apply_chosen(now)
+        effects += self.replay.advance(now)
         was_active = self.decider.active
         self._activate(now)
         if self.decider.active and not was_active:
@@ -242,30 +305,35 @@ class CoordinatorCore:
             effects += self.ledger.propose(value, now)
         return effects
 
-    def _apply_chosen(self, now: Now) -> list[Effect]:
-        effects: list[Effect] = []
-        while self._applied < len(self.entries):
-            self._applied += 1
-            effects += self.decider.on_chosen(self.entries[self._applied - 1], now)
-        return effects
+    def _follow_members(self) -> None:
+        member = self.ledger.member
+        if self.members is not member.members:
+            self.members, self.peers = member.members, member.peers if member.is_member else ()
+            self._ever_peers.update(self.peers)
+            self.decider.set_coordinators(self.members.names)
+            for store in self._stores:
+                store.set_peers(self.peers, self.members.number)
 
     def _activate(self, now: Now) -> None:
         member = self.ledger.member
-        if member.caught_up:
-            self.decider.active = self._witness.allows(
+        if member.caught_up and self.replay.is_current:
+            self.decider.active = self._rollback.allows(
                 len(self.entries), member.rebuilt, now.mono_s
             )
         else:
-            self.decider.active, self._witness.wake_at = False, math.inf
+            self.decider.active, self._rollback.wake_at = False, math.inf
 
     def _proposal(self, now: Now) -> bytes | None:
         if entry := self._recovery:
             # The note also fills each lost slot, since agents ignore orders from a shorter ledger.
             recorded = entry.request_id in self.decider.state.requests
-            if not recorded or self._witness.missing(len(self.entries)):
+            if not recorded or self._rollback.missing(len(self.entries)):
                 return records.encode(entry)
             self._recovery = None
-        return self.decider.proposal(now, self.ledger.turn(now)) if self.decider.active else None
+        if not self.decider.active:
+            return None
+        value = self.decider.proposal(now, self.ledger.turn(now))
+        return value or self.membership.proposal(self.decider.state.requests, now)
 
     def _show_decider(self, batches: Iterable[Batch], now: Now) -> list[Effect]:
         effects: list[Effect] = []

@@ -1,11 +1,17 @@
 """A front: one process that holds one share of the hosts' urgent connections.
 
-Handshakes, encryption and a system call for each message are most of what a host costs. Fronts
+Handshakes, encryption and a system call for each message are most of what a host costs. FrontLinks
 bear those, so the deciding process reads many hosts' messages at a time, and writes a plan once.
-A front keeps nothing and acknowledges nothing.
+A front stores nothing and acknowledges nothing.
+
+Waking a process costs several times what a heartbeat does. So a front with many hosts works in
+*rounds*: it reads all its sockets, passes on what they held, and sleeps until the next. Only a
+message from the deciding process ends that sleep early. Each round says how far it has read, so
+that a heartbeat which is still in a queue here is not taken for a missed one.
 """
 
 import asyncio
+import select
 import socket
 import time
 from collections.abc import Callable
@@ -13,19 +19,24 @@ from functools import partial
 
 from firstfault.config.cluster import Config
 from firstfault.coordinator.agenda import Agenda, is_routine
-from firstfault.coordinator.calls import Dismiss, FrontStatus, Heard, Tell, Told
+from firstfault.coordinator.backlog import Backlog
+from firstfault.coordinator.calls import Disconnect, FromHosts, FrontStatus, Tell, ToHosts
 from firstfault.coordinator.core import FromHost
+from firstfault.coordinator.endpoint import Endpoint
 from firstfault.coordinator.machine import Alarm, Machine
-from firstfault.coordinator.station import Station
 from firstfault.evidence.batch import Batch
 from firstfault.wire.frames import frame
-from firstfault.wire.limits import MAX_HOST_FRAME_BYTES
+from firstfault.wire.limits import MAX_COORDINATOR_FRAME_BYTES, MAX_HOST_FRAME_BYTES
+from firstfault.wire.members import Members
 from firstfault.wire.network import Network
 from firstfault.wire.peers import Peer
 from firstfault.wire.pipe import Pipe
 
-GATHER_S = 0.003  # heartbeats and routine reports wait this long for company
-MAX_GATHERED = 256
+# A fatal record waits for up to one round. journal/cost-of-a-heartbeat.md has the trade-off.
+ROUND_S, HOSTS_FOR_ROUNDS = 0.02, 128
+IDLE_ROUND_S = 0.08  # with nothing to pass on but how far it has read
+RUN_MESSAGES = MAX_COORDINATOR_FRAME_BYTES // MAX_HOST_FRAME_BYTES - 1  # so any run fits a frame
+UNREAD_BYTES = 64 << 10  # while more than this waits in the pipe, messages wait in the backlog
 SEND_CHUNK = 64
 REPORT_GAP_S = 0.5
 
@@ -35,52 +46,76 @@ class Front:
         self, config: Config, name: str, machine: Machine, stop: Callable[[], None]
     ) -> None:
         network = Network(Peer("coordinator", name), config.credentials, machine.gate)
-        self._station = Station(network, config.names)
-        self._parent = Pipe(Told | Dismiss, self._on_parent, stop)
+        self._endpoint = Endpoint(network, config.names)
+        self._parent = Pipe(ToHosts | Disconnect | Members, self._on_parent, stop, UNREAD_BYTES)
         self._agenda = Agenda()
-        self._alarm = Alarm(self._pass_on)
-        self._gathered: list[tuple[str, FromHost]] = []
+        self._round_is_due = asyncio.Event()
+        self._alarm = Alarm(self._round_is_due.set)
+        self._backlog = Backlog()
+        # The backlog's first so many messages are the last of those that arrived before this time.
+        self._owed, self._owed_to_s = 0, 0.0
 
     async def run(self, sock: socket.socket, parent: socket.socket) -> None:
+        parent.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, UNREAD_BYTES)
         await self._parent.open(parent)
-        self._station.serve_hosts(FromHost, self._on_host)
-        await self._station.open(sock)
+        self._endpoint.serve_hosts(FromHost, self._on_host)
+        await self._endpoint.open(sock)
+        reported_at_s = 0.0
         while True:
-            status = FrontStatus(len(self._station.hosts), self._station.network.refusals)
-            self._parent.send(frame(status))
-            await asyncio.sleep(REPORT_GAP_S)
+            began_s = time.monotonic()
+            await asyncio.sleep(0)  # the event loop reads every socket
+            if not self._owed:
+                self._owed, self._owed_to_s = len(self._backlog), began_s
+            self._pass_on()
+            if began_s - reported_at_s >= REPORT_GAP_S:
+                status = FrontStatus(len(self._endpoint.hosts), self._endpoint.network.refusals)
+                self._parent.send(frame(status))
+                reported_at_s = began_s
+            await self._rest(parent, began_s)
+
+    async def _rest(self, parent: socket.socket, began_s: float) -> None:
+        if len(self._endpoint.hosts) < HOSTS_FOR_ROUNDS:
+            self._round_is_due.clear()
+            self._alarm.no_later_than(began_s + IDLE_ROUND_S)
+            await self._round_is_due.wait()
+            return
+        await asyncio.sleep(0)  # the event loop writes what has been sent
+        # All fronts keep to the same times, so the deciding process wakes once for them all.
+        wait_s = (began_s // ROUND_S + 1) * ROUND_S - time.monotonic()
+        if wait_s > 0 and not self._agenda.busy:
+            select.select([parent], [] if self._parent.writable else [parent], [], wait_s)
 
     def _on_host(self, host: str, message: FromHost) -> None:
-        self._gathered.append((host, message))
         pressing = isinstance(message, Batch) and not is_routine(message)
-        if pressing or len(self._gathered) >= MAX_GATHERED:
+        is_kept = self._backlog.add(host, message, pressing=pressing)
+        if pressing and is_kept:
+            self._owed += bool(self._owed)  # it has gone ahead of any that are owed
             self._pass_on()
-        elif len(self._gathered) == 1:
-            self._alarm.no_later_than(time.monotonic() + GATHER_S)
+        self._round_is_due.set()
 
     def _pass_on(self) -> None:
-        gathered, self._gathered = self._gathered, []
-        if not gathered:
-            return
-        if len(data := frame(Heard(gathered))) <= MAX_HOST_FRAME_BYTES:
-            self._parent.send(data)
-        else:  # together they could pass the pipe's limit, which would end the coordinator
-            for each in gathered:
-                self._parent.send(frame(Heard([each])))
+        while self._parent.writable:
+            run = self._backlog.take(RUN_MESSAGES)
+            self._owed = max(0, self._owed - len(run))
+            self._parent.send(frame(FromHosts(run, 0.0 if self._owed else self._owed_to_s)))
+            if not self._backlog:
+                return
 
-    def _on_parent(self, message: Told | Dismiss) -> None:
-        if isinstance(message, Told):
+    def _on_parent(self, message: ToHosts | Disconnect | Members) -> None:
+        if isinstance(message, ToHosts):
             for tell in message.tells:
                 self._tell(tell)
-        elif connection := self._station.hosts.get(message.host):
+        elif isinstance(message, Members):
+            self._endpoint.greet_hosts(frame(message))
+        elif connection := self._endpoint.hosts.get(message.host):
             connection.refuse(message.reason)
 
     def _tell(self, tell: Tell) -> None:
         """A long list goes ahead of all else that waits, but lets the sockets be read meanwhile."""
-        hosts = [host for host in tell.hosts if host in self._station.hosts]
+        hosts = [host for host in tell.hosts if host in self._endpoint.hosts]
         data = frame(tell.message) if hosts else b""
         for start in range(0, len(hosts), SEND_CHUNK):
-            send = partial(self._station.send, hosts[start : start + SEND_CHUNK], data)
+            send = partial(self._endpoint.send, hosts[start : start + SEND_CHUNK], data)
             if start or tell.can_wait:
                 self._agenda.add(send, first=not tell.can_wait)
             else:

@@ -14,74 +14,89 @@ from msgspec.structs import replace
 
 from firstfault.config.cluster import Config
 from firstfault.coordinator.calls import Grant
+from firstfault.coordinator.endpoint import Endpoint
 from firstfault.coordinator.machine import Alarm, Machine
-from firstfault.coordinator.shelf import Shelf
-from firstfault.coordinator.station import Station
+from firstfault.coordinator.store_disk import StoreDisk
 from firstfault.effects import Send
 from firstfault.evidence.batch import Batch
 from firstfault.store.core import Effect, EvidenceStore
 from firstfault.store.holdings import Holdings
-from firstfault.store.messages import Load, Store, StoreMessage
+from firstfault.store.messages import LoadPage, Store, StoreMessage
 from firstfault.store.repair import Repair, RepairMessage
 from firstfault.store.segments import BULK_SEGMENT_BYTES, Segments, bulk_folder
 from firstfault.wire.frames import frame
+from firstfault.wire.members import Members
 from firstfault.wire.network import Network
 from firstfault.wire.peers import Address, Peer
 from firstfault.wire.pipe import Pipe
 
 # Bulk can wait, and the busier the gateway the longer it does. Fewer syncs leave the disk to the
 # urgent lane and the ledger, and one ack then covers several of a host's batches.
-# An agent holds its next batch meanwhile, so with many hosts the gap also saves packets.
-MIN_COMMIT_GAP_S, BUSY_COMMIT_GAP_S, MAX_COMMIT_GAP_S = 0.02, 0.3, 0.8
-COMMIT_GAP_S_PER_HOST = 0.0002
+MIN_COMMIT_GAP_S, MAX_COMMIT_GAP_S = 0.02, 0.3
 COMMIT_GAP_S_PER_BATCH = 0.0005
-REPORT_GAP_S = 0.5
+FIRST_REPORT_GAP_S, REPORT_GAP_S = 0.05, 0.5  # a start is healthy only after a few rounds
 
 
 class Gateway:
     def __init__(
         self, config: Config, name: str, shard: int, machine: Machine, stop: Callable[[], None]
     ) -> None:
-        self._me, self._shard, self._machine = config.coordinator(name), shard, machine
-        self._peers = {
-            table.name: Address(table.host, table.bulk_ports[shard])
-            for table in config.coordinators
-            if table.name != name
-        }
+        self._name, self._in_file, self._me = name, config.locations, config.locations[name]
+        self._shard, self._machine = shard, machine
+        self._members: Members | None = None  # until the deciding process has said
+        self._peers: tuple[str, ...] = ()
         segments = Segments(
-            self._me.data / bulk_folder(shard),
+            config.coordinator(name).data / bulk_folder(shard),
             BULK_SEGMENT_BYTES,
             int(config.retention.bulk_gib * 2**30 / len(self._me.bulk_ports)),
             config.retention.keep_hours * 3600,
             machine.disk,
         )
-        self._store = EvidenceStore("bulk", tuple(self._peers), Holdings.of(segments.recover()))
-        self._repair = Repair(name, tuple(self._peers), self._store)
-        self._shelf = Shelf(segments, self._store, self._on_stored, self._on_loaded)
+        self._store = EvidenceStore("bulk", (), Holdings.of(segments.recover()))
+        self._repair = Repair(name, Members(config.names), self._store)
+        self._store_disk = StoreDisk(segments, self._store, self._on_stored, self._on_loaded)
         network = Network(Peer("coordinator", name), config.credentials, machine.gate)
-        self._station = Station(network, config.names)
+        self._endpoint = Endpoint(network, config.names)
         self._parent = Pipe(Grant, self._on_grant, stop)
         self._alarm = Alarm(self._tick)
         self._next_commit_s = 0.0
 
     async def run(self, sock: socket.socket, parent: socket.socket) -> None:
-        station = self._station
-        station.serve_hosts(Batch, self._on_host)
-        station.serve_peers(self._peers, StoreMessage | RepairMessage, self._on_peer, self._on_post)
-        await station.open(sock)
+        endpoint = self._endpoint
+        endpoint.serve_hosts(Batch, self._on_host)
+        endpoint.serve_peers(StoreMessage | RepairMessage, self._on_peer, self._on_post)
+        await endpoint.open(sock)
         await self._parent.open(parent)
         self._tick()
+        gap_s = FIRST_REPORT_GAP_S
         while True:
             self._carry_out(self._repair.tick())
-            status = self._shelf.status(len(station.hosts), station.network.refusals)
-            unrepaired, covered = self._repair.unrepaired(), self._repair.covered()
-            self._parent.send(frame(replace(status, unrepaired=unrepaired, covered=covered)))
-            await asyncio.sleep(REPORT_GAP_S)
+            status = self._store_disk.status(len(endpoint.hosts), endpoint.network.refusals)
+            status = replace(
+                status,
+                unrepaired=self._repair.unrepaired(),
+                covered=self._repair.covered(),
+                settled=self._repair.settled(),
+            )
+            self._parent.send(frame(status))
+            await asyncio.sleep(gap_s)
+            gap_s = min(1.5 * gap_s, REPORT_GAP_S)
 
     def _on_grant(self, grant: Grant) -> None:
+        if grant.members != self._members:
+            self._follow(grant.members)
         self._store.lives = grant.lives
-        self._repair.on_grant(grant.lives, grant.caught_up, grant.waived)
+        self._repair.on_grant(grant.members, grant.lives, grant.caught_up, grant.waived)
         self._carry_out(self._store.set_serving(grant.caught_up))
+
+    def _follow(self, members: Members) -> None:
+        is_member = members.includes(self._name, self._me)
+        self._members, self._peers = members, members.peers_of(self._name) if is_member else ()
+        self._store.set_peers(self._peers, members.number)
+        located = (each for each in members.locate(self._in_file).items() if each[0] in self._peers)
+        self._endpoint.link_to(
+            {p: Address(at.host, at.bulk_ports[self._shard]) for p, at in located}
+        )
 
     def _on_host(self, host: str, batch: Batch) -> None:
         if batch.host != host:
@@ -97,6 +112,8 @@ class Gateway:
 
     def _on_peer(self, peer: str, message: StoreMessage | RepairMessage) -> None:
         now = self._machine.now()
+        if peer not in self._peers:  # it may have been retired a moment ago
+            return
         if isinstance(message, RepairMessage):
             self._carry_out(self._repair.on_message(peer, message, now))
         else:
@@ -105,7 +122,7 @@ class Gateway:
     def _on_stored(self, effect: Store, ok: bool) -> None:
         self._carry_out(self._store.on_stored(ok))
 
-    def _on_loaded(self, load: Load, batches: list[Batch], older: int | None) -> None:
+    def _on_loaded(self, load: LoadPage, batches: list[Batch], older: int | None) -> None:
         self._carry_out(self._store.on_loaded(load, batches, older))
 
     def _tick(self) -> None:
@@ -114,14 +131,13 @@ class Gateway:
     def _carry_out(self, effects: Sequence[Effect]) -> None:
         for effect in effects:
             if isinstance(effect, Send):
-                self._station.send((effect.to,), frame(effect.message))
-            elif isinstance(effect, Load):
-                self._shelf.load(effect)
+                self._endpoint.send((effect.to,), frame(effect.message))
+            elif isinstance(effect, LoadPage):
+                self._store_disk.load(effect)
             else:
                 now_s = time.monotonic()
                 wait_s = max(0.0, self._next_commit_s - now_s)
                 gap_s = MIN_COMMIT_GAP_S + COMMIT_GAP_S_PER_BATCH * len(effect.batches)
-                busy_s = max(BUSY_COMMIT_GAP_S, COMMIT_GAP_S_PER_HOST * len(self._station.hosts))
-                self._next_commit_s = now_s + wait_s + min(gap_s, busy_s, MAX_COMMIT_GAP_S)
-                asyncio.get_running_loop().call_later(wait_s, self._shelf.store, effect)
+                self._next_commit_s = now_s + wait_s + min(gap_s, MAX_COMMIT_GAP_S)
+                asyncio.get_running_loop().call_later(wait_s, self._store_disk.store, effect)
         self._alarm.no_later_than(self._store.wake_at)

@@ -8,8 +8,9 @@ from typing import Any
 
 from firstfault.config.cluster import Config
 from firstfault.coordinator import calls
-from firstfault.coordinator.calls import Status
+from firstfault.coordinator.calls import CoordinatorStatus
 from firstfault.coordinator.decider.core import Refused
+from firstfault.coordinator.ledger_files import Volumes
 from firstfault.coordinator.poster import Poster
 from firstfault.evidence.batch import Batch
 from firstfault.recovery.records import Request
@@ -17,7 +18,7 @@ from firstfault.wire.frames import decoder, frame
 from firstfault.wire.network import Network
 from firstfault.wire.pipe import Pipe
 
-__all__ = ["LocalClient", "NoQuorum", "Refused", "Status"]
+__all__ = ["CoordinatorStatus", "LocalClient", "NoQuorum", "Refused"]
 
 PATIENCE_S = 10.0  # beyond a call's own wait, for a deciding process that is busy or frozen
 
@@ -28,22 +29,30 @@ class NoQuorum(Exception):
 
 class LocalClient:
     def __init__(self, config: Config, network: Network, on_close: Callable[[], None]) -> None:
-        self._pipe = Pipe(calls.Answer, self._on_answer, on_close)
+        self._volumes = Volumes(config.coordinator(network.me.name).data)
+        self._pipe = Pipe(calls.CallResult, self._on_answer, on_close)
         self._poster = Poster(config, network)
+        self.is_secure = config.credentials is not None
         self._numbers = count()
-        self._asked: dict[int, asyncio.Future[calls.Answer]] = {}
+        self._asked: dict[int, asyncio.Future[calls.CallResult]] = {}
 
     async def open(self, sock: socket.socket) -> None:
         await self._pipe.open(sock)
 
-    async def status(self) -> Status:
-        status: Status = await self._ask(calls.Look(), 0.0, Status)
+    async def status(self) -> CoordinatorStatus:
+        status: CoordinatorStatus = await self._ask(calls.Look(), 0.0, CoordinatorStatus)
+        self._poster.set_members(status.members)
         return status
 
     async def entries(self, since: int, wait_s: float = 0.0) -> list[bytes]:
         """Some of the ledger's values from this index on; none if none comes within `wait_s`."""
-        values: list[bytes] = await self._ask(calls.Entries(since), wait_s, list[bytes])
-        return values
+        values: list[bytes] | int = await self._ask(calls.Entries(since), wait_s, list[bytes] | int)
+        if isinstance(values, list):
+            return values
+        try:
+            return list((await asyncio.to_thread(self._volumes.read, since)).values)
+        except OSError as error:
+            raise NoQuorum(f"This coordinator cannot read its ledger: {error}") from error
 
     async def barrier(self, timeout_s: float) -> int:
         """A count of entries that covers all that any client had seen by the time of this call."""
@@ -78,6 +87,6 @@ class LocalClient:
         reason = decoder(str).decode(answer.value)
         raise Refused(reason) if answer.outcome == "refused" else NoQuorum(reason)
 
-    def _on_answer(self, answer: calls.Answer) -> None:
+    def _on_answer(self, answer: calls.CallResult) -> None:
         if (future := self._asked.get(answer.number)) and not future.done():
             future.set_result(answer)

@@ -12,8 +12,9 @@ from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import MAX_HOST_FRAME_BYTES
+from firstfault.wire.members import Location, Members
 from firstfault.wire.messages import Ack
-from firstfault.wire.network import Link, Network
+from firstfault.wire.network import Network, PeerLink
 from firstfault.wire.peers import Address, Peer
 
 RESEND_S = 0.1
@@ -21,14 +22,15 @@ RESEND_S = 0.1
 
 class Poster:
     def __init__(self, config: Config, network: Network) -> None:
-        self._config, self._network = config, network
-        self._links: dict[Address, Link] = {}  # made when first needed
+        self._in_file, self._network = config.locations, network
+        self.members = Members(config.names)
+        self._links: dict[tuple[str, Address], PeerLink] = {}  # made when first needed
         self._listeners: list[Callable[[str, Ack], None]] = []  # one for each post under way
 
     async def post(self, batch: Batch) -> None:
         """Waits for a majority, however long that takes."""
         effects: list[Effect] = []
-        outbox = Outbox(self._config.names, RESEND_S, MAX_HOST_FRAME_BYTES, effects)
+        outbox = Outbox(self.members.names, RESEND_S, MAX_HOST_FRAME_BYTES, effects)
         done = asyncio.get_running_loop().create_future()
 
         def on_ack(name: str, ack: Ack) -> None:
@@ -38,9 +40,11 @@ class Poster:
                 done.set_result(None)
 
         self._listeners.append(on_ack)
+        outbox.set_members(self.members)
         outbox.submit(batch, time.monotonic())
         try:
             while not done.done():
+                outbox.set_members(self.members)
                 while effects:
                     self._send(effects.pop(), batch)
                 await asyncio.wait([done], timeout=RESEND_S)
@@ -50,21 +54,28 @@ class Poster:
 
     def _send(self, effect: Effect, batch: Batch) -> None:
         if isinstance(effect, Send | Broadcast):
-            for name in effect.to if isinstance(effect, Broadcast) else (effect.to,):
-                self._link(name, batch).send(frame(batch))
+            names = effect.to if isinstance(effect, Broadcast) else (effect.to,)
+            for name, location in self.members.locate(self._in_file).items():
+                if name in names:
+                    self._link(name, location, batch).send(frame(batch))
 
-    def _link(self, name: str, batch: Batch) -> Link:
-        table = self._config.coordinator(name)
-        address = table.peer_address if batch.lane == "urgent" else table.bulk_address(batch.host)
-        if address not in self._links:
-            self._links[address] = self._network.link(
+    def set_members(self, members: Members) -> None:
+        if members.number > self.members.number:
+            self.members = members
+            while self._links:
+                self._links.popitem()[1].close()
+
+    def _link(self, name: str, at: Location, batch: Batch) -> PeerLink:
+        address = at.peer_address if batch.lane == "urgent" else at.bulk_address(batch.host)
+        if (name, address) not in self._links:
+            self._links[name, address] = self._network.link(
                 address,
                 Peer("coordinator", name),
                 Ack,
                 partial(self._on_ack, name),
                 backlog_bytes=MAX_HOST_FRAME_BYTES,
             )
-        return self._links[address]
+        return self._links[name, address]
 
     def _on_ack(self, name: str, ack: Ack) -> None:
         for listener in self._listeners:

@@ -39,6 +39,7 @@ LOCK_WAIT_S = 5.0  # for the last processes of a coordinator that was just kille
 API_RETRY_S = 1.0
 GATEWAY_NICENESS = 5  # when cores are short, deciding comes before bulk
 _PR_SET_PDEATHSIG = 1
+_M_MMAP_THRESHOLD, _M_ARENA_MAX = -3, -8
 
 _log = structlog.get_logger()
 
@@ -98,6 +99,7 @@ async def _decide(
     def on_lost(child: str) -> None:
         _finish(ending, CoordinatorError(f"{child} of coordinator {name} has ended"))
 
+    _give_memory_back()
     server = Server(config, name, machine(), on_lost)
     gc.freeze()
     me = config.coordinator(name)
@@ -137,6 +139,7 @@ async def _api(
         serve,  # here, so that the other processes stay small
     )
 
+    _give_memory_back()
     # The same query or record may break every coordinator's API. Deciding must outlive that.
     asyncio.get_running_loop().set_exception_handler(None)
     network = Network(Peer("coordinator", name), config.credentials, machine().gate)
@@ -148,6 +151,13 @@ async def _api(
         except ExceptionGroup:
             _log.exception("the API failed, and starts again")
         await asyncio.sleep(API_RETRY_S)
+
+
+def _give_memory_back() -> None:
+    """Left alone, glibc keeps the space of each snapshot and volume, in a heap for each thread."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_ARENA_MAX, 1)
+        mallopt(_M_MMAP_THRESHOLD, 256 << 10)
 
 
 def _run(main: Main) -> None:

@@ -1,6 +1,10 @@
 """What is known of a host that keeps the job waiting without ever stopping it for good."""
 
+from math import exp
+
 from msgspec import Struct
+
+LUCKY_SPREADS = 2.0
 
 
 class Sample(Struct, frozen=True, array_like=True, gc=False):
@@ -14,10 +18,12 @@ class Sample(Struct, frozen=True, array_like=True, gc=False):
     def ratio(self) -> float:
         return self.own_s / self.twins_s
 
-    @property
-    def own_ratio(self) -> float:
-        """Less what its whole replica shared, as it does a batch of long sequences."""
-        return self.ratio / self.peers_ratio
+    def own_ratio(self, spread: float) -> float:
+        """Less what its whole replica shared, as it does a batch of long or short sequences.
+
+        Peers that are quicker than this job's unevenness allows only have slow twins themselves.
+        """
+        return self.ratio / max(self.peers_ratio, exp(-LUCKY_SPREADS * spread))
 
 
 class Slowness(Struct, frozen=True, tag="slowness"):
@@ -43,3 +49,4 @@ class Upsets(Struct, frozen=True, tag="upsets"):
     reasons: tuple[str, ...]
     within_s: float
     out_s: float  # until its replica had trained again, summed over those that are over
+    wall_ns: tuple[int, ...] = ()  # of each, for people

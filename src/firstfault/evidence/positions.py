@@ -38,6 +38,7 @@ class Pause(Struct, frozen=True, array_like=True, gc=False):
     waiting: bool = False  # in an operation, and not idle
     between_steps: bool = False
     ago_s: float | None = None  # since it ended
+    usual_s: float | None = None  # how much of that is its ordinary work, once it has learned that
 
 
 class Position(Struct, frozen=True, array_like=True, gc=False):
@@ -69,6 +70,9 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     apart_s: float = 0.0
     joining: bool = False  # it waits for a step whose passes it has not run, so it is no control
     warming_up: bool = False  # it is `loading`, but runs a step's passes, and so meets their errors
+    # How long it has spent on loading, less its waits. None if its start was not seen.
+    loaded_s: float | None = None
+    failed_after_s: float = 0.0  # how long it had been still when it was seen to give up
 
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):
@@ -112,3 +116,4 @@ class Snapshot(Struct, frozen=True, array_like=True, gc=False):
     noted: NotedRecord | None = None  # kept until the host is convicted or released
     # The Python stack of one rank that has stalled and waits on nobody, innermost frame first.
     stacks: dict[int, tuple[str, ...]] = {}
+    watched_s: float | None = None  # since this agent started; it knows of no earlier pause

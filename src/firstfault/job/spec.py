@@ -8,6 +8,8 @@ Layout = Literal["replica_major", "stage_major"]
 
 MAX_RANKS = 1 << 21
 FULL_RATE_HOSTS = 8192
+MAX_SLACK = 4.0  # or a silent host's verdict would take over a minute
+QUICK_START_HOSTS = 1024
 # As `collective_timeout_s`: the user set none, so only the script's own time-outs end a wait.
 NO_TIMER_S = 7 * 86_400.0
 MAX_STALL_LIMIT_S = 50.0  # leaves room for a verdict within a minute
@@ -21,8 +23,8 @@ OVERDUE_FACTOR = 1.25  # a script whose only move is a 45 s step gets its verdic
 
 
 def slack_for(hosts: int) -> float:
-    """Past this size, a coordinator gets no more heartbeats a second than it did."""
-    return max(1.0, hosts / FULL_RATE_HOSTS)
+    """Past this size, a coordinator gets no more heartbeats a second than it did, for a while."""
+    return min(max(1.0, hosts / FULL_RATE_HOSTS), MAX_SLACK)
 
 
 class Timing(Struct, frozen=True):
@@ -109,3 +111,8 @@ class Job(Struct, frozen=True, kw_only=True):
     @property
     def ranks(self) -> int:
         return self.tp * self.cp * self.pp * self.dp
+
+
+def timing_before(job: Job | None) -> Timing:
+    """For heartbeats until the job begins. The default's would swamp a large job's coordinators."""
+    return job.timing if job and len(job.hosts) > QUICK_START_HOSTS else Timing()

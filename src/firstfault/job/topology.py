@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from functools import cached_property
 from math import lcm
 
+from firstfault.job import channels
 from firstfault.job.spec import Job
 
 
@@ -59,6 +60,13 @@ class Topology:
             places.update(range(first // per_host, (first + self.width - 1) // per_host + 1))
         return sorted(places)
 
+    def spans_replicas(self, channel: str) -> bool:
+        """Whether it belongs to one view. A channel inside a replica lives through them all."""
+        if not (self.job.elastic and channels.is_within(channel, self.job.ranks)):
+            return False
+        members = channels.members(channel)
+        return self.replica(members[0]) != self.replica(members[-1])
+
     def tensor_group(self, rank: int) -> range:
         first = rank - rank % self.job.tp
         return range(first, first + self.job.tp)
@@ -71,9 +79,13 @@ class Topology:
 
     def twins(self, rank: int) -> list[int]:
         """The ranks of other replicas that hold the same state as this one."""
+        own, group = self.replica(rank), self.data_group(rank)
+        return [group[replica] for replica in self.alike(own) if replica != own]
+
+    def alike(self, replica: int) -> range:
+        """The replicas that hold the same state as this one, itself included."""
         tie = lcm(self.job.ep, self.job.shard)
-        same_state = self.data_group(rank)[self.replica(rank) % tie :: tie]
-        return [twin for twin in same_state if twin != rank]
+        return range(replica % tie, self.job.dp, tie)
 
     def closure(self, replicas: Iterable[int]) -> set[int]:
         """Every replica that rigid groups tie to these.

@@ -32,6 +32,7 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     generations: dict[int, int] = {}  # replica -> generation, where that is not `lineage`
     moved: dict[int, str] = {}  # place -> holder ("" if vacant), where that is not the first
     stopping: bool = False  # checkpoint at the next step boundary, then exit
+    rescuer: int | None = None  # a replica that sits out, and is to save the state that it holds
     under_way: bool = False  # the lineage has trained, so `restore` is no state to start from
     first_epoch: int = 0  # in which this job began
     fresh: bool = False  # the job began at step 0, whatever its checkpoint folder holds
@@ -56,5 +57,8 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def places(self, job: Job) -> dict[str, int]:
         """Each holder's place."""
-        holders = (self.moved.get(place, host) for place, host in enumerate(job.hosts))
-        return {host: place for place, host in enumerate(holders) if host}
+        holders = dict(enumerate(job.hosts))
+        holders.update((place, host) for place, host in self.moved.items() if place in holders)
+        places = dict(zip(holders.values(), holders, strict=True))
+        places.pop("", None)
+        return places

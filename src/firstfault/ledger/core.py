@@ -6,19 +6,22 @@ If it falls silent, the next in line finishes whatever value it left accepted.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from itertools import takewhile
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from firstfault.effects import Now
 from firstfault.ledger import messages as m
-from firstfault.ledger.member import Evidence, Member
-from firstfault.ledger.memory import Memory
+from firstfault.ledger.chosen import Trimming, Volume
+from firstfault.ledger.member import EvidenceToCopy, Member
+from firstfault.ledger.memory import MemberMemory, MembersIn
 from firstfault.ledger.messages import Envelope, Write
-from firstfault.ledger.status import Quorum, Standing, describe
+from firstfault.ledger.status import Quorum, Standing, describe, describe_outsider
 from firstfault.ledger.write_ahead import Effect
 from firstfault.wire.lives import NONCE_BITS, excused
+from firstfault.wire.members import Location
 
 PING_S = 0.5
 UNREACHABLE_S = 2.0
@@ -44,7 +47,7 @@ class _Sighting(Struct):
     at_s: float = -math.inf
     life: int = 0
     count: int = 0
-    ping: m.Ping = m.Ping(caught_up=False)
+    ping: m.PeerPing = m.PeerPing(caught_up=False)
 
 
 class _Retry(Struct):
@@ -66,22 +69,32 @@ class Ledger:
         name: str,
         members: tuple[str, ...],
         log: Iterable[bytes],
-        evidence: Evidence,
+        evidence: EvidenceToCopy,
         now: Now,
         nonce: int,
         member: type[Member] = Member,
+        *,
+        locations: Mapping[str, Location] | None = None,
+        members_in: MembersIn | None = None,
+        trimming: Trimming | None = None,
+        release: str = "",
     ) -> None:
+        """`members` and their `locations` are as the cluster's file has them."""
         if name not in members or len(set(members)) != len(members):
             raise ValueError(f"{name} must be among the ledger's members, each listed once")
         # The wall clock is only a good first guess: peers correct a life that is too low.
         life = max(1, now.wall_ns // 10**9) << NONCE_BITS | nonce % (1 << NONCE_BITS)
-        self.member = member(name, members, Memory(members, log), evidence, life)
+        self._in_file = locations or {}
+        memory = MemberMemory(members, log, members_in, trimming)
+        self.member = member(name, memory, evidence, life, self._in_file.get(name))
+        self._release = release
         self.chosen = self.member.memory.chosen
-        self.wake_at = self._began_s = now.mono_s
+        self.wake_at = self._listed_at_s = now.mono_s
+        self._members = self.member.members
         self._seen = {peer: _Sighting() for peer in self.member.peers}
-        self._announced: m.Ping | None = None
+        self._announced: m.PeerPing | None = None
         self._ping_at_s = self._fetch_at_s = self._quiet_until_s = -math.inf
-        self._hello, self._ask, self._query = _Retry(), _Retry(), _Retry()
+        self._want_reports, self._ask, self._query = _Retry(), _Retry(), _Retry()
         self._asked: tuple[m.Ballot, bool] | None = None  # the phase that `_ask` times
         self._slot, self._defeats, self._fetches = len(self.chosen), 0, 0
         self._ticket = 0
@@ -98,9 +111,13 @@ class Ledger:
             and self._has_quorum(now.mono_s)
         )
 
+    def is_deciding(self, now: Now) -> bool:
+        """Whether this member is proposing, or another has just been heard to."""
+        return self.member.attempt is not None or now.mono_s < self._quiet_until_s
+
     def turn(self, now: Now) -> int:
         """How many members that could propose come before this one."""
-        before = self.member.members[: self.member.members.index(self.member.name)]
+        before = takewhile(lambda name: name != self.member.name, self._members.names)
         return sum(self._is_up(peer, now.mono_s) for peer in before)
 
     def propose(self, value: bytes, now: Now) -> list[Effect]:
@@ -136,30 +153,39 @@ class Ledger:
         return self.tick(now)
 
     def on_message(self, peer: str, envelope: Envelope, now: Now) -> list[Effect]:
-        member, seen, body = self.member, self._seen[peer], envelope.body
+        member, body = self.member, envelope.body
         life, attempt = envelope.lives.get(peer, 0), member.attempt
-        if not member.receive(peer, envelope):
-            if member.memory.contradicts(envelope.count, envelope.digest):
-                self._seen[peer] = _Sighting(now.mono_s, life, 0, m.Ping(False, trouble=STRANGER))
-            elif isinstance(body, m.Hello):
+        is_heeded = member.receive(peer, envelope)
+        self._follow_members(now.mono_s)
+        if not member.is_member or not (seen := self._seen.get(peer)):
+            return self.tick(now)
+        if not is_heeded:
+            if member.is_stranger(envelope):
+                self._seen[peer] = _Sighting(
+                    now.mono_s, life, 0, m.PeerPing(False, trouble=STRANGER)
+                )
+            elif isinstance(body, m.WantReport):
                 member.send((peer,), self._ping(now.mono_s))  # its life is too low
             return self.tick(now)
         if life != seen.life or now.mono_s - seen.at_s >= UNREACHABLE_S:
             member.send((peer,), self._ping(now.mono_s))
-            self._hello = _Retry()
+            self._want_reports = _Retry()
         if life != seen.life:
             seen = self._seen[peer] = _Sighting(life=life)
         seen.at_s, seen.count = now.mono_s, max(seen.count, envelope.count)
-        if isinstance(body, m.Ping) and body.caught_up >= seen.ping.caught_up:
+        if isinstance(body, m.PeerPing) and body.caught_up >= seen.ping.caught_up:
             if body.caught_up > seen.ping.caught_up:
-                self._hello = _Retry()
+                self._want_reports = _Retry()
             seen.ping = body
         proposing = (
-            body.proposing if isinstance(body, m.Ping) else isinstance(body, m.Prepare | m.Accept)
+            body.proposing
+            if isinstance(body, m.PeerPing)
+            else isinstance(body, m.Prepare | m.Accept)
         )
         if proposing and envelope.count == self._slot == len(self.chosen):
             self._hold_back(now, PATIENCE_S)
         effects = member.take_effects()  # its own acceptor may refuse it too
+        self._follow_members(now.mono_s)
         if attempt and not member.attempt and attempt.slot == len(self.chosen):
             self._back_off(now)
         return self._stamp(effects, now) + self.tick(now)
@@ -171,12 +197,19 @@ class Ledger:
             self._rewrite_at_s = now.mono_s + REWRITE_S
         else:
             self._write_began_s = math.inf
-            self.member.write_ahead.synced()
+            self.member.synced()
+        return self.tick(now)
+
+    def on_recalled(self, peer: str, volume: Volume, now: Now) -> list[Effect]:
+        if self.member.is_member:
+            self.member.send((peer,), m.Values(volume.start, volume.values))
         return self.tick(now)
 
     def tick(self, now: Now) -> list[Effect]:
         member, now_s = self.member, now.mono_s
+        member.archive()
         effects = member.take_effects()
+        self._follow_members(now_s)
         if self._slot != len(self.chosen):
             self._slot, self._defeats = len(self.chosen), 0
             self._quiet_until_s = self._fetch_at_s = -math.inf
@@ -184,6 +217,9 @@ class Ledger:
         if now_s >= self._rewrite_at_s and member.write_ahead.writing:
             self._rewrite_at_s = math.inf
             effects.append(member.write_ahead.writing)
+        if not member.is_member:
+            self.wake_at = self._rewrite_at_s
+            return self._stamp(effects, now)
         self._excuse(now)
         member.check_caught_up()
         self.wake_at = min(
@@ -194,7 +230,18 @@ class Ledger:
             self._announce(now_s),
             self._rewrite_at_s,
         )
-        return self._stamp(effects + member.take_effects(), now)
+        effects += member.take_effects()
+        self._follow_members(now_s)
+        return self._stamp(effects, now)
+
+    def _follow_members(self, now_s: float) -> None:
+        """Under a new list, each peer is told how this member stands, and is asked to report."""
+        if self._members is self.member.members:
+            return
+        self._members, self._listed_at_s = self.member.members, now_s
+        self._seen = {peer: self._seen.get(peer, _Sighting()) for peer in self.member.peers}
+        self._announced, self._want_reports, self._query = None, _Retry(), _Retry()
+        self.wake_at = now_s
 
     def _excuse(self, now: Now) -> None:
         """Only once the members that are up are a bare majority, and none of them hears the absent.
@@ -203,23 +250,23 @@ class Ledger:
         """
         member, now_s = self.member, now.mono_s
         missed = self._misses(now_s)
-        if not missed or not member.caught_up or excused(member.memory.lives) or self.turn(now):
+        if not missed or not member.caught_up or member.excusal or self.turn(now):
             return
         up = [seen.ping for peer, seen in self._seen.items() if self._is_up(peer, now_s)]
         agreed = [peer for peer in missed if all(peer in ping.misses for ping in up)]
-        if len(up) + 1 == member.majority == len(member.members) - len(agreed):
+        if len(up) + 1 == self._members.majority == len(self._members.names) - len(agreed):
             member.excuse(min(agreed, key=lambda peer: self._seen[peer].at_s))
 
     def _misses(self, now_s: float) -> tuple[str, ...]:
-        heard_s = {peer: max(seen.at_s, self._began_s) for peer, seen in self._seen.items()}
+        heard_s = {peer: max(seen.at_s, self._listed_at_s) for peer, seen in self._seen.items()}
         return tuple(peer for peer, at_s in heard_s.items() if now_s - at_s >= EXCUSE_AFTER_S)
 
     def _catch_up(self, now_s: float) -> float:
         member = self.member
         if not member.wants_reports:
-            self._hello = _Retry()
+            self._want_reports = _Retry()
             return math.inf
-        if self._hello.fire(now_s):
+        if self._want_reports.fire(now_s):
             stale = [
                 peer
                 for peer, seen in self._seen.items()
@@ -228,8 +275,8 @@ class Ledger:
                 or seen.ping.covers > source.covers
                 or source.knew != member.memory.lives
             ]
-            member.send(tuple(stale), m.Hello())
-        return self._hello.at_s
+            member.send(tuple(stale), m.WantReport())
+        return self._want_reports.at_s
 
     def _fetch(self, now_s: float) -> float:
         ahead = [
@@ -243,7 +290,7 @@ class Ledger:
             # First whoever spoke last, as it is the likeliest to be alive; then each in turn.
             self._fetches = 0 if self._fetch_at_s == -math.inf else self._fetches + 1
             ahead.sort(key=lambda peer: -self._seen[peer].at_s if not self._fetches else 0)
-            self.member.send((ahead[self._fetches % len(ahead)],), m.Want())
+            self.member.send((ahead[self._fetches % len(ahead)],), m.WantValues())
             self._fetch_at_s = now_s + min(REFETCH_S * (1 + self._fetches), MAX_WAIT_S)
         return self._fetch_at_s
 
@@ -261,14 +308,14 @@ class Ledger:
             self._asked, self._ask = (attempt.ballot, attempt.accepting), _Retry()
             self._ask.fire(now_s, transfer_s)  # the member has just sent it
         elif self._ask.fire(now_s, transfer_s):
-            member.ask(tuple(name for name in member.members if self._is_up(name, now_s)))
+            member.ask(tuple(name for name in self._members.names if self._is_up(name, now_s)))
         return self._ask.at_s
 
     def _poll(self, now_s: float) -> float:
         if not self._reads or self.member.is_fresh(max(self._reads)):
             return math.inf
         if self._query.fire(now_s):
-            self.member.send(self.member.members, m.Query(self._ticket))
+            self.member.send(self._members.names, m.ReadQuery(self._ticket))
         return self._query.at_s
 
     def _announce(self, now_s: float) -> float:
@@ -281,11 +328,11 @@ class Ledger:
             self._ping_at_s = now_s + (BUSY_PING_S if ping.proposing else PING_S)
         return self._ping_at_s
 
-    def _ping(self, now_s: float) -> m.Ping:
+    def _ping(self, now_s: float) -> m.PeerPing:
         member = self.member
-        return m.Ping(
+        return m.PeerPing(
             member.caught_up, bool(member.attempt), self._trouble(now_s), member.waiver,
-            member.covers, self._misses(now_s),
+            member.covers, self._misses(now_s), member.name in member.settled, self._release,
         )  # fmt: skip
 
     def _hold_back(self, now: Now, wait_s: float) -> None:
@@ -320,18 +367,28 @@ class Ledger:
         voters = int(self.member.caught_up and not self._trouble(now_s))
         for peer, seen in self._seen.items():
             voters += self._is_up(peer, now_s) and not seen.ping.trouble
-        return voters >= self.member.majority
+        return voters >= self._members.majority
 
     def quorum(self, now: Now) -> Quorum:
-        member, now_s = self.member, now.mono_s
+        member, names, now_s = self.member, self._members.names, now.mono_s
+        if not member.is_member:
+            return describe_outsider(member.name, len(self.chosen), self._members)
         mine = _Sighting(now_s, member.life, len(self.chosen), self._ping(now_s))
         seen = self._seen | {member.name: mine}
-        standings = {name: _standing(name, seen[name], now_s) for name in member.members}
-        proposer = next((name for name in member.members if self._is_up(name, now_s)), "")
-        covers = [seen[name].ping.covers for name in member.members if self._is_up(name, now_s)]
+        standings = {
+            name: replace(
+                _standing(name, seen[name], now_s),
+                release=seen[name].ping.release,
+                location=self._members.locate(self._in_file).get(name),
+            )
+            for name in names
+        }
+        proposer = next((name for name in names if self._is_up(name, now_s)), "")
+        covers = [seen[name].ping.covers for name in names if self._is_up(name, now_s)]
         quorum = describe(
             standings[member.name], tuple(standings.values()), proposer,
-            can_catch_up=member.are_enough(covers), excused=excused(member.memory.lives),
+            can_catch_up=member.are_enough(covers),
+            excused=excused(member.memory.lives, self._members),
         )  # fmt: skip
         return replace(quorum, caught_up=member.caught_up)
 

@@ -9,7 +9,12 @@ There is no time in here. Any order, loss or repetition of calls is safe, by the
 3. Every message carries the latest known life of each member. A reply from a life that is known
    to be over does not count. So a vote that a member forgot either reached it again while it
    caught up, or is struck out by whoever else votes after that.
-4. Members whose decided values differ, or whose member lists do, ignore each other.
+4. Members whose decided values differ ignore each other.
+5. Members work together only under one list of members. Every message carries the sender's list,
+   a later list is adopted at once, and the sender of an earlier one is only told so.
+6. A list gains or loses one member at a time, and only once a majority has *settled* under the
+   present list: each has copied a majority that knew of it. So any majority of any list includes
+   a member that holds what a majority of that list, or of an earlier one, vouched for.
 """
 
 from typing import Protocol
@@ -19,15 +24,26 @@ from msgspec.structs import replace
 
 from firstfault.effects import Broadcast, Send
 from firstfault.ledger import messages as m
-from firstfault.ledger.memory import Confirmed, Fact, Learned, Memory, Met, Voted, encode
+from firstfault.ledger.chosen import SlotMark
+from firstfault.ledger.memory import (
+    Confirmed,
+    Fact,
+    Learned,
+    Listed,
+    MemberMemory,
+    Met,
+    Voted,
+    encode,
+)
 from firstfault.ledger.messages import Ballot, Envelope, Vote
 from firstfault.ledger.write_ahead import Effect, WriteAhead
 from firstfault.wire.lives import NONCE_BITS, Lives, are_enough, excusal, excusing, show_one_moment
+from firstfault.wire.members import Location, Members
 
 MAX_VALUES_BYTES = 4 << 20  # in one message, unless a single value is larger
 
 
-class Evidence(Protocol):
+class EvidenceToCopy(Protocol):
     """Whatever else a new life must copy from the peers that it catches up from."""
 
     def inventory(self) -> bytes: ...
@@ -45,7 +61,7 @@ class Attempt(Struct):
     voters: Lives = {}  # in this phase
 
 
-class Source(Struct, frozen=True):
+class PeerReport(Struct, frozen=True):
     """A peer's report, while this member catches up or comes to cover for another."""
 
     life: int
@@ -63,29 +79,51 @@ class Source(Struct, frozen=True):
 
 class Member:
     def __init__(
-        self, name: str, members: tuple[str, ...], memory: Memory, evidence: Evidence, life: int
+        self,
+        name: str,
+        memory: MemberMemory,
+        evidence: EvidenceToCopy,
+        life: int,
+        location: Location | None = None,
     ) -> None:
         """`life` needs fresh random low bits. The rest is a first guess, raised as needed."""
-        self.name, self.members, self.memory = name, members, memory
-        self.peers = tuple(member for member in members if member != name)
-        self.majority = len(members) // 2 + 1
+        self.name, self.memory, self._location = name, memory, location
         self.write_ahead = WriteAhead()
         self.life = life
         self._evidence = evidence
         self._last_round = (0, 0)  # the slot, and the highest round used or refused in it
         self._begin_life()
 
+    @property
+    def members(self) -> Members:
+        return self.memory.members
+
+    @property
+    def peers(self) -> tuple[str, ...]:
+        return self.members.peers_of(self.name)
+
+    @property
+    def is_member(self) -> bool:
+        """False before it is added, and once it is retired or has moved elsewhere."""
+        return self.members.includes(self.name, self._location)
+
     def _begin_life(self) -> None:
         if (known := self.memory.lives.get(self.name, 0)) >= self.life:
             self.life += ((known >> NONCE_BITS) + 1 - (self.life >> NONCE_BITS)) << NONCE_BITS
         self.caught_up = False
         self.rebuilt = False  # caught up from members that had all started afresh too
+        if self.is_member:
+            self._note(Met({self.name: self.life}))
+        self._begin_list()
+
+    def _begin_list(self) -> None:
+        """Nothing that was gathered under another list, or in another life, counts."""
         self.covers = 0  # the excusal of the member that it covers for
+        self.settled: set[str] = set()  # the members that are known to be
         self.attempt: Attempt | None = None
         self.waiver: Lives | None = None
-        self._sources: dict[str, Source] = {}
-        self._read: dict[str, int] = {}  # member -> the latest ticket that it has cleared
-        self._note(Met({self.name: self.life}))
+        self._sources: dict[str, PeerReport] = {}
+        self._read: dict[str, tuple[int, int]] = {}  # member -> a life, and its latest ticket
         self.check_caught_up()
 
     def take_effects(self) -> list[Effect]:
@@ -114,15 +152,18 @@ class Member:
         return life >= self.memory.lives.get(name, 0)
 
     def receive(self, sender: str, envelope: Envelope) -> bool:
-        """Returns False if the message is ignored, by rule 3 or 4."""
+        """Returns False if the message's body is ignored, by rule 3, 4 or 5."""
         life = envelope.lives.get(sender, 0)
-        if self.memory.contradicts(envelope.count, envelope.digest):
+        if self.is_stranger(envelope):
             return False
-        if not self.is_current(sender, life):
+        if envelope.members.number > self.members.number:
+            self._note(Met(envelope.lives))
+            self._note(Listed(envelope.members))
+            self._outlive()
+        if not self._works_with(sender, envelope) or not self.is_current(sender, life):
             return False
         self._note(Met(envelope.lives))
-        if self.memory.lives[self.name] > self.life:
-            self._begin_life()
+        self._outlive()
         meant_for_this_life = envelope.lives.get(self.name) == self.life
         match body := envelope.body:
             case m.Prepare() | m.Accept() if self.caught_up:
@@ -135,29 +176,55 @@ class Member:
                     self.attempt = None
             case m.Chosen():
                 self._note(Confirmed(body.slot, body.ballot))
-            case m.Want():
+            case m.WantValues():
                 self._send_values(sender, envelope.count)
             case m.Values():
-                for slot, value in enumerate(body.values, body.first):
+                for slot, value in enumerate(body.values, body.start.slot):
                     self._note(Learned(slot, value))
-            case m.Hello():
+            case m.WantReport():
                 votes = tuple(sorted(self.memory.votes.items()))
                 inventory = self._evidence.inventory()
-                self.vouch(sender, m.Report(self.caught_up, votes, inventory, self.covers))
-            case m.Report() if meant_for_this_life and self.wants_reports:
+                self.vouch(sender, m.StateReport(self.caught_up, votes, inventory, self.covers))
+            case m.StateReport() if meant_for_this_life and self.wants_reports:
                 self._adopt(sender, envelope, body)
-            case m.Query() if self.caught_up:
-                self.send((sender,), m.Answer(body.ticket, self.memory.frontier))
-            case m.Answer() if meant_for_this_life and body.frontier <= len(self.memory.chosen):
-                self._read[sender] = max(body.ticket, self._read.get(sender, 0))
-            case m.Ping(waiver=dict() as waiver):
-                self.waive(waiver)
+            case m.ReadQuery() if self.caught_up:
+                self.send((sender,), m.ReadAnswer(body.ticket, self.memory.frontier))
+            case m.ReadAnswer() if meant_for_this_life and body.frontier <= len(self.memory.chosen):
+                self._read[sender] = max((life, body.ticket), self._read.get(sender, (0, 0)))
+            case m.PeerPing():
+                self.settled.update([sender] if body.settled else ())
+                self.waive(body.waiver or {})
         if self.attempt and self.attempt.slot < len(self.memory.chosen):
             self.attempt = None
         self.check_caught_up()
         return True
 
+    def is_stranger(self, envelope: Envelope) -> bool:
+        """Whether its sender has another history, or a file that lists other members."""
+        theirs, ours = envelope.members, self.members
+        differs = theirs.number == ours.number and set(theirs.names) != set(ours.names)
+        if isinstance(body := envelope.body, m.Values):  # its sender may have trimmed our end
+            differs |= self.memory.contradicts(body.start.slot, body.start.digest)
+        return differs or self.memory.contradicts(envelope.count, envelope.digest)
+
+    def _works_with(self, sender: str, envelope: Envelope) -> bool:
+        if envelope.members.number < self.members.number:
+            self.send((sender,), m.Notice())
+            return False
+        is_notice = isinstance(envelope.body, m.Notice)
+        return self.is_member and sender in self.members.names and not is_notice
+
+    def _outlive(self) -> None:
+        """Starts over if a higher life than this one is known."""
+        if self.is_member and self.memory.lives[self.name] > self.life:
+            self._begin_life()
+
     # Proposing
+
+    @property
+    def may_change_members(self) -> bool:
+        """Whether a value that adds, moves or retires one member may be proposed."""
+        return len(self.settled) >= self.members.majority
 
     def propose(self, value: bytes) -> None:
         """Tries for the first undecided slot. An earlier attempt's value may win instead."""
@@ -165,7 +232,7 @@ class Member:
         _, highest = max(self._last_round, (slot, self.memory.vote(slot).promised.round))
         self._last_round = (slot, highest + 1)
         self.attempt = Attempt(slot, Ballot(highest + 1, self.name, self.life), value)
-        self.ask(self.members)
+        self.ask(self.members.names)
 
     def ask(self, members: tuple[str, ...]) -> None:
         """Sends the attempt's current phase to those of these members that have not voted."""
@@ -189,16 +256,16 @@ class Member:
         if isinstance(reply, m.Promise) and reply.vote.accepted > a.outranks:
             a.outranks, a.value = reply.vote.accepted, reply.vote.value or b""
         a.voters[sender] = life
-        if len(self._voters(a)) < self.majority:
+        if len(self._voters(a)) < self.members.majority:
             return
         if not a.accepting:
             a.accepting, a.voters = True, {}
-            self.ask(self.members)
+            self.ask(self.members.names)
             return
         self.attempt = None
         if not self._note(Confirmed(a.slot, a.ballot)):
             self._note(Learned(a.slot, a.value))
-        self.send(self.peers, m.Chosen(a.slot, a.ballot))
+        self.send(self.peers, m.Chosen(a.slot, a.ballot) if self.is_member else m.Notice())
 
     # Voting
 
@@ -215,27 +282,45 @@ class Member:
             self.vouch(proposer, m.Accepted(slot, ballot))
 
     def _send_values(self, peer: str, first: int) -> None:
-        chosen, end, size_bytes = self.memory.chosen, first, 0
-        while end < len(chosen) and (
-            end == first or size_bytes + len(chosen[end]) <= MAX_VALUES_BYTES
-        ):
-            size_bytes += len(chosen[end])
-            end += 1
-        self.send((peer,), m.Values(first, tuple(chosen[first:end])))
+        chosen = self.memory.chosen
+        if first < chosen.first:
+            self.write_ahead.ready.append(m.Recall(peer, first))
+        elif (digest := chosen.digest(first)) is not None:
+            self.send(
+                (peer,), m.Values(SlotMark(first, digest), chosen.page(first, MAX_VALUES_BYTES))
+            )
+
+    # Trimming
+
+    def archive(self) -> None:
+        """Has each full volume written, and the log replaced by one that lacks their values."""
+        if self.write_ahead.writing is None and (volumes := self.memory.chosen.full_volumes()):
+            facts = self.memory.facts_since(volumes[-1].end.slot)
+            self.write_ahead.rewrite(list(map(encode, facts)), volumes)
+
+    def synced(self) -> None:
+        if (write := self.write_ahead.writing) and write.volumes:
+            self.memory.chosen.trim(write.volumes[-1].end.slot)
+        self.write_ahead.synced()
 
     # Catching up
 
-    def source(self, peer: str) -> Source | None:
+    def source(self, peer: str) -> PeerReport | None:
         source = self._sources.get(peer)
         return source if source and self.is_current(peer, source.life) else None
 
     @property
     def wants_reports(self) -> bool:
-        return not self.caught_up or excusal(self.memory.lives) not in (0, self.covers)
+        is_content = self.name in self.settled and self.excusal in (0, self.covers)
+        return self.is_member and not is_content
 
-    def _adopt(self, peer: str, envelope: Envelope, report: m.Report) -> None:
+    @property
+    def excusal(self) -> int:
+        return excusal(self.memory.lives, self.members)
+
+    def _adopt(self, peer: str, envelope: Envelope, report: m.StateReport) -> None:
         lives, known = envelope.lives, self.source(peer)
-        source = Source(
+        source = PeerReport(
             lives[peer], report.caught_up, lives, report.covers, envelope.count,
             report.inventory,
         )  # fmt: skip
@@ -246,11 +331,11 @@ class Member:
 
     def excuse(self, peer: str) -> None:
         """Always safe. It costs the peer a catching up, and lets one of the rest restart."""
-        self._note(Met(excusing(peer, self.members, self.memory.lives)))
+        self._note(Met(excusing(peer, self.memory.lives)))
 
     def waive(self, present: Lives) -> None:
         """Lets exactly these lives catch up from each other alone. Only an operator may ask."""
-        if present.get(self.name) == self.life and len(present) >= self.majority:
+        if present.get(self.name) == self.life and len(present) >= self.members.majority:
             self.waiver = max(self.waiver or {}, present, key=lambda lives: sum(lives.values()))
             self.check_caught_up()
 
@@ -258,32 +343,34 @@ class Member:
         """Call also when evidence has been synced."""
         if not self.wants_reports:
             return
-        copied: dict[str, Source] = {}
+        copied: dict[str, PeerReport] = {}
         for peer in self.peers:
             source = self.source(peer)
             if source is None or source.count > len(self.memory.chosen):
                 continue
             if source.inventory is None or self._evidence.covers(source.inventory):
                 copied[peer] = self._sources[peer] = replace(source, inventory=None)
-        sound, lives = [each for each in copied.values() if each.caught_up], self.memory.lives
+        sound, members = [each for each in copied.values() if each.caught_up], self.members
         if not self.caught_up:
             self.caught_up = self.are_enough([each.covers for each in sound])
         if not self.caught_up and (self.has_copied_all(copied) or self._waiver_is_met(copied)):
             self.caught_up = self.rebuilt = True
-        informed = sum(excusal(each.knew) == excusal(lives) for each in sound)
-        if self.caught_up and 1 + informed >= self.majority:
-            self.covers = excusal(lives)
+        if self.caught_up and (members.number == 0 or 1 + len(sound) >= members.majority):
+            self.settled.add(self.name)
+        informed = sum(excusal(each.knew, members) == self.excusal for each in sound)
+        if self.caught_up and 1 + informed >= members.majority:
+            self.covers = self.excusal
         if not self.wants_reports:
             self._sources = {}
 
     def are_enough(self, covers: list[int]) -> bool:
-        return are_enough(covers, self.memory.lives, self.majority)
+        return are_enough(covers, self.memory.lives, self.members)
 
-    def has_copied_all(self, copied: dict[str, Source]) -> bool:
+    def has_copied_all(self, copied: dict[str, PeerReport]) -> bool:
         knew = {peer: source.knew for peer, source in copied.items()}
         return len(copied) == len(self.peers) and show_one_moment(knew, self.memory.lives)
 
-    def _waiver_is_met(self, copied: dict[str, Source]) -> bool:
+    def _waiver_is_met(self, copied: dict[str, PeerReport]) -> bool:
         lives = {peer: source.life for peer, source in copied.items()} | {self.name: self.life}
         return self.waiver is not None and self.waiver.items() <= lives.items()
 
@@ -294,13 +381,24 @@ class Member:
 
         A majority accepted each such value, so one of any majority of answers counts its slot.
         """
-        return sum(cleared >= ticket for cleared in self._read.values()) >= self.majority
+        answers = (
+            cleared >= ticket and self.is_current(name, life)
+            for name, (life, cleared) in self._read.items()
+        )
+        return sum(answers) >= self.members.majority
 
     def _note(self, fact: Fact) -> bool:
+        before = self.memory.members
         if news := self.memory.apply(fact):
             self.write_ahead.write(encode(fact))
+        if self.memory.members is before:
+            return news
+        if self.is_member == before.includes(self.name, self._location):
+            self._begin_list()
+        else:
+            self._begin_life()
         return news
 
     def _seal(self, body: m.Body) -> Envelope:
-        memory = self.memory
-        return Envelope(memory.lives, len(memory.chosen), memory.digests[-1], body)
+        memory, count = self.memory, len(self.memory.chosen)
+        return Envelope(self.members, memory.lives, count, memory.chosen.digest(count) or b"", body)

@@ -4,17 +4,19 @@ Facts only ever raise what is known, so the fold gives the same result when a fa
 repeated, and a lower but still true one when a damaged log has holes.
 """
 
-import hashlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
+from firstfault.ledger.chosen import ChosenValues, Trimming
 from firstfault.ledger.messages import NO_BALLOT, Ballot, Vote
 from firstfault.wire.lives import Lives
+from firstfault.wire.members import Members
 
-FORMAT = 1
-DIGEST_BYTES = 12
+FORMAT = 2  # since the log has been trimmed, which an earlier release would take for damage
+OLDEST_FORMAT = 1
 
 
 class _Fact(Struct, frozen=True, array_like=True, gc=False, tag=True):
@@ -23,6 +25,12 @@ class _Fact(Struct, frozen=True, array_like=True, gc=False, tag=True):
 
 class Met(_Fact, frozen=True):
     lives: Lives
+
+
+class Listed(_Fact, frozen=True):
+    """A list of members was chosen. That can be known before the value which holds it is."""
+
+    members: Members
 
 
 class Voted(_Fact, frozen=True):
@@ -42,7 +50,8 @@ class Learned(_Fact, frozen=True):
     value: bytes
 
 
-Fact = Met | Voted | Confirmed | Learned
+Fact = Met | Listed | Voted | Confirmed | Learned
+MembersIn = Callable[[bytes], Members | None]  # the new list that a value holds, if any
 
 _decoder: msgspec.msgpack.Decoder[Fact] = msgspec.msgpack.Decoder(Fact)
 
@@ -52,19 +61,27 @@ def encode(fact: Fact) -> bytes:
 
 
 def decode(record: bytes) -> Fact:
-    if record[0] != FORMAT:
-        raise ValueError(f"the ledger's log has format {record[0]}; this release reads {FORMAT}")
+    if not OLDEST_FORMAT <= record[0] <= FORMAT:
+        raise ValueError(
+            f"the ledger's log has format {record[0]}; this release reads up to {FORMAT}"
+        )
     return _decoder.decode(memoryview(record)[1:])
 
 
-class Memory:
-    def __init__(self, members: Iterable[str], log: Iterable[bytes] = ()) -> None:
+class MemberMemory:
+    def __init__(
+        self,
+        names: Iterable[str],
+        log: Iterable[bytes] = (),
+        members_in: MembersIn | None = None,
+        trimming: Trimming | None = None,
+    ) -> None:
+        """`names` are the members until the ledger has a list of its own."""
+        self.members, self._members_in = Members(tuple(names)), members_in
         self.lives: Lives = {}
-        self.chosen: list[bytes] = []
+        self.chosen = ChosenValues(trimming)
         self.votes: dict[int, Vote] = {}  # only for slots from len(chosen) on
         self._beyond_gap: dict[int, bytes] = {}
-        # Starting from the member list keeps differently configured members out of one quorum.
-        self.digests = [_chain(b"", msgspec.msgpack.encode(sorted(members)))]
         for record in log:
             self.apply(decode(record))
 
@@ -79,7 +96,17 @@ class Memory:
 
     def contradicts(self, count: int, digest: bytes) -> bool:
         """Whether another history differs from this. Only the longer of the two can tell."""
-        return count < len(self.digests) and self.digests[count] != digest
+        return self.chosen.digest(count) not in (None, digest)
+
+    def facts_since(self, first: int) -> list[Fact]:
+        """All that it holds, but for the values before this slot."""
+        values = {slot: self.chosen[slot] for slot in range(first, len(self.chosen))}
+        return [
+            Met(self.lives),
+            Listed(self.members),
+            *(Learned(*each) for each in (values | self._beyond_gap).items()),
+            *(Voted(*each) for each in self.votes.items()),
+        ]
 
     def apply(self, fact: Fact) -> bool:
         """Returns whether the fact was news."""
@@ -88,6 +115,10 @@ class Memory:
             if later:
                 self.lives = dict(sorted((self.lives | later).items()))
             return bool(later)
+        if isinstance(fact, Listed):
+            is_later = fact.members.number > self.members.number
+            self.members = fact.members if is_later else self.members
+            return is_later
         if fact.slot < len(self.chosen):
             return False
         old = self.vote(fact.slot)
@@ -107,16 +138,11 @@ class Memory:
             return False
         self._beyond_gap[slot] = value
         while (count := len(self.chosen)) in self._beyond_gap:
-            self.chosen.append(self._beyond_gap.pop(count))
-            self.digests.append(_chain(self.digests[-1], self.chosen[-1]))
+            self.chosen.append(value := self._beyond_gap.pop(count))
             self.votes.pop(count, None)
+            if self._members_in and (members := self._members_in(value)):
+                self.apply(Listed(replace(members, number=count + 1)))
         return True
 
 
 _NO_VOTE = Vote(NO_BALLOT, NO_BALLOT, None)
-
-
-def _chain(digest: bytes, value: bytes) -> bytes:
-    state = hashlib.sha256(digest)
-    state.update(value)
-    return state.digest()[:DIGEST_BYTES]

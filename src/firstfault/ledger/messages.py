@@ -4,7 +4,9 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from firstfault.ledger.chosen import SlotMark, Volume
 from firstfault.wire.lives import Lives
+from firstfault.wire.members import Members
 
 
 class Ballot(NamedTuple):
@@ -65,21 +67,21 @@ class Chosen(_Body, frozen=True):
     ballot: Ballot
 
 
-class Want(_Body, frozen=True):
+class WantValues(_Body, frozen=True, tag="Want"):
     """Asks for the values that follow the envelope's count."""
 
 
 class Values(_Body, frozen=True):
-    first: int
+    start: SlotMark
     values: tuple[bytes, ...]
 
 
-class Hello(_Body, frozen=True):
+class WantReport(_Body, frozen=True, tag="Hello"):
     """A member has started, and cannot trust its disk; or it is to cover for an excused one."""
 
 
-class Report(_Body, frozen=True):
-    """Answers a hello with all that the new life may have forgotten."""
+class StateReport(_Body, frozen=True, tag="Report"):
+    """Answers `WantReport` with all that the new life may have forgotten."""
 
     caught_up: bool
     votes: tuple[tuple[int, Vote], ...]  # by slot, for those not yet decided
@@ -87,34 +89,41 @@ class Report(_Body, frozen=True):
     covers: int = 0  # the excusal that the sender covers, if any
 
 
-class Query(_Body, frozen=True):
+class ReadQuery(_Body, frozen=True, tag="Query"):
     ticket: int
 
 
-class Answer(_Body, frozen=True):
+class ReadAnswer(_Body, frozen=True, tag="Answer"):
     ticket: int
     frontier: int  # the sender has accepted nothing in this slot or beyond
 
 
-class Ping(_Body, frozen=True):
+class Notice(_Body, frozen=True):
+    """Says only what its envelope does, to one who has an earlier list of members."""
+
+
+class PeerPing(_Body, frozen=True, tag="Ping"):
     caught_up: bool
     proposing: bool = False  # in the slot that the envelope's count names
     trouble: str = ""  # why it cannot vote although it is up
     waiver: Lives | None = None  # an operator let these lives catch up from each other alone
     covers: int = 0
     misses: tuple[str, ...] = ()  # the members that it has not heard for long enough to excuse
+    settled: bool = False  # it holds all that was vouched for under earlier lists
+    release: str = ""
 
 
 Body = (
     Prepare | Promise | Accept | Accepted | Refusal | Chosen
-    | Want | Values | Hello | Report | Query | Answer | Ping
+    | WantValues | Values | WantReport | StateReport | ReadQuery | ReadAnswer | Notice | PeerPing
 )  # fmt: skip
 
 
 class Envelope(Struct, frozen=True, array_like=True, gc=False, tag="ledger"):
+    members: Members
     lives: Lives
     count: int  # how many slots the sender knows to be decided, from slot 0 with no gap
-    digest: bytes  # of the member list and those values
+    digest: bytes  # of those values
     body: Body
 
 
@@ -122,3 +131,11 @@ class Write(Struct, frozen=True, gc=False):
     """An effect: append these to the ledger's log, sync it, and report back. One at a time."""
 
     records: tuple[bytes, ...]
+    volumes: tuple[Volume, ...] = ()  # store these first; the records then replace the whole log
+
+
+class Recall(Struct, frozen=True, gc=False):
+    """An effect: read the volume that has this slot, from there on, and call `on_recalled`."""
+
+    peer: str
+    slot: int

@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from firstfault.wire.members import Location, Members
+
 RECOVER_RISK = (
     "If a disk among the coordinators that are up is old, empty or damaged, a verdict, a plan or"
     " acknowledged evidence that only the absent ones still hold is lost, and a contradicting plan"
@@ -17,6 +19,8 @@ class Standing(Struct, frozen=True):
     slot: int  # how many records it was last known to hold
     unheard_s: float | None  # None if it has not been heard since this member started
     trouble: str = ""
+    release: str = ""  # that it runs, if it has been heard
+    location: Location | None = None  # by the ledger, or else by the describing member's file
 
 
 class Quorum(Struct, frozen=True, kw_only=True):
@@ -52,7 +56,8 @@ def describe(
     needs_recover = is_stuck and bool(absent) and len(voting + stale) >= majority
     reasons = [f"{member.name} {member.trouble}" for member in members if member.trouble]
     if absent:
-        reasons.append(f"{', '.join(absent)} cannot be reached")
+        start = "" if needs_recover else f": start {'it' if len(absent) == 1 else 'them'}"
+        reasons.append(f"{', '.join(absent)} cannot be reached{start}")
     if needs_recover:
         reasons.append(
             f"{', '.join(stale)} must catch up, and with so few peers caught up, that"
@@ -62,10 +67,11 @@ def describe(
         reasons.append(f"{', '.join(stale)} must catch up")
     if not has_quorum:
         # The members that it cannot reach may be up, and deciding without it.
-        unless = ", unless the others decide without this one" if len(absent) >= majority else ""
+        is_alone = len(absent) >= majority
+        unless = f" If they are up, {me.name} is cut off, and they go on without it." * is_alone
         waiting_for = (
-            f"Verdicts and plans wait{unless}: {len(voting)} of {len(members)} coordinators can"
-            f" vote, and {majority} must. {'; '.join(reasons)}."
+            f"There is no quorum, so verdicts and plans wait: {len(voting)} of {len(members)}"
+            f" coordinators can vote, and {majority} must. {'; '.join(reasons)}.{unless}"
         )
     else:
         waiting_for = f"{me.name} is catching up from its peers." if me.name in stale else ""
@@ -81,3 +87,21 @@ def describe(
         members=members,
         excused=excused,
     )
+
+
+def describe_outsider(name: str, slot: int, members: Members) -> Quorum:
+    """For a process that is yet to be added, or was retired, or was moved elsewhere."""
+    if moved := members.locations.get(name):
+        why = (
+            f"The ledger has {name} at {moved.peer_address}, with other ports or another host than"
+            " this process's file gives. Stop this one, or run `firstfault coordinators move`."
+        )
+    else:
+        why = (
+            f"{name} is not one of the coordinators, which are {', '.join(members.names)}."
+            " Stop it, or run `firstfault coordinators add`."
+        )
+    return Quorum(
+        name=name, slot=slot, caught_up=False, has_quorum=False, needs_recover=False,
+        waiting_for=why, risk="", proposer="", members=(),
+    )  # fmt: skip

@@ -5,9 +5,10 @@ made is synced. One write is outstanding at a time, and what arrives meanwhile s
 """
 
 from firstfault.effects import Broadcast, Send
-from firstfault.ledger.messages import Write
+from firstfault.ledger.chosen import Volume
+from firstfault.ledger.messages import Recall, Write
 
-Effect = Send | Broadcast | Write
+Effect = Send | Broadcast | Write | Recall
 
 MAX_HELD_REPLIES = 256  # behind a stuck disk; more are dropped, and those who asked ask again
 
@@ -17,11 +18,16 @@ class WriteAhead:
         self.ready: list[Effect] = []
         self.writing: Write | None = None
         self._queued: list[bytes] = []
+        self._volumes: tuple[Volume, ...] = ()
         self._after_writing: list[Send] = []
         self._after_queued: list[Send] = []
 
     def write(self, record: bytes) -> None:
         self._queued.append(record)
+
+    def rewrite(self, records: list[bytes], volumes: tuple[Volume, ...]) -> None:
+        """With the volumes, these records must say all that those written or queued so far do."""
+        self._queued, self._volumes = records, volumes
 
     def send_when_synced(self, send: Send) -> None:
         if not self._queued and self.writing is None:
@@ -37,7 +43,8 @@ class WriteAhead:
 
     def take(self) -> list[Effect]:
         if self._queued and self.writing is None:
-            self.writing, self._queued = Write(tuple(self._queued)), []
+            self.writing, self._queued = Write(tuple(self._queued), self._volumes), []
+            self._volumes = ()
             self._after_writing, self._after_queued = self._after_queued, []
             self.ready.append(self.writing)
         effects, self.ready = self.ready, []

@@ -7,6 +7,6 @@ checkpoints, directory   the simulated checkpoint store's rules, and its files
 folder, lineages, disk   a real job's checkpoint folder
 gpu                      which device a rank computes on
 progress, client         what a rank tells its agent, and how
-seat, board              the files where the two meet
+run_folder, board        the files where the two meet
 watch/                   the positions of a script's own operations
 """

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from firstfault.job.spec import Job
 from firstfault.job.view import View
-from firstfault.rank import seat as files
+from firstfault.rank import run_folder as files
 from firstfault.rank.board import BoardFile
 from firstfault.rank.gpu import OwnGpu
 from firstfault.rank.progress import Progress
-from firstfault.rank.seat import Seat
+from firstfault.rank.run_folder import Assignment
 
 # An agent puts back a run folder that was removed within a second, or as soon as it restarts.
 FOLDER_WAIT_S = 30.0
@@ -24,15 +24,15 @@ FOLDER_POLL_S = 0.05
 class RankClient:
     """Calls must not overlap: a rank with several threads holds a lock around `publish`."""
 
-    def __init__(self, seat: Seat) -> None:
-        self.seat = seat
-        self._run_dir = Path(seat.run_dir)
+    def __init__(self, assignment: Assignment) -> None:
+        self.assignment = assignment
+        self._run_dir = Path(assignment.run_dir)
         deadline_s = time.monotonic() + FOLDER_WAIT_S
         while not (self._run_dir / "view").exists() and time.monotonic() < deadline_s:
             time.sleep(FOLDER_POLL_S)
-        self._bell = files.open_bell(seat.path("bell"))
-        self._board = BoardFile(seat.path("board"))
-        self._log = os.open(seat.log_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        self._bell = files.open_bell(assignment.path("bell"))
+        self._board = BoardFile(assignment.path("board"))
+        self._log = os.open(assignment.log_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         self._job = files.read_job(self._run_dir)
         self._view = files.read_view(self._run_dir)
         self._gpu = OwnGpu()

@@ -58,10 +58,14 @@ class Disk:
             self.link(temporary.name, path)
 
     def link(self, existing: str, path: str) -> None:
-        """Gives a file another name, unless that is taken, and syncs each folder above it."""
+        """Gives a file another name, unless that is taken."""
         (self.root / path).parent.mkdir(exist_ok=True)
         with suppress(FileExistsError):
             os.link(self.root / existing, self.root / path)
+        self.sync(path)
+
+    def sync(self, path: str) -> None:
+        """Makes its name durable, whoever made it."""
         for folder in Path(path).parents:
             descriptor = os.open(self.root / folder, os.O_RDONLY)
             try:

@@ -17,9 +17,12 @@ Between jobs there may be no common ledger, so the folder's head decides:
 Any method may raise OSError. `tests/rank/folder_model.py` tries these acts in every order.
 """
 
+import re
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from itertools import islice, product
+from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import xxhash
@@ -37,6 +40,23 @@ class UnseenFolderError(OSError):
 
 class Fenced(Exception):
     """A plan has replaced this process, which has not heard of it."""
+
+
+class Turn(NamedTuple):
+    """When a script wrote one of its own files. Turns are in order over all jobs in the folder."""
+
+    job: int  # the number of its first lineage
+    epoch: int  # in which its lineage began
+    step: int
+    earlier: int  # writes of that file at that step
+
+    def __str__(self) -> str:
+        return "-".join(map(str, self))
+
+    @classmethod
+    def parse(cls, text: str) -> "Turn | None":
+        numbers = re.fullmatch(r"(\d+)-(\d+)-(\d+)-(\d+)", text)
+        return cls(*map(int, numbers.groups())) if numbers else None
 
 
 class Folder:
@@ -125,6 +145,39 @@ class Folder:
         self.check_not_fenced(view, replica, generation)
         self._disk.create(f"{folder_of(Checkpoint(own.number, step))}/shard-{self._shard}", write)
 
+    def latest_complete(self, view: View) -> Checkpoint | None:
+        """Of this view's lineage, as its ledger counts."""
+        found = self._look()
+        own = found.begun_in(view.lineage, view)
+        for checkpoint in (Checkpoint(own.number, step) for step in own.steps) if own else ():
+            if found.is_complete(checkpoint):
+                self._disk.sync(f"{folder_of(checkpoint)}/shard-0")  # its writer may not have yet
+                return Checkpoint(view.lineage, checkpoint.step)
+        return None
+
+    # The script's own files
+
+    def turn(self, view: View, step: int, earlier: int) -> Turn:
+        found = self._look()
+        job = min((lineage.number for lineage in found.of_job(view)), default=found.next_number)
+        return Turn(job, view.lineage, step, earlier)
+
+    def turns_at(self, path: Path) -> list[Turn]:
+        return [turn for turn in map(Turn.parse, self._disk.names(_marks_of(path))) if turn]
+
+    def take_turn(self, path: Path, turn: Turn) -> bool:
+        """Leaves a mark for that file, and then says whether no later turn has left one."""
+        marks = _marks_of(path)
+        self._disk.put(f"{marks}/{turn}", b"")
+        others = self.turns_at(path)
+        for other in others:
+            if other < turn:
+                self._disk.remove(f"{marks}/{other}")
+        # A later job that has not trained may have been refused. If it has, its claim fences.
+        return not any(
+            other > turn and (other.job == turn.job or other.step >= turn.step) for other in others
+        )
+
     # Pruning
 
     def prune(self, view: View, keep: int | None) -> bool:
@@ -140,7 +193,7 @@ class Folder:
         return is_waiting
 
     def clear_failed(self, view: View, step: int) -> None:
-        """Every writer has tried every save before `step`, so what is incomplete will stay so."""
+        """For a writer whose last save failed: what is incomplete before `step` will stay so."""
         found = self._look()
         if own := found.begun_in(view.lineage, view):
             for checkpoint in (Checkpoint(own.number, each) for each in own.steps if each < step):
@@ -228,6 +281,10 @@ class Folder:
             f"this host does not see the job's files in the checkpoint folder {self.root}; "
             "check that the shared storage is mounted here"
         )
+
+
+def _marks_of(path: Path) -> str:
+    return f"exports/{xxhash.xxh3_64_hexdigest(bytes(path))}"
 
 
 def _of_this_job(checkpoint: Checkpoint | None, view: View) -> Checkpoint | None:

@@ -5,6 +5,7 @@
     lineage-2/step-20/shard-3
     lineage-2/parent/shard-3   a hard link to that checkpoint's shard, which its owner may prune
     lineage-2/views/7          the latest views of the lineage, which fence replaced writers
+    exports/9f3c/2-5-20-0      the latest `Turn` at one of the script's own files
 
 Each ledger counts its lineages from 0, so the folder numbers them for itself, and a `Checkpoint`
 here has the folder's number. Intents and claims are never removed. Jobs are in the order of their

@@ -37,5 +37,5 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     suspended: bool = False  # set by the agent: the kernel is not running the process
     computed_s: float = 0.0  # in all, inside steps: not waiting in operations, nor between steps
     step_computed_s: float = 0.0  # the same, for the step that it last applied
-    joining: bool = False  # it waits with no gradient for the job's next step
+    joining: bool = False  # it waits for the job's state, or runs its first step on a copy
     warming_up: bool = False

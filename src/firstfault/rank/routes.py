@@ -95,12 +95,18 @@ def _branch_round_gaps(view: View, dp: int, replica: int) -> tuple[list[int], li
 
 
 class Routes:
-    """One rank's routes in one view. A replica that is out of it regroups by itself."""
+    """One rank's routes in one view. A replica that is out of it regroups by itself.
 
-    def __init__(self, topology: Topology, view: View, rank: int) -> None:
+    Members that are `standing_by` vote, but are not in the group across replicas.
+    """
+
+    def __init__(
+        self, topology: Topology, view: View, rank: int, standing_by: tuple[int, ...] = ()
+    ) -> None:
         self._topology, self._rank = topology, rank
-        self.view = view
-        self.members = members_of(topology, view)
+        self.view, self.standing_by = view, standing_by
+        self._summing = replace(view, healing=view.healing + standing_by) if standing_by else view
+        self.members = members_of(topology, self._summing)  # of that group
 
     @cached_property
     def tensor(self) -> Route | None:
@@ -125,7 +131,7 @@ class Routes:
         """Over which twins introduce themselves."""
         twins = self._topology.data_group(self._rank)
         replica = self._topology.replica(self._rank)
-        parent, children = _branch_round_gaps(self.view, len(twins), replica)
+        parent, children = _branch_round_gaps(self._summing, len(twins), replica)
         channel = group_channel("form", twins)
         return self._tree(channel, [twins[r] for r in parent], [twins[r] for r in children])
 
@@ -154,6 +160,11 @@ class Routes:
     def holding(self) -> Route:
         """Over which a replica that has come back finds that all its ranks hold the state."""
         return self._within_replica("holding")
+
+    @property
+    def joining(self) -> Route:
+        """Over which it finds that all its ranks can run the step on the copied weights."""
+        return self._within_replica("join")
 
     @cached_property
     def previous(self) -> tuple[Route | None, Route | None]:

@@ -1,1 +1,23 @@
-"""From a verdict to a plan, and the job state that the records add up to."""
+"""From a verdict to a plan, and the job state that the records add up to.
+
+The job's state is a fold over the ledger's records, so it is the same on every coordinator that
+has read as far. Everything else here drafts the next record from that state and from what one
+coordinator hears. A draft has no effect until the ledger chooses it, and one that loses its slot
+is thrown away. So these invariants need only hold from one state to the next:
+
+- An epoch opens with the one record that holds its plan.
+- A place has at most one holder, and a host holds at most one place.
+- A partial plan restarts only the replicas that depend on its roots. A full one gives its reason.
+- A host with a fatal record or an eviction gets no new place until it is released.
+
+records, state, standing        the records, and what they add up to
+roster, motion, outlook         who is heard, and whether the job moves
+incidents, holds, rescue        a verdict, and when it gets its plan
+planner, placement, supply      which replicas restart, and on which hosts
+healing, retries                a replica that fails to heal; when another try cannot help
+closings, sanctions, returns    how a verdict closes, and what that means for its hosts
+sit_out                         going on without a replica, and taking it back
+laggards, speeds                hosts that stay slow, or keep dropping out
+upkeep, requests, ending        admissions and refills; operators' requests; the job's end
+pace, costs, observed           what it all cost, and what else operators are shown
+"""

@@ -3,19 +3,25 @@
 Each entry is stamped with a `Pace`: the latest step that its proposer had seen, when that step was
 applied, and how long a step usually takes. Two stamps in a row bound a period, and the time lost in
 it is its length less the usual time of the steps that it gained. A rollback repeats step numbers,
-so redone work counts. A script with no steps loses the whole period, and whatever it redoes unseen.
+so redone work counts. A script with no steps loses the period up to when it moved again, and
+whatever it redoes unseen. Steps vary, so each figure has a margin.
 
 A *charge* opens with a verdict, a sit-out or a plan, and is settled by the first step after its
 replicas train again. The charges that are open in a period share its loss equally. A replica that
 is parked costs the others no time once they have stepped without it, so then its charge only counts
-the steps that it misses. Nothing is decided on these figures. See journal/what-an-incident-cost.md.
+the steps that it misses. A slow host is also charged for the steps by which it was named.
+Nothing is decided on these figures. See journal/what-an-incident-cost.md.
 """
 
+import math
 from collections.abc import Iterable
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from firstfault.attribution import bundle
+from firstfault.attribution.slow import slowdown
+from firstfault.evidence.laggards import Slowness
 from firstfault.recovery import records
 from firstfault.recovery.records import Entry, Pace
 from firstfault.recovery.state import JobState
@@ -27,6 +33,9 @@ class Charge(Struct):
     replicas: set[int]  # that are out on its account
     incident: int | None = None
     lost_s: float = 0.0
+    steps: int = 0  # that the job gained, or went back, while this charge paid
+    margin_s: float = 0.0  # by which `lost_s` may be off, since those steps' own times varied
+    usual_s: float = 0.0  # the step without its slow host, which has made the usual one too long
     dropped: int = 0  # replica-steps
     dropped_s: float = 0.0  # the same, as time of the whole job
     measured: bool = True  # False if any of its entries had no stamp
@@ -44,7 +53,7 @@ class Costs:
         self.open: list[Charge] = []
         self._pace: Pace | None = None  # the latest stamp
         self._paying: list[Charge] = []  # those of `open` that may still cost the others time
-        self._step_s = 0.0
+        self._usual: Pace | None = None  # the latest stamp that knew the usual step
         self._copying: set[int] = set()  # replicas that were last admitted at a boundary
 
     @property
@@ -57,7 +66,7 @@ class Costs:
         rejoined = set(record.replicas) if isinstance(record, records.Healed) else set()
         if pace:
             self._count(pace, self.open, rejoined - self._copying)
-        self._count_copying(record, rejoined)
+        self._note_copying(record, rejoined)
         if isinstance(record, records.Begin | records.End):
             self._end_job(entry.wall_ns)
             return
@@ -67,11 +76,16 @@ class Costs:
         for charge in self.open:
             charge.replicas &= state.unproven
         self._pace = pace if pace and self._is_later(pace) else self._pace
-        self._step_s = (pace and pace.step_s) or self._step_s
+        self._usual = pace if pace and pace.step_s else self._usual
         for charge in self.open:
             charge.settled = not charge.replicas and not self._pays(charge, pace)
         self.open = [charge for charge in self.open if not charge.settled]
         self._paying = [charge for charge in self.open if self._pays(charge, pace)]
+
+    def forget_settled(self) -> None:
+        """For one that only needs to know what is still open."""
+        self.charges = list(self.open)
+        self.by_incident = {each.incident: each for each in self.open if each.incident}
 
     def is_due(self, pace: Pace | None) -> bool:
         """Whether an entry with this stamp would end a charge's share in the time that is lost."""
@@ -97,7 +111,10 @@ class Costs:
         if last is None or not self._is_later(pace):
             return
         gained, step_s = pace.step - last.step, self._usual_s(pace)
-        self._share((pace.at_ns - last.at_ns) / 1e9 - gained * step_s, charges)
+        stood_s = max(0.0, (pace.at_ns - last.at_ns) / 1e9 - pace.ran_s)
+        for charge in self._share(stood_s - gained * step_s, charges):
+            charge.steps += abs(gained)
+            charge.margin_s = _margin_s(self._usual or pace, charge.steps)
         for charge in charges:
             charge.counts_redone &= pace.step > 0
             if pace.lineage == last.lineage:
@@ -106,30 +123,29 @@ class Costs:
                 charge.dropped += missed
                 charge.dropped_s += missed * step_s / job.dp
 
-    def _count_copying(self, record: records.Record, rejoined: set[int]) -> None:
-        """A replica is healed once it has copied the state, and adds nothing to that step."""
-        for charge in self.open:
-            missed = len(charge.replicas & rejoined & self._copying)
-            charge.dropped += missed
-            charge.dropped_s += missed * self._step_s / self._state.job.dp
+    def _note_copying(self, record: records.Record, rejoined: set[int]) -> None:
+        """Such a replica is healed during its first step, and any other only after it."""
         self._copying -= rejoined
         if isinstance(record, records.Admit) and not record.at_once:
             self._copying.update(record.replicas)
 
-    def _usual_s(self, pace: Pace) -> float:
-        return self._step_s or pace.step_s or self._state.job.timing.step_s
+    def _usual_s(self, pace: Pace | None) -> float:
+        known = self._usual or pace
+        learned_s = (known and known.step_s) or self._state.job.timing.step_s
+        return min((each.usual_s for each in self._paying if each.usual_s), default=learned_s)
 
     def _overdue_s(self, pace: Pace, now_ns: int) -> float:
         expected_s = self._usual_s(pace) if pace.step else 0.0
         return max(0.0, (now_ns - pace.at_ns) / 1e9 - expected_s)
 
-    def _share(self, lost_s: float, charges: list[Charge]) -> None:
-        """`charges` are the open ones, or their copies."""
+    def _share(self, lost_s: float, charges: list[Charge]) -> list[Charge]:
+        """`charges` are the open ones, or their copies. Returns those that paid."""
         paying = set(map(id, self._paying))
         payers = [each for each, own in zip(charges, self.open, strict=True) if id(own) in paying]
         for charge in payers:
             charge.lost_s += lost_s / len(payers)
             charge.shared |= len(payers) > 1
+        return payers
 
     def _pays(self, charge: Charge, pace: Pace | None) -> bool:
         state = self._state
@@ -170,6 +186,9 @@ class Costs:
         charge = self._open(verdict.findings[0].trouble or "failure", wall_ns, [])
         charge.incident = len(state.incidents)
         self.by_incident[charge.incident] = charge
+        seen = bundle.decode(ruling.bundle).laggard if charge.cause == "slow" else None
+        if isinstance(seen, Slowness) and seen.delay_s and (slow := slowdown(seen)):
+            charge.lost_s, charge.usual_s = slow.samples * seen.delay_s, seen.step_s - seen.delay_s
         for earlier in [e for e in self.open if e.cause == "sit_out" and e.replicas & replicas]:
             charge.replicas |= earlier.replicas
             charge.wall_ns = min(charge.wall_ns, earlier.wall_ns)
@@ -191,4 +210,16 @@ class Costs:
             self._share(self._overdue_s(self._pace, wall_ns), self.open)
         for charge in self.open:
             charge.settled = True
-        self.open, self._paying, self._pace, self._step_s = [], [], None, 0.0
+        self.open, self._paying, self._pace, self._usual = [], [], None, None
+
+
+def _margin_s(usual: Pace, steps: int) -> float:
+    """Nineteen figures in twenty are within it, if steps vary at random.
+
+    Each of the steps varies by itself, and the error in their usual time adds up over all of them.
+    """
+    if usual.samples < 2:
+        return 0.0
+    freedom = usual.samples - 1
+    students_t = 1.96 + 2.4 / freedom + 3 / freedom**2  # within 1% from 4 degrees of freedom
+    return students_t * usual.spread_s * math.sqrt(steps + steps**2 / usual.samples)

@@ -13,8 +13,9 @@ from collections.abc import Callable, Iterable
 
 from firstfault.attribution.recurrence import HANG
 from firstfault.job import hostlist
-from firstfault.recovery.planner import Hold, Planner
+from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import End, Replan
+from firstfault.recovery.retries import Hold
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Duty, Heartbeat
@@ -36,7 +37,7 @@ def failed_hosts(state: JobState, roster: Roster) -> list[str]:
     ]
 
 
-class Ending:
+class JobEnd:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self.begin_life()
@@ -84,6 +85,7 @@ class Ending:
         """For a failed life that has had no plan. `inquiring`: a verdict may be on its way."""
         state = self._state
         acts = not (state.paused or state.job.policy.observe_only)
+        acts &= not (state.is_rescuing or self._roster.is_shutting_down(state))
         if not (reason := self._why_failed(now_s) if acts else ""):
             self._failed_at_s = None
             return None

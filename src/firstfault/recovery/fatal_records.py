@@ -52,7 +52,9 @@ class FatalRecords:
             fatal |= {host: note.text for host, note in notes if not standings.has(host, "record")}
         if not fatal:
             return None
-        closings = (confirmation(state, host, "by its own record") for host in fatal)
+        closings = (
+            confirmation(state, host, "its host has since logged a fatal record") for host in fatal
+        )
         return records.SetAside(
             Sanctions(state, wall_ns).for_records(fatal),
             closings=tuple({each.incident: each for each in closings if each}.values()),

@@ -19,16 +19,18 @@ from math import inf
 
 from msgspec.structs import replace
 
-from firstfault.attribution.case import Case, Claim
+from firstfault.attribution.case import Case, Claim, name_hosts
 from firstfault.attribution.verdict import Finding, Verdict
 from firstfault.evidence.positions import Snapshot
 from firstfault.job.spec import NO_TIMER_S, Timing
+from firstfault.recovery.closings import RESTARTED_ANYWAY, part_of
 from firstfault.recovery.ending import failed_hosts, phases_of
-from firstfault.recovery.planner import RESTARTED_ANYWAY, Hold, Supply
 from firstfault.recovery.records import Close, Closing, Dismiss, Plan
+from firstfault.recovery.retries import Hold
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.sanctions import has_record, is_away
 from firstfault.recovery.state import Incident, JobState
+from firstfault.recovery.supply import Supply
 
 _NOT_A_WAIT = ("broken", "crashed", "lost", "raised")
 _ONLY_STILL = ("stuck", "between_steps", "starting", "stalled")
@@ -45,29 +47,37 @@ class Holds:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._watches: dict[int, _Watch] = {}  # by incident
+        self._stuck: set[str] = set()  # hosts that the evidence now shows to be past any allowance
 
     def look(self, case: Case | None, now_s: float) -> None:
         held = self._state.held()
         self._watches = {i.number: self._watches.get(i.number, _Watch(now_s)) for i in held}
         suspected = _suspected(case) if held else set()
+        claims = case.claims if case and held else ()
+        self._stuck = {host for each in claims if each.trouble == "stuck" for host in each.hosts}
         for incident in held:
             for finding in incident.verdict.findings:
                 for root in suspected.intersection(finding.hosts or [""]):
                     self._watches[incident.number].suspected_at_s[root] = now_s
 
     def outstanding(self, incident: Incident, now_s: float) -> Verdict:
-        """Its verdict, less the roots that have resumed while others have not."""
+        """Its verdict, less the roots that have resumed, or that the job had better keep."""
         verdict, state = incident.verdict, self._state
-        if incident.restarted:  # a new process's moves are not the root's
-            return verdict
+        if part := _end_that_is_out(incident, state):
+            return part
         watch = self._watches.get(incident.number, _Watch(now_s))
-        back = {
-            host
-            for host in verdict.hosts
-            if self._is_calm(watch, [host], now_s)
-            and watch.since_s < self._roster.all_moved_at_s(host, now_s) < inf
-            and state.replicas_on([host]).isdisjoint(state.sitting)
-        }
+        away = {host for each in verdict.findings if is_away(each) for host in each.hosts}
+
+        def is_back(host: str) -> bool:
+            moved_at_s = self._roster.all_moved_at_s(host, now_s)
+            if moved_at_s == inf or not self._is_calm(watch, [host], now_s):
+                return False
+            # One that was only away need not train again, as it may be waiting for the others.
+            trains = state.replicas_on([host]).isdisjoint(state.sitting)
+            is_same = not incident.restarted  # a new process's moves are not the root's
+            return host in away or (trains and is_same and moved_at_s > watch.since_s)
+
+        back = set(filter(is_back, verdict.hosts))
         for finding in verdict.findings:
             if has_record(finding) or finding.outcome != "attributed":
                 back.difference_update(finding.hosts)  # moving does not clear these
@@ -102,17 +112,28 @@ class Holds:
         """Whether the root itself has moved, and the job with it, and nothing points at it."""
         state, roster, verdict = self._state, self._roster, incident.verdict
         watch = self._watches[incident.number]
-        calm = self._is_calm(watch, watch.suspected_at_s, now_s)
-        if not calm or any(map(has_record, verdict.findings)):
+        own = state.replicas_of(verdict) if verdict.hosts or verdict.ranks else set()
+        if any(map(has_record, verdict.findings)) or not own.isdisjoint(state.sitting):
+            return False
+        if roster.motion.moved_at_s <= watch.since_s:
+            return False
+        if not verdict.hosts and self._has_everyone_moved(watch.since_s, now_s):
+            return True  # should the job stall again at once, that gets a verdict of its own
+        if not self._is_calm(watch, watch.suspected_at_s, now_s):
             return False
         moved_at_s = [roster.all_moved_at_s(host, now_s) for host in verdict.hosts]
-        seen = bool(moved_at_s) and inf not in moved_at_s  # otherwise the job speaks for them
-        own = state.replicas_of(verdict) if verdict.hosts or verdict.ranks else set()
-        return (
-            min([roster.motion.moved_at_s, *moved_at_s]) > watch.since_s
-            and (seen or roster.is_moving(now_s))
-            and own.isdisjoint(state.sitting)
+        if not moved_at_s:
+            return roster.is_moving(now_s)
+        # The job speaks for a root that is not heard, once it has done work that needed it.
+        return min(moved_at_s) > watch.since_s and (
+            inf not in moved_at_s
+            or roster.motion.went_on_after(watch.since_s, roster.timing, state.job.elastic)
         )
+
+    def _has_everyone_moved(self, since_s: float, now_s: float) -> bool:
+        state = self._state
+        hosts = (h for h in state.places if any(map(state.view.trains, state.replicas_on([h]))))
+        return all(since_s < self._roster.all_moved_at_s(host, now_s) < inf for host in hosts)
 
     def _is_calm(self, watch: _Watch, roots: Iterable[str], now_s: float) -> bool:
         at_s = (watch.suspected_at_s.get(root, watch.since_s) for root in roots)
@@ -133,7 +154,7 @@ class Holds:
     def is_hopeless(self, number: int, verdict: Verdict, case: Case | None, now_s: float) -> bool:
         """Whether the job can no longer get over it by itself."""
         timing = self._roster.timing
-        left_s = timing.collective_timeout_s - timing.stall_limit_s - self._held_s(number, now_s)
+        has_had_its_time = self._held_s(number, now_s) >= _longest_hold_s(timing)
         expired = [claim for claim in case.claims if _has_expired(claim)] if case else []
 
         # With no timer set, a live script ends when PyTorch's own time-out makes a rank exit.
@@ -148,9 +169,9 @@ class Holds:
             hidden = self._is_hidden(finding, now_s)
             if is_away(finding):
                 out = hidden or _is_open(finding, case)
-                return out and (left_s <= 0 or bool(case and case.timed_out))
+                return out and (has_had_its_time or bool(case and case.timed_out))
             ran_out = any(_is_about(claim, finding) for claim in expired)
-            return not finding.may_resume or ran_out or (hidden and left_s <= 0)
+            return not finding.may_resume or ran_out or (hidden and has_had_its_time)
 
         return any(map(is_over, verdict.findings))
 
@@ -159,7 +180,8 @@ class Holds:
     ) -> str:
         """For a verdict that is not hopeless: why its plan should wait, or "" if it need not."""
         away = all(map(is_away, verdict.findings))
-        if any(finding.trouble == "starting" for finding in verdict.findings):
+        starting = (each for each in verdict.findings if each.trouble == "starting")
+        if any(self._stuck.isdisjoint(finding.hosts) for finding in starting):
             return "it may yet finish loading, within the time that it is allowed for that"
         if all(finding.trouble == "between_steps" for finding in verdict.findings):
             return "it may be evaluating or saving, so it gets the job's own time-out"
@@ -172,8 +194,7 @@ class Holds:
             cost_s = self._cost_s(plan) if away else inf
             if self._held_s(number, now_s) >= cost_s:
                 return ""
-            timing = self._roster.timing
-            if cost_s < timing.collective_timeout_s - timing.stall_limit_s:
+            if cost_s < _longest_hold_s(self._roster.timing):
                 return f"a restart would cost {cost_s:.0f} s, so the job gets as long to resume"
         return "the job may resume until its own time-out"
 
@@ -193,6 +214,8 @@ class Holds:
             return inf if useless else timing.resync_s
         if len(plan.parked) > len(view.parked):
             return inf  # it would roll back, and be short of replicas for who knows how long
+        if not self._state.has_trained:
+            return timing.resync_s  # it has no work to lose
         if not self._state.job.elastic and not (plan.restore and roster.step):
             return inf
         steps = max(0, roster.step - (plan.restore.step if plan.restore else 0))
@@ -207,6 +230,11 @@ class Holds:
         sitting = not state.replicas_on(finding.hosts).isdisjoint(state.sitting)
         unheard = any(roster.silent_s(host, now_s) > roster.patience_s for host in finding.hosts)
         return unheard and (sitting or not roster.is_moving(now_s))
+
+
+def _longest_hold_s(timing: Timing) -> float:
+    """From a verdict, which comes at the stall limit, to the job's own time-out."""
+    return timing.collective_timeout_s - timing.stall_limit_s
 
 
 def _shows_a_time_out(snapshot: Snapshot, timing: Timing) -> bool:
@@ -240,16 +268,39 @@ def _suspected(case: Case | None) -> set[str]:
     return {root for hosts, _ in (case.open_ends() if case else ()) for root in hosts or [""]}
 
 
-def _without(verdict: Verdict, hosts: set[str], state: JobState) -> Verdict:
-    places, place_of = {state.places.get(host) for host in hosts}, state.topology.place
-    findings = tuple(
-        replace(
-            finding,
-            hosts=tuple(host for host in finding.hosts if host not in hosts),
-            ranks=tuple(rank for rank in finding.ranks if place_of(rank) not in places),
+def _end_that_is_out(incident: Incident, state: JobState) -> Verdict | None:
+    """Replacing either end of a dead path may mend it, so the last holder of the state is kept.
+
+    That is tried once. If its path to the replacement is dead too, both ends go.
+    """
+    (finding, *others), hosts = incident.verdict.findings, incident.verdict.hosts
+    absent = state.sitting.keys() | state.view.healing
+    out = tuple(host for host in hosts if set() < state.replicas_on([host]) <= absent)
+    if others or finding.trouble != "cut" or len(out) != 1 or len(hosts) != 2:
+        return None
+    (kept,) = set(hosts).difference(out)
+    if not state.topology.closure(state.replicas_on([kept])) >= state.holders_of_state():
+        return None
+    plan = state.plans[-1] if state.plans else None
+    if plan and any(kept in state.incidents[n - 1].verdict.hosts for n in plan.incidents):
+        return None
+    summary = f"{finding.summary}, and the job trains on with {kept}"
+    return part_of(incident.verdict, [replace(finding, hosts=out, summary=summary)])
+
+
+def _without(verdict: Verdict, back: set[str], state: JobState) -> Verdict:
+    places, place_of = {state.places.get(host) for host in back}, state.topology.place
+
+    def rest_of(finding: Finding) -> Finding:
+        if not (resumed := [host for host in finding.hosts if host in back]):
+            return finding
+        hosts = tuple(host for host in finding.hosts if host not in back)
+        ranks = tuple(rank for rank in finding.ranks if place_of(rank) not in places)
+        summary = (
+            f"{name_hosts(hosts)} did not resume, as {name_hosts(resumed)} did, "
+            f"after this: {finding.summary}"
         )
-        for finding in verdict.findings
-        if not (finding.hosts and hosts.issuperset(finding.hosts))
-    )
-    left = tuple(host for host in verdict.hosts if host not in hosts)
-    return replace(verdict, hosts=left, findings=findings)
+        return replace(finding, hosts=hosts, ranks=ranks, summary=summary)
+
+    left = (each for each in verdict.findings if not (each.hosts and back.issuperset(each.hosts)))
+    return part_of(verdict, [rest_of(each) for each in left])

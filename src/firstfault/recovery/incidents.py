@@ -2,6 +2,8 @@
 
 import dataclasses
 
+from msgspec.structs import replace
+
 from firstfault.attribution import bundle as bundles
 from firstfault.attribution.case import Case
 from firstfault.attribution.recurrence import HANG
@@ -10,12 +12,16 @@ from firstfault.attribution.verdict import Verdict
 from firstfault.effects import Now
 from firstfault.evidence.events import Event
 from firstfault.recovery import records
+from firstfault.recovery.closings import narrowed
 from firstfault.recovery.holds import Holds
-from firstfault.recovery.planner import Hold, Planner, Supply
+from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import Closing, Plan, Record
+from firstfault.recovery.rescue import Rescues
+from firstfault.recovery.retries import Hold
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.sanctions import has_record, is_away
 from firstfault.recovery.state import JobState
+from firstfault.recovery.supply import Supply
 
 MAX_PRECEDENTS = 64  # recent incidents that are searched for the same failure
 _PAUSED = Hold("plans are paused", "run `firstfault resume`")
@@ -35,15 +41,18 @@ class Incidents:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._holds = Holds(state, roster)
+        self._rescues = Rescues(state, roster)
         self.regrouped_at_step: int | None = None
         self.waiting_for = ""
         self.blocked: Hold | None = None  # why a plan that is due cannot be made
 
     def ruled(self) -> tuple[bundles.Ruled, ...]:
         return tuple(
-            bundles.Ruled(finding.rule, finding.outcome, finding.hosts, finding.may_resume)
+            bundles.Ruled(
+                each.rule, each.outcome, each.hosts, each.may_resume, is_away(each), incident.number
+            )
             for incident in self._state.held()
-            for finding in incident.verdict.findings
+            for each in incident.verdict.findings
         )
 
     def precedents(self, events: list[Event]) -> tuple[bundles.Precedent, ...]:
@@ -73,9 +82,11 @@ class Incidents:
 
     def next_record(self, case: Case | None, now: Now) -> Record | None:
         self.waiting_for, self.blocked = "", None
+        if self._roster.is_shutting_down(self._state):
+            return None
         self._holds.look(case, now.mono_s)
         if case and (verdict := conclude(case)):
-            return self._rule(case, verdict, now)
+            return self._closing_the_narrowed(self._rule(case, verdict, now))
         return self._settle_held(case, now)
 
     def _rule(self, case: Case, verdict: Verdict, now: Now) -> Record:
@@ -96,10 +107,20 @@ class Incidents:
         planner = Planner(state, agenda.supply, {number: verdict})
         if planner.for_failure() is None:  # nothing that runs depends on it
             return records.Ruling(verdict, evidence, closings=planner.closings())
+        if rescue := self._rescue(agenda, now, verdict):
+            return records.Ruling(verdict, evidence, held=_is_saving(rescue))
         plan = _PAUSED if state.paused else agenda.plan
         if isinstance(plan, Hold):
             return records.Ruling(verdict, evidence, held=plan.reason)
         return records.Ruling(verdict, evidence, plan)
+
+    def _closing_the_narrowed(self, record: Record) -> Record:
+        """Nothing is held against their other suspects."""
+        if not isinstance(record, records.Ruling):
+            return record
+        reason = f"incident {len(self._state.incidents) + 1} names its root"
+        earlier = (Closing(n, "replaced", reason) for n in narrowed(self._state, [record.verdict]))
+        return replace(record, closings=(*record.closings, *earlier))
 
     def _settle_held(self, case: Case | None, now: Now) -> Record | None:
         state, held = self._state, self._state.held()
@@ -108,6 +129,9 @@ class Incidents:
         if closing := self._holds.closing(now.mono_s):
             return closing
         agenda = self._agenda({}, case, now)
+        if rescue := self._rescue(agenda, now):
+            self.waiting_for = _is_saving(rescue)
+            return None if state.view.rescuer == rescue.replica else rescue
         if not agenda.due or state.job.policy.observe_only:
             self.waiting_for = held[-1].held
             return None
@@ -119,33 +143,49 @@ class Incidents:
         self.waiting_for, self.blocked = plan.reason, plan
         return None
 
+    def _rescue(self, agenda: _Agenda, now: Now, *new: Verdict) -> records.Rescue | None:
+        verdicts = [*(each.verdict for each in self._state.held()), *new]
+        return self._rescues.wanted(verdicts, agenda.supply.checkpoint, now.mono_s)
+
     def _agenda(self, new: dict[int, Verdict], case: Case | None, now: Now) -> _Agenda:
         state, holds, now_s = self._state, self._holds, now.mono_s
-        verdicts = {each.number: holds.outstanding(each, now_s) for each in state.held()} | new
+        held = (each for each in state.held() if each.number not in narrowed(state, new.values()))
+        verdicts = {each.number: holds.outstanding(each, now_s) for each in held} | new
         hopeless = {n for n, each in verdicts.items() if holds.is_hopeless(n, each, case, now_s)}
         timed_out = {n for n in hopeless if holds.has_timed_out(n, verdicts[n], case, now_s)}
         supply = self._supply(case, now)
         supply = dataclasses.replace(supply, hopeless=hopeless, timed_out=timed_out)
         waits: dict[int, str] = {}
         for number, verdict in verdicts.items():
+            if number not in new and not verdict.hosts and _awaits_verdict_on_a_death(case):
+                waits[number] = "a rank has died, and its own verdict may need less"
+                continue
             if number in hopeless or any(map(has_record, verdict.findings)):
                 continue
             if (alone := Planner(state, supply, {number: verdict}).for_failure()) is None:
                 continue
             if why := holds.why_wait(number, verdict, alone, supply, now_s):
                 waits[number] = why
-            elif number not in new and not _stands(verdict, case):
+            elif number not in new and not self._stands(verdict, case):
                 waits[number] = "it may have resumed"
         due = {number: verdict for number, verdict in verdicts.items() if number not in waits}
         plan = Planner(state, supply, due).for_failure() if due else None
         if isinstance(plan, Plan) and plan.scope == "full":
             # The rollback is paid for already, and could not start with a host that is away.
             for number in list(waits):
-                if _stands(verdicts[number], case) and all(map(is_away, verdicts[number].findings)):
-                    due[number] = verdicts[number]
+                if self._stands(verdict := verdicts[number], case) and all(
+                    map(is_away, verdict.findings)
+                ):
+                    due[number] = verdict
                     del waits[number]
             plan = Planner(state, supply, due).for_failure()
         return _Agenda(due, waits, supply, plan)
+
+    def _stands(self, verdict: Verdict, case: Case | None) -> bool:
+        """Whether the evidence still convicts those that it named and that are still in the job."""
+        claimed = {host for claim in case.claims for host in claim.hosts} if case else set()
+        placed = self._state.places.keys() & set(verdict.hosts)
+        return bool(case and case.claims) and claimed >= placed
 
     def _supply(self, case: Case | None, now: Now) -> Supply:
         supply = self._roster.supply(self._state, now)
@@ -159,7 +199,11 @@ class Incidents:
         return dataclasses.replace(supply, suspected=suspected | unplugged, away=away | unplugged)
 
 
-def _stands(verdict: Verdict, case: Case | None) -> bool:
-    """Whether the evidence still convicts whom the verdict named."""
-    claimed = {host for claim in case.claims for host in claim.hosts} if case else set()
-    return bool(case and case.claims) and claimed.issuperset(verdict.hosts)
+def _awaits_verdict_on_a_death(case: Case | None) -> bool:
+    return case is not None and any(
+        case.facts.faulted.keys() & set(each.hosts) for each in case.leads
+    )
+
+
+def _is_saving(rescue: records.Rescue) -> str:
+    return f"replica {rescue.replica} holds step {rescue.step:,}, and is saving it for the restart"

@@ -18,8 +18,6 @@ from itertools import chain
 from math import inf
 from statistics import median
 
-from msgspec import Struct
-
 from firstfault.attribution import bundle as bundles
 from firstfault.attribution.rules import attribute
 from firstfault.attribution.slow import MAX_UPSETS, NAMED_RATIO, slowdown
@@ -27,6 +25,7 @@ from firstfault.attribution.verdict import Verdict
 from firstfault.effects import Now
 from firstfault.evidence.laggards import Sample, Slowness, Upsets
 from firstfault.recovery import records
+from firstfault.recovery.observed import SlowHost
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import Entry, Plan, Record
 from firstfault.recovery.roster import Roster
@@ -35,6 +34,8 @@ from firstfault.recovery.state import Incident, JobState
 from firstfault.wire.messages import Duty
 
 ROUND_EVERY_S = 1.5  # at most; of quicker steps, only some are looked at
+# A large job is timed in blocks of replicas, so that a fault's record never waits for all of it.
+BLOCK_HOSTS, MIN_BLOCK_REPLICAS = 1024, 64
 STEPS_UNTIMED = 2  # after a replica has healed, since it runs no passes in the step that it joins
 BEATS_TO_HEAR_ALL = 1.5
 UPSETS_WITHIN_NS = 6 * 3600 * 10**9
@@ -43,13 +44,6 @@ HORIZON_S = 600.0
 MAX_NAMED = 16  # more slow hosts than this have one cause, and get only notes
 REJOIN_STEPS = 2  # that a restarted replica misses, beyond its resync
 MIN_NAMED_SHARE = 0.02  # of a step; a smaller excess of computing is the timer's own noise
-
-
-class SlowHost(Struct, frozen=True):
-    host: str
-    ratio: float  # of its compute time to its twins'
-    steps: int  # over which that has held
-    delay_s: float  # what it adds to each of the job's steps
 
 
 @dataclasses.dataclass
@@ -66,8 +60,9 @@ class Laggards:
         self._speeds = Speeds()
         self._round = (0, -inf)  # the step of the latest, and when it was taken
         self._next: tuple[int, float] | None = None  # a later step, and when it was first seen
+        self._blocks: deque[tuple[range, int]] = deque()  # yet to be timed, each with its step
         self._timed_from: dict[int, int] = {}  # a step, by replica
-        self._upsets: dict[str, deque[_Upset]] = {}
+        self.upsets: dict[str, deque[_Upset]] = {}
 
     @property
     def slow(self) -> tuple[SlowHost, ...]:
@@ -78,22 +73,24 @@ class Laggards:
     def apply(self, entry: Entry) -> None:
         state, record = self._state, entry.record
         if isinstance(record, records.SitOut) and record.upset:
-            upsets = self._upsets.setdefault(record.upset, deque(maxlen=MAX_UPSETS + 1))
+            upsets = self.upsets.setdefault(record.upset, deque(maxlen=MAX_UPSETS + 1))
             if not upsets or upsets[-1].out_ns:  # or it is the same one, in another of its replicas
                 upsets.append(_Upset(state.slot - 1, record, entry.wall_ns))
         elif isinstance(record, records.Healed):
             joined = (replica for replica in record.replicas if state.since.get(replica, 0))
             self._timed_from.update(dict.fromkeys(joined, self._roster.step + STEPS_UNTIMED + 1))
-            for upset in (each[-1] for each in self._upsets.values() if not each[-1].out_ns):
+            for upset in (each[-1] for each in self.upsets.values() if not each[-1].out_ns):
                 if upset.record.replicas[0] in record.replicas:
                     upset.out_ns = entry.wall_ns - upset.wall_ns
         elif isinstance(record, records.Release):
-            self._upsets = {h: each for h, each in self._upsets.items() if h not in record.hosts}
+            self.upsets = {h: each for h, each in self.upsets.items() if h not in record.hosts}
         elif isinstance(record, records.Begin):
             self._speeds, self._round, self._timed_from = Speeds(), (0, -inf), {}
+            self._blocks.clear()
         elif plan := records.plan_of(record):
-            self._speeds.keep_only(state.places)
+            self._speeds.keep_only(state.places, plan.replicas)
             if plan.scope == "full":
+                self._speeds.forget_samples()
                 self._round, self._next, self._timed_from = (0, -inf), None, {}
 
     def look(self, now_s: float) -> None:
@@ -105,8 +102,18 @@ class Laggards:
             return
         if now_s - self._next[1] >= BEATS_TO_HEAR_ALL * timing.heartbeat_s:
             step, self._next = self._next[0], None
-            self._speeds.take_round(self._times(step), roster.motion.step_s(timing))
+            job = self._state.job
+            count = max(1, min(len(job.hosts) // BLOCK_HOSTS, job.dp // MIN_BLOCK_REPLICAS))
+            self._blocks = deque((range(first, job.dp, count), step) for first in range(count))
             self._round = roster.step, now_s  # no host's step is taken twice
+            self.time_a_block()
+
+    def time_a_block(self) -> bool:
+        """Goes on with the round, if one is under way. Returns whether any of it is left."""
+        if self._blocks:
+            step_s = self._roster.motion.step_s(self._roster.timing)
+            self._speeds.take_round(self._times(*self._blocks.popleft()), step_s)
+        return bool(self._blocks)
 
     def next_record(self, now: Now) -> Record | None:
         state = self._state
@@ -196,15 +203,15 @@ class Laggards:
         members = len(self._state.view.members(self._state.job))
         return members * horizon_s * seen.delay_s / max(step_s, seen.samples[-1].own_s)
 
-    def _times(self, step: int) -> Iterator[Timed]:
-        state, shard = self._state, self._state.topology.shard
+    def _times(self, replicas: range, step: int) -> Iterator[Timed]:
+        state, topology = self._state, self._state.topology
         out = {*state.view.healing, *state.view.parked, *state.unproven}
-        for host, beat in self._roster.beats.items():
-            for duty in beat.duties if host in state.places else ():
-                first = max(step, self._timed_from.get(duty.replica, 0))
-                is_timed = duty.computed_s > 0 and duty.step >= first and duty.replica not in out
-                if is_timed and duty.generation == state.view.generation(duty.replica):
-                    yield Timed(host, duty.replica, shard(duty.first_rank), duty.computed_s)
+        for replica in (replica for replica in replicas if replica not in out):
+            first = max(step, self._timed_from.get(replica, 0))
+            for place in topology.places_of(replica):
+                host, duty = self._duty(replica, place)
+                if duty and duty.computed_s > 0 and duty.step >= first:
+                    yield Timed(host, replica, topology.shard(duty.first_rank), duty.computed_s)
 
     def _crawling(self) -> Iterator[Slowness]:
         state, topology = self._state, self._state.topology
@@ -231,7 +238,7 @@ class Laggards:
         return host, next(ours, None)
 
     def _flaky(self, now: Now) -> Iterator[Upsets]:
-        for host, upsets in self._upsets.items():
+        for host, upsets in self.upsets.items():
             is_recent = now.wall_ns - upsets[0].wall_ns < UPSETS_WITHIN_NS
             if len(upsets) > MAX_UPSETS and is_recent and host in self._state.places:
                 yield Upsets(
@@ -240,12 +247,11 @@ class Laggards:
                     tuple(each.record.reason for each in upsets),
                     within_s=(upsets[-1].wall_ns - upsets[0].wall_ns) / 1e9,
                     out_s=sum(each.out_ns for each in upsets) / 1e9,
+                    wall_ns=tuple(each.wall_ns for each in upsets),
                 )
 
     def _incidents(self, *troubles: str) -> Iterator[Incident]:
-        for incident in reversed(self._state.incidents):
-            if incident.slot < self._state.begun:
-                return
+        for incident in reversed(self._state.laggards()):
             if incident.verdict.findings[0].trouble in troubles:
                 yield incident
 

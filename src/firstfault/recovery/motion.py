@@ -11,16 +11,26 @@ from statistics import median_low
 
 from firstfault.job.spec import Job, Timing
 from firstfault.job.view import View
-from firstfault.wire.messages import Heartbeat
+from firstfault.wire.messages import Duty, Heartbeat
 
 STEPS_KEPT = 9
+STEP_NEWS_S = 3.0  # for so long after a step, an operator is told that the job moves
+
+
+def is_in_the_view(duty: Duty, view: View) -> bool:
+    """Whether its ranks' moves are the job's."""
+    is_current = duty.generation == view.generation(duty.replica) and view.trains(duty.replica)
+    starts = duty.phase == "loading" and not view.under_way
+    return is_current and (duty.phase == "training" or starts)
 
 
 class Motion:
     def __init__(self) -> None:
         self.moving_at_s = -inf  # when a rank was last known to be moving
         self.moved_at_s = -inf  # when one last really moved
+        self._stepped_at_s = self._declared_at_s = -inf
         self._is_over = False
+        self._took_s: deque[float] = deque(maxlen=STEPS_KEPT)  # by the hosts' own clocks
         self._steps: deque[tuple[int, float]] = deque(maxlen=STEPS_KEPT)  # each, and when seen
 
     def hear(self, beat: Heartbeat, job: Job, view: View, now_s: float) -> None:
@@ -33,7 +43,7 @@ class Motion:
             stepped = not self._steps or duty.step > self._steps[-1][0]
             if duty.view > view.number and not stepped:
                 continue  # it may only have entered a view that this coordinator has yet to learn
-            if duty.phase == "training" or (duty.phase == "loading" and not view.under_way):
+            if is_in_the_view(duty, view):
                 # Each new view starts a wait across replicas afresh, which ends no stall.
                 # A coordinator that has just started may have started during one.
                 was_stalled = now_s - self.moving_at_s > job.timing.settle_s
@@ -42,6 +52,12 @@ class Motion:
                     self.moving_at_s = now_s
                 if now_s - duty.least_still_s > self.moved_at_s:
                     self.moved_at_s = now_s - duty.least_still_s
+                if duty.declared:
+                    self._declared_at_s = now_s
+                if seen_to_step:
+                    self._stepped_at_s = now_s - duty.stepped_s
+                if stepped and duty.took_s:
+                    self._took_s.append(duty.took_s)
                 if stepped:
                     self._steps.append((duty.step, now_s))
 
@@ -52,14 +68,21 @@ class Motion:
 
     def step_s(self, timing: Timing) -> float:
         """How long a step has lately taken. The configured figure is only a guess."""
-        pairs = zip(self._steps, list(self._steps)[1:], strict=False)
-        times_s = [(end_s - at_s) / (last - step) for (step, at_s), (last, end_s) in pairs]
-        return median_low(times_s) if times_s else timing.step_s
+        return median_low(self._took_s) if self._took_s else timing.step_s
+
+    def has_just_stepped(self, now_s: float) -> bool:
+        """A few quick steps between two pauses can be over before any heartbeat shows a move."""
+        return now_s - self._stepped_at_s <= STEP_NEWS_S
 
     def quiet_s(self, timing: Timing, now_s: float) -> float:
-        """Since any rank really moved, once that is well over a step; otherwise 0."""
-        still_s = now_s - self.moved_at_s
-        return still_s if inf > still_s > 2 * (self.step_s(timing) + timing.settle_s) else 0.0
+        """Since any rank really moved, once no step can account for that; otherwise 0.
+
+        It goes by the quickest of the latest steps, since most of them may have held a pause.
+        """
+        still_s, step_s = now_s - self.moved_at_s, min(self._took_s, default=timing.step_s)
+        if now_s - self._declared_at_s <= timing.settle_s:
+            step_s = 0.0
+        return still_s if inf > still_s > 2 * (step_s + timing.settle_s) else 0.0
 
     def went_on_after(self, at_s: float, timing: Timing, has_steps: bool) -> bool:
         """Whether the job has since done work that needed every rank of the view."""

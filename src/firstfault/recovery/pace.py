@@ -2,18 +2,20 @@
 
 from collections import deque
 from itertools import pairwise
-from statistics import fmean, median
+from statistics import fmean, median, stdev
 
 from msgspec import Struct
 
 from firstfault.effects import Now
 from firstfault.job.view import View
+from firstfault.recovery.observed import StepTime
 from firstfault.recovery.records import Pace
 from firstfault.wire.messages import Heartbeat
 
 STEPS_AVERAGED = 32
 STEPS_SHOWN = 240
 OUTLIER = 2  # times the median: a pause that no record tells of, and so no usual step
+STOOD_STILL_S = 2.0  # beyond a script's usual stillness; a heartbeat may be this late
 
 
 class _Seen(Struct):
@@ -23,17 +25,12 @@ class _Seen(Struct):
     took_s: float = 0.0  # by a host's own clock, which no backlog of heartbeats distorts
 
 
-class StepTime(Struct, frozen=True):
-    step: int
-    wall_ns: int  # when it was applied
-    took_s: float  # the mean, if several steps passed between two heartbeats
-
-
 class Pacer:
     def __init__(self) -> None:
         self._seen: deque[_Seen] = deque(maxlen=STEPS_SHOWN + 1)
         self._usual_s: deque[float] = deque(maxlen=STEPS_AVERAGED)
         self._disturbed_s = 0.0  # steps that began before this are not usual ones
+        self._resumed_s = 0.0  # when a script with no steps last moved after standing still
 
     def hear(self, beat: Heartbeat, view: View, disturbed: bool, now_s: float) -> None:
         seen = self._seen
@@ -46,8 +43,11 @@ class Pacer:
             at_s = now_s - (duty.stepped_s if duty.step else duty.least_still_s)
             if last is None or last.lineage != view.lineage or duty.step > last.step:
                 self._learn()
+                self._resumed_s = at_s
                 seen.append(_Seen(view.lineage, duty.step, at_s, duty.took_s))
             elif duty.step == last.step:
+                if at_s - last.at_s > duty.usual_s + STOOD_STILL_S:
+                    self._resumed_s = at_s
                 # Time in transit only ever makes a step look later. With no steps, any move counts.
                 last.at_s = min(last.at_s, at_s) if duty.step else max(last.at_s, at_s)
                 last.took_s = last.took_s or duty.took_s
@@ -57,8 +57,16 @@ class Pacer:
             return None
         last, times_s = self._seen[-1], self._usual_s
         limit_s = OUTLIER * median(times_s) if times_s else 0.0
-        step_s = fmean([each for each in times_s if each <= limit_s] or [0.0])
-        return Pace(last.lineage, last.step, _wall_ns(last.at_s, now), step_s)
+        usual_s = [each for each in times_s if each <= limit_s]
+        return Pace(
+            last.lineage,
+            last.step,
+            _wall_ns(last.at_s, now),
+            step_s=fmean(usual_s or [0.0]),
+            spread_s=stdev(usual_s) if len(usual_s) > 1 else 0.0,
+            samples=len(usual_s),
+            ran_s=0.0 if last.step else last.at_s - self._resumed_s,
+        )
 
     def step_times(self, now: Now) -> tuple[StepTime, ...]:
         seen = list(self._seen)

@@ -3,7 +3,11 @@
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
+from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
+from firstfault.job.view import Checkpoint
+from firstfault.recovery.records import Begin
+from firstfault.recovery.retries import Hold
 
 
 @dataclass
@@ -18,6 +22,10 @@ class Placement:
 
     def holder(self, place: int) -> str:
         return self.moves.get(place, self.holders[place])
+
+    def hosts(self) -> set[str]:
+        """Those that hold the places in question, once the moves are made."""
+        return set(map(self.holder, self.holders))
 
     def move(self, places: Iterable[int]) -> None:
         """Hands these places to spares, as far as the spares go."""
@@ -64,3 +72,19 @@ class Placement:
 
 def places_of(topology: Topology, replicas: Iterable[int]) -> list[int]:
     return sorted({place for replica in replicas for place in topology.places_of(replica)})
+
+
+def begin(
+    job: Job, restore: Checkpoint | None, barred: Collection[str], spares: Sequence[str]
+) -> Begin | Hold:
+    """A job's first placement, without the hosts that are set aside or run other code."""
+    fit = [host for host in spares if host not in barred]
+    placement = Placement(Topology(job), dict(enumerate(job.hosts)), barred, fit)
+    placement.fill(range(job.dp), at_least=job.min_replicas)
+    if job.dp - len(placement.parked) < (job.min_replicas if job.elastic else job.dp):
+        unfit = [host for host in job.hosts if host in barred]
+        return Hold(
+            f"{len(unfit)} of the job's hosts ({unfit[0]} among them) are set aside or run "
+            "other code, and too few spares are ready"
+        )
+    return Begin(job, restore, placement.moves, tuple(sorted(placement.parked)))

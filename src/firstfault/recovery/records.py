@@ -8,6 +8,7 @@ from msgspec import Struct
 from firstfault.attribution.verdict import Cleared, Link, Verdict
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
+from firstfault.wire.members import Location, Members
 
 FORMAT = 3
 OLDEST_FORMAT = 1  # firstfault.recovery.upgrade brings it up to date
@@ -90,7 +91,9 @@ class Ruling(_Record, frozen=True):
     held: str = ""  # why a plan that is needed has to wait
     would_plan: Plan | None = None  # in observe-only mode
     spent_s: dict[str, float] = {}  # "notice", "acknowledge" and "decide"
-    closings: tuple[Closing, ...] = ()  # its own, if it needs no plan
+    closings: tuple[
+        Closing, ...
+    ] = ()  # its own, if it needs no plan; of a held one that it narrows
 
 
 class Replan(_Record, frozen=True):
@@ -140,6 +143,13 @@ class Regroup(_Record, frozen=True):
     bundle: bytes
 
 
+class Rescue(_Record, frozen=True):
+    """The replicas that trained are lost, so this one, which sits out, saves its state."""
+
+    replica: int
+    step: int
+
+
 class Admit(_Record, frozen=True):
     replicas: tuple[int, ...]
     at_once: bool = False  # they have missed no step, so they come back within this one
@@ -159,6 +169,10 @@ class Checkpointed(_Record, frozen=True):
 
 
 class AddSpares(_Record, frozen=True):
+    hosts: tuple[str, ...]
+
+
+class RemoveSpares(_Record, frozen=True):
     hosts: tuple[str, ...]
 
 
@@ -212,6 +226,15 @@ class Evict(_Record, frozen=True):
     plan: Plan | None = None
 
 
+class Coordinators(_Record, frozen=True):
+    """An operator adds, moves or retires one coordinator. The proposer fills in the new list."""
+
+    verb: Literal["add", "move", "retire"]
+    name: str
+    location: Location | None = None
+    members: Members | None = None
+
+
 class FullRestart(_Record, frozen=True):
     """An operator's request, which is recorded as a Replan."""
 
@@ -221,11 +244,12 @@ class FullRestart(_Record, frozen=True):
 Record = (
     Begin | Ruling | Replan | Dismiss | SitOut | Regroup | Admit | Healed | Checkpointed
     | AddSpares | Release | Pause | Resume | Stop | End | Note | Evict | Close | Return
-    | SetAside | FollowUp
+    | SetAside | Rescue | FollowUp | Coordinators | RemoveSpares
 )  # fmt: skip
 Request = (
     Begin | AddSpares | Release | Pause | Resume | Stop | Note | Evict | FullRestart | FollowUp
-)
+    | Coordinators | RemoveSpares
+)  # fmt: skip
 
 
 class Pace(Struct, frozen=True, array_like=True):
@@ -235,6 +259,9 @@ class Pace(Struct, frozen=True, array_like=True):
     step: int  # the latest that was applied; 0 for a script with no steps
     at_ns: int  # when that was; with no steps, when a rank last moved
     step_s: float  # the mean of the latest undisturbed steps; 0 if none has been seen
+    spread_s: float = 0.0  # their standard deviation
+    samples: int = 0  # how many they were
+    ran_s: float = 0.0  # with no steps: for how long up to `at_ns` the job had kept moving
 
 
 class Entry(Struct, frozen=True, kw_only=True):

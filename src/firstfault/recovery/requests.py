@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from firstfault.job.hostlist import brief
 from firstfault.recovery import records
-from firstfault.recovery.planner import Hold, Planner
+from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import Record, Request
+from firstfault.recovery.retries import Hold
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.state import JobState
 from firstfault.recovery.upkeep import Upkeep
@@ -39,6 +40,9 @@ def resolve(
         case records.AddSpares():
             _require_job(state, running=False)
             _refuse("the job already has", (h for h in request.hosts if h in state.known))
+        case records.RemoveSpares():
+            _refuse("the job does not know", (h for h in request.hosts if h not in state.known))
+            _refuse("first evict", (h for h in request.hosts if h in state.places))
         case records.Release():
             named = {host for incident in state.held() for host in incident.verdict.hosts}
             marked = state.standings.reasons.keys() | named
@@ -52,7 +56,7 @@ def resolve(
             _refuse("the job does not know", (h for h in request.hosts if h not in state.known))
             if not state.running:
                 return records.Evict(request.hosts, request.reason)
-            reason = request.reason or "planned maintenance"
+            reason = request.reason or "an operator asked"
             plan = _acting(state, planner).for_eviction(request.hosts, reason)
             return records.Evict(request.hosts, reason, _unless_held(plan))
         case records.FullRestart():

@@ -1,10 +1,13 @@
 """What becomes of a host that was replaced: it proves broken, or sound and back in the pool."""
 
+from firstfault.attribution.verdict import Finding
 from firstfault.recovery import records
 from firstfault.recovery.records import Record
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.sanctions import confirmation
 from firstfault.recovery.state import JobState
+
+_STALLS = ("stall", "unseen_stall")
 
 
 def candidates(state: JobState, roster: Roster, now_s: float) -> list[str]:
@@ -22,5 +25,24 @@ def next_record(state: JobState, roster: Roster, now_s: float) -> Record | None:
             why = f"{host} has a fatal record, or failed its health check"
             if closing := confirmation(state, host, why):
                 return records.Close((closing,))
+    doubted = (host for host, why in state.aside.items() if why.standing in ("suspect", "held"))
+    if cleared := tuple(host for host in doubted if _is_cleared(state, host)):
+        return records.Release(cleared)
     sound = [host for host in candidates(state, roster, now_s) if roster.answers(host, now_s)]
     return records.Return(tuple(sound)) if sound else None
+
+
+def _is_cleared(state: JobState, host: str) -> bool:
+    """Whether all that is held against it is a suspicion that another host's record explains."""
+    reason, *others = state.standings.reasons[host]
+    if others or reason.incident is None:
+        return False
+    findings = state.incidents[reason.incident - 1].verdict.findings
+    return all(_is_explained(state, each) for each in findings if host in each.hosts)
+
+
+def _is_explained(state: JobState, finding: Finding) -> bool:
+    """A broken device explains a stall. It says nothing of a dead path, or of a mismatch."""
+    is_stall = finding.proof is not None and finding.proof.shape in _STALLS
+    has_record = any(state.standings.has(host, "record") for host in finding.hosts)
+    return finding.outcome == "ambiguous" and is_stall and has_record

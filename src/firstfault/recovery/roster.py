@@ -1,7 +1,7 @@
 """Who is heard, and what their heartbeats say.
 
-Silence is counted only while this coordinator is itself running and hearing someone, and it
-becomes evidence only when a majority of coordinators agree on it.
+Silence is counted only while this coordinator is itself running and hearing someone, and only as
+far as it has read what hosts sent. It becomes evidence when a majority of coordinators agree on it.
 """
 
 from collections.abc import Iterable
@@ -13,12 +13,13 @@ from firstfault.evidence.positions import Probe
 from firstfault.job.spec import Timing
 from firstfault.job.view import Checkpoint
 from firstfault.recovery.motion import Motion
-from firstfault.recovery.planner import Supply
 from firstfault.recovery.state import JobState
+from firstfault.recovery.supply import Supply
 from firstfault.wire.messages import Duty, Heartbeat
 
 MISSED_BEATS = 2.5  # a host is unheard after this many periods
 RECONNECT_S = 2.0  # the longest that an agent waits between tries to connect
+BEAT_SLACK = 1.2  # periods, for every host's next heartbeat to have come
 MAX_HOSTS = 1 << 17
 
 
@@ -32,10 +33,12 @@ class Roster:
         self.checkpoint: Checkpoint | None = None
         self.checkpoint_folder = 0
         self.listening_since_s = now_s
+        self.read_to_s = inf  # heartbeats that arrived after this may still be in a queue
         self.motion = Motion()
         self.checkpoint_troubles: dict[str, str] = {}  # by host
+        self._leaving: set[str] = set()
         self._answered_at_s: dict[str, float] = {}  # a probe, while it has failed none since
-        self._name, self._majority = name, coordinators // 2 + 1
+        self._name, self.majority = name, coordinators // 2 + 1
         self._heard_at_s: dict[str, float] = {}  # longest silent first
         self._heard_any_at_s = now_s
         self._back_at_s: dict[str, float] = {}  # when each host's latest silence ended
@@ -79,6 +82,9 @@ class Roster:
                 self.step = duty.step
             if duty.phase != "training":
                 self.phases[host] = duty.phase
+        for probe in beat.probes:  # a report tells only of a change, which may be long past
+            self._note_answer(probe, now_s)
+        (self._leaving.add if beat.leaving else self._leaving.discard)(host)
         if beat.checkpoint_trouble:
             self.checkpoint_troubles[host] = beat.checkpoint_trouble
         elif self.checkpoint_troubles:
@@ -88,6 +94,18 @@ class Roster:
             self.checkpoint, self.checkpoint_folder = found, beat.checkpoint_folder
         return previous
 
+    def hear_again(self, host: str, beat: Heartbeat, now_s: float) -> bool:
+        """Takes a calm heartbeat if it is like the host's last, and in time. Returns whether."""
+        heard_at_s, last = self._heard_at_s, self.beats.get(host)
+        if last is None or last.calm != beat.calm or last.incarnation != beat.incarnation:
+            return False
+        if now_s - heard_at_s[host] > self.patience_s:
+            return False
+        del heard_at_s[host]
+        heard_at_s[host] = self._heard_any_at_s = now_s
+        self.beats[host] = beat
+        return True
+
     def expect(self, hosts: Iterable[str], now_s: float) -> None:
         """Starts the clock of hosts that have never been heard."""
         for host in hosts:
@@ -95,7 +113,7 @@ class Roster:
 
     def has_heard_enough(self, hosts: Iterable[str], now_s: float) -> bool:
         """A coordinator that has just started or woken does not know which spares are ready."""
-        listened_s = now_s - self.listening_since_s - 1.2 * self.timing.heartbeat_s
+        listened_s = now_s - self.listening_since_s - BEAT_SLACK * self.timing.heartbeat_s
         return listened_s >= RECONNECT_S or (
             listened_s >= 0 and all(h in self.beats for h in hosts)
         )
@@ -105,13 +123,16 @@ class Roster:
 
     def hear_of(self, probe: Probe, now_s: float) -> None:
         """A host that responds to probes is only cut off. Its silence starts when that ends."""
-        if probe.host in self.beats:
-            self._answered_at_s[probe.host] = now_s if probe.result == "answered" else -inf
+        self._note_answer(probe, now_s)
         if probe.result != "silent":
             if probe.host in self._heard_at_s:
                 self._alive_until_s[probe.host] = inf
         elif self._alive_until_s.get(probe.host) == inf:
             self._alive_until_s[probe.host] = now_s - probe.for_s
+
+    def _note_answer(self, probe: Probe, now_s: float) -> None:
+        if probe.host in self.beats:
+            self._answered_at_s[probe.host] = now_s if probe.result == "answered" else -inf
 
     def may_be_backlog(self, host: str, now_s: float) -> bool:
         """Whether a heartbeat may have been queued, in a cut or while this process was paused."""
@@ -121,6 +142,10 @@ class Roster:
     def answers(self, host: str, now_s: float) -> bool:
         """Whether it has just been reached on the training network."""
         return now_s - self._answered_at_s.get(host, -inf) <= self.timing.settle_s
+
+    def is_shutting_down(self, state: JobState) -> bool:
+        """Whether most of the job's hosts were told to end. Then no exit or stall is a fault."""
+        return 2 * sum(host in state.places for host in self._leaving) > len(state.places)
 
     def is_moving(self, now_s: float) -> bool:
         return now_s - self.motion.moving_at_s <= self.patience_s
@@ -132,6 +157,9 @@ class Roster:
         still_s = max((duty.most_still_s for duty in self.beats[host].duties), default=0.0)
         return self._heard_at_s[host] - still_s
 
+    def heard_at_s(self, host: str) -> float:
+        return self._heard_at_s[host]
+
     def silent_s(self, host: str, now_s: float) -> float:
         return now_s - self._heard_at_s[host] if host in self.beats else inf
 
@@ -141,10 +169,11 @@ class Roster:
 
     def overdue_s(self, now_s: float) -> dict[str, float]:
         overdue: dict[str, float] = {}
+        until_s = min(now_s, self.read_to_s)
         for host, heard_at_s in self._heard_at_s.items():
-            if now_s - heard_at_s <= self.patience_s:
+            if until_s - heard_at_s <= self.patience_s:
                 break
-            overdue[host] = now_s - heard_at_s
+            overdue[host] = until_s - heard_at_s
         return overdue
 
     def silences(self, unheard_s: dict[str, float], now_s: float) -> tuple[Silence, ...]:
@@ -158,8 +187,8 @@ class Roster:
             agreed = [
                 (theirs[host] + age_s, peer) for peer, age_s, theirs in peers if host in theirs
             ]
-            majority = [(own_s, self._name), *sorted(agreed, reverse=True)][: self._majority]
-            if len(majority) == self._majority:
+            majority = [(own_s, self._name), *sorted(agreed, reverse=True)][: self.majority]
+            if len(majority) == self.majority:
                 by = tuple(sorted(name for _, name in majority))
                 unseen_s = max(0.0, now_s - self._alive_until_s.get(host, -inf))
                 found.append(Silence(host, min(min(majority)[0], unseen_s), by))
@@ -184,6 +213,8 @@ class Roster:
             and beat.healthy
             and not beat.duties
             and code in ("", beat.code)
+            # Reports that say that it cannot be reached outlast its absence by a moment.
+            and now_s - self._back_at_s.get(host, -inf) >= self.timing.settle_s
             and self.silent_s(host, now_s) <= self.timing.settle_s
         )
 

@@ -6,12 +6,13 @@
 | A failed process | Gets a strike, and is quarantined at `max_strikes` |
 | Silent, unplugged or rebooted | Is absent until it is sound again. The second time, quarantined |
 | Stopped, with no agent to say how | The same: from outside, a reboot looks just like that |
-| One of an ambiguous verdict's | Is a suspect until it is released |
+| One of an ambiguous verdict's | Is a suspect until it is released, or another's record explains |
 | An error that followed the job | Is cleared, with every host that was named for it |
 
-Only a confirmed verdict strikes. Hosts rarely break many at a time, so a run of quarantines more
-likely has one cause, or is our own mistake. The breaker then holds the rest back from being
-drained. They stay out of the job all the same, and it never changes which replicas restart.
+Only a confirmed verdict strikes, and not hosts that went away together. Hosts rarely break many at
+a time, so a run of quarantines more likely has one cause, or is our own mistake. The breaker then
+holds the rest back from being drained. They stay out of the job all the same, and it never changes
+which replicas restart.
 """
 
 from collections.abc import Collection, Mapping
@@ -37,6 +38,11 @@ def has_record(finding: Finding) -> bool:
 def is_away(finding: Finding) -> bool:
     """Whether it is silent or unplugged. Unlike a live root, it is doing no work meanwhile."""
     return finding.trouble in _AWAY
+
+
+def _went_together(finding: Finding, verdict: Verdict) -> bool:
+    """Hosts that go away together have a switch or a power feed to blame."""
+    return finding.trouble in ("absent", "lost") and len(verdict.hosts) > 1
 
 
 def breaker_limit(state: JobState) -> int:
@@ -80,7 +86,8 @@ class Sanctions:
                 if why:
                     aside[host] = self._unless_breaker(host, why)
                 stays = not why or why.returns or finding.trouble == "crashed"
-                if confirmed and stays and self._is_news(host, finding.failure):
+                is_its_own = not _went_together(finding, verdict)
+                if confirmed and stays and is_its_own and self._is_news(host, finding.failure):
                     struck[host] = None
         clears = tuple(n for f in verdict.findings if f.failure for n in f.failure.earlier)
         return Closing(number, how, reason, aside, tuple(struck), clears)
@@ -108,7 +115,6 @@ class Sanctions:
         unseen = finding.trouble == "stuck" and host in self._unheard
         if finding.trouble not in ("absent", "lost") and not unseen:
             return Aside("quarantined", finding.summary, number)
-        # Hosts that go together have a switch or a power feed to blame.
         if len(verdict.hosts) == 1 and self._has_returned(host):
             return Aside("quarantined", f"not for the first time, {finding.summary}", number)
         return Aside("absent", finding.summary, number, returns=True)

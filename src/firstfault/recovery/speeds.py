@@ -1,8 +1,8 @@
 """Each host's compute time beside its twins', over the job's latest steps.
 
-A *round* takes one step's time from every host. Twins are the hosts that run the same shards in
-other replicas, and peers are the other hosts of its own replica. A round costs time in proportion
-to the hosts, and a heartbeat costs nothing.
+A *round* takes one step's time from every host of some replicas. Twins are the hosts that run the
+same shards in other replicas, and peers are the other hosts of its own replica. A round costs time
+in proportion to the hosts, and a heartbeat costs nothing.
 """
 
 from collections import deque
@@ -19,6 +19,7 @@ from firstfault.evidence.laggards import Sample, Slowness
 SPREAD_HOSTS = 256  # whose steps show how uneven the job is
 # The median size of the difference of two normal draws is this many of their standard deviations.
 MEDIAN_DIFFERENCE = 0.954
+FEW_REPLICAS = 5  # in which one or two slow hosts can set their twins' median
 FEW_DRAWS = 12  # a spread that rests on so many is doubled
 
 
@@ -31,7 +32,7 @@ class Timed(NamedTuple):
 
 class Speeds:
     def __init__(self) -> None:
-        self._samples: dict[tuple[str, int], deque[Sample]] = {}  # by host and replica
+        self._samples: dict[int, dict[str, deque[Sample]]] = {}  # by replica and host
         # By round: how much some hosts' logarithms changed, beside their twins and their peers.
         self._changes: deque[list[tuple[float, float]]] = deque(maxlen=max(WINDOWS))
         self.slow: dict[str, Slowness] = {}  # the hosts that are slower beyond doubt
@@ -42,17 +43,20 @@ class Speeds:
         peers = dict(
             _others_median(fresh, lambda t: t.replica, lambda t: t.computed_s / twins_s[t])
         )
+        replicas = len({timed.replica for timed in fresh})
+        if replicas <= FEW_REPLICAS:  # peers may look quick only because one of their twins is slow
+            peers = {timed: max(ratio, 1.0) for timed, ratio in peers.items()}
         histories = []
         for timed in fresh:
-            if (key := (timed.host, timed.replica)) not in self._samples:
-                self._samples[key] = deque(maxlen=max(WINDOWS))
-            histories.append(self._samples[key])
+            by_host = self._samples.setdefault(timed.replica, {})
+            if timed.host not in by_host:
+                by_host[timed.host] = deque(maxlen=max(WINDOWS))
+            histories.append(by_host[timed.host])
             histories[-1].append(Sample(timed.computed_s, twins_s[timed], peers.get(timed, 1.0)))
-        replicas = len({timed.replica for timed in fresh})
         spreads = self._spreads(histories[:: max(1, len(histories) // SPREAD_HOSTS)], replicas)
         found: dict[str, Slowness] = {}
         for timed, samples in zip(fresh, histories, strict=True):
-            lags = len(samples) > 1 and min(samples[-1].ratio, samples[-2].ratio) >= NOTED_RATIO
+            lags = len(samples) > 1 and _lags(samples[-1]) and _lags(samples[-2])
             if lags or timed.host in self.slow:
                 seen = Slowness(timed.host, tuple(samples), *spreads, 0.0, step_s)
                 if slowdown(seen):
@@ -63,27 +67,37 @@ class Speeds:
         for host, seen in found.items():
             self.slow[host] = replace(seen, delay_s=max(0.0, seen.samples[-1].own_s - rest_s))
 
-    def keep_only(self, hosts: Container[str]) -> None:
-        self._samples = {key: each for key, each in self._samples.items() if key[0] in hosts}
+    def keep_only(self, hosts: Container[str], replicas: Iterable[int]) -> None:
+        """Only these replicas can have lost a host."""
+        for replica in self._samples.keys() & replicas:
+            by_host = self._samples[replica]
+            self._samples[replica] = {host: by_host[host] for host in by_host if host in hosts}
         self.slow = {host: seen for host, seen in self.slow.items() if host in hosts}
+
+    def forget_samples(self) -> None:
+        """A rollback trains the same batches again, so a few long ones would be counted twice."""
+        self._samples, self.slow = {}, {}
 
     def has_kept_up(self, host: str, replica: int) -> bool:
         """Whether it has been timed for a whole window, and was never slow enough to be named."""
-        window = list(self._samples.get((host, replica), ()))[-min(WINDOWS) :]
+        window = list(self._samples.get(replica, {}).get(host, ()))[-min(WINDOWS) :]
         return len(window) == min(WINDOWS) and all(each.ratio < NAMED_RATIO for each in window)
 
     def _spreads(self, histories: list[deque[Sample]], replicas: int) -> tuple[float, float]:
         """From the changes between steps, which a host that stays slow does not affect."""
         pairs = ((samples[-2], samples[-1]) for samples in histories if len(samples) > 1)
-        self._changes.append(
-            [(abs(log(b.ratio / a.ratio)), abs(log(b.own_ratio / a.own_ratio))) for a, b in pairs]
-        )
+        logs = ((log(b.ratio / a.ratio), log(b.peers_ratio / a.peers_ratio)) for a, b in pairs)
+        self._changes.append([(abs(whole), abs(whole - shared)) for whole, shared in logs])
         changes = [each for in_round in self._changes for each in in_round] or [(0.0, 0.0)]
         whole, own = (median(each) / MEDIAN_DIFFERENCE for each in zip(*changes, strict=True))
         # A replica's hosts vary together, so a small job has few draws, which may agree by luck.
         draws = max(1, sum(map(bool, self._changes)) * (replicas - 1))
         doubt = 1 + FEW_DRAWS / draws
         return doubt * whole, doubt * own
+
+
+def _lags(sample: Sample) -> bool:
+    return sample.ratio >= NOTED_RATIO * min(1.0, sample.peers_ratio)
 
 
 def _others_median(

@@ -11,10 +11,13 @@ from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import Checkpoint, View
 from firstfault.recovery import records
+from firstfault.recovery.packed import PackedList
 from firstfault.recovery.records import Aside, Closing, Entry, Plan
 from firstfault.recovery.standing import Reason, Standings, cleared_by
 from firstfault.recovery.upgrade import upgraded
 
+KEPT_REQUESTS = 10_000  # at least; a retry that comes later than so many others counts anew
+PACK_EVERY = 256  # records, while incidents are open; otherwise after any
 ENDED_FIRST = "the job ended before it was settled"
 
 
@@ -66,6 +69,7 @@ class JobState:
         self.views = [View()]  # since the last regroup, oldest first
         self.places: dict[str, int] = {}  # holder -> place
         self.known: dict[str, None] = {}  # the job's hosts and spares, in order of arrival
+        self.removed: frozenset[str] = frozenset()  # from the pool, so they cannot offer themselves
         self.standings = Standings()
         self.released: dict[str, int] = {}
         self.unproven: set[int] = set()  # replicas that have not trained since they last joined
@@ -79,10 +83,10 @@ class JobState:
         self.checkpoint_folder = 0
         self.full_restarts = 0  # in a row, with no progress between
         self.restarts = 0  # full ones of this job, in all
-        self.incidents: list[Incident] = []
+        self.incidents: PackedList[Incident] = PackedList()
         self.unsettled: dict[int, Incident] = {}  # those that are held, healing or parked
-        self.plans: list[Plan] = []
-        self.requests: dict[str, int] = {}  # request id -> the index of its entry
+        self.plans: PackedList[Plan] = PackedList()
+        self.requests: dict[str, int] = {}  # request id -> the index of its entry; the latest ones
 
     @property
     def view(self) -> View:
@@ -101,6 +105,11 @@ class JobState:
         """Since every rank was last started."""
         return self._trained_lineage == self.view.lineage
 
+    @property
+    def is_rescuing(self) -> bool:
+        """Whether a plan may be waiting for a replica that sits out to save its state."""
+        return self.view.rescuer is not None and bool(self.held())
+
     def is_progress(self, checkpoint: Checkpoint | None) -> bool:
         """Saving the same step again is none. A script that gives no steps saves at step 0."""
         if checkpoint is None or checkpoint == self.checkpoint:
@@ -118,6 +127,10 @@ class JobState:
             return self.replicas_on(verdict.hosts)
         return set(map(self.topology.replica, verdict.ranks)) or set(range(self.job.dp))
 
+    def slot_of(self, incident: int) -> int:
+        """Where its verdict is in the ledger, or will be if it is only a draft."""
+        return self.incidents[incident - 1].slot if incident <= len(self.incidents) else self.slot
+
     def pool(self) -> list[str]:
         """Hosts that may be given a place, if they are healthy."""
         taken = self.places.keys() | self.standings.unplaceable
@@ -125,6 +138,10 @@ class JobState:
 
     def held(self) -> list[Incident]:
         return [incident for incident in self.unsettled.values() if incident.status == "held"]
+
+    def laggards(self) -> list[Incident]:
+        """This job's incidents of slow or flaky hosts, oldest first."""
+        return list(filter(self._lags, self.incidents.unpacked()))
 
     def holders_of_state(self) -> set[int]:
         """Replicas that can be donors: those that loaded the state, or have trained with it."""
@@ -163,6 +180,8 @@ class JobState:
                 self.since.update(dict.fromkeys(record.replicas, self.view.number))
             case records.Regroup():
                 self._next_view(True)
+            case records.Rescue():
+                self._next_view(False, rescuer=record.replica)
             case records.Admit():
                 healing = _without(self.view.healing, record.replicas)
                 admitted = _with(self.view.admitted, record.replicas)
@@ -182,6 +201,11 @@ class JobState:
                 self.checkpoint_folder = record.folder
             case records.AddSpares():
                 self.known.update(dict.fromkeys(record.hosts))
+                self.removed -= frozenset(record.hosts)
+            case records.RemoveSpares():
+                for host in record.hosts:
+                    self.known.pop(host, None)
+                self.removed |= frozenset(record.hosts)
             case records.Release():
                 self.standings.release(record.hosts)
                 self.released.update(dict.fromkeys(record.hosts, self.slot))
@@ -206,6 +230,19 @@ class JobState:
             self._end_incidents(entry.wall_ns)
         self.standings.age(entry.wall_ns - int(self.job.policy.strike_age_s * 1e9))
         self._track_recovery(entry.wall_ns)
+        if not self.unsettled or self.slot % PACK_EVERY == 0:
+            self._pack()
+
+    def _pack(self) -> None:
+        """Keeps the state small over months. No incident or plan is forgotten."""
+        self.incidents.pack(lambda each: each.number in self.unsettled or self._lags(each))
+        self.plans.pack()
+        if len(self.requests) >= 2 * KEPT_REQUESTS:
+            self.requests = dict(list(self.requests.items())[-KEPT_REQUESTS:])
+
+    def _lags(self, incident: Incident) -> bool:
+        findings = incident.verdict.findings
+        return incident.slot >= self.begun and any(f.trouble in ("slow", "flaky") for f in findings)
 
     def _begin(self, record: records.Begin) -> None:
         epoch, number = (self.view.epoch + 1, self.view.number + 1) if self.begun else (0, 0)
@@ -301,7 +338,7 @@ class JobState:
 
     def _next_view(self, at_once: bool, **changes: object) -> None:
         number = self.view.number + 1
-        view = replace(self.view, number=number, **changes)
+        view = replace(self.view, number=number, **{"rescuer": None} | changes)
         view = replace(view, under_way=view.lineage == self._trained_lineage)
         self.views = (
             [replace(view, regroup=number, admitted=())] if at_once else [*self.views, view]

@@ -1,33 +1,38 @@
-"""What to record when nothing has failed: the job's start, admissions, refills."""
+"""What to record when nothing has failed: the job's start, new spares, admissions and refills.
 
-from collections.abc import Collection, Iterable
+A restarted replica is *healing* until all its ranks are ready, and is then admitted at a step's
+boundary. It is *healed*, and can be a donor, only once it has trained a step with the others.
+"""
+
+from collections.abc import Collection
 
 from firstfault.effects import Now
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records, returns
-from firstfault.recovery.comebacks import Comebacks
-from firstfault.recovery.ending import INQUIRY_WAIT_S, VERDICT_WAIT_S, phases_of
-from firstfault.recovery.planner import MAX_HEALING_RETRIES, Hold, Planner, begin, healing_retries
-from firstfault.recovery.records import Plan, Record
+from firstfault.recovery.ending import phases_of
+from firstfault.recovery.healing import StalledHealing
+from firstfault.recovery.placement import begin
+from firstfault.recovery.planner import Planner
+from firstfault.recovery.records import Record
+from firstfault.recovery.retries import Hold
 from firstfault.recovery.roster import Roster
+from firstfault.recovery.sit_out.comebacks import Comebacks
 from firstfault.recovery.state import JobState
 
 CHECKPOINT_EVERY_S = 2.0  # at most. Ranks prune only what such a record has superseded
-SLOW_HEALING = 3  # a replica whose hosts are all in touch gets this many deadlines
 
 
 class Upkeep:
     def __init__(self, state: JobState, roster: Roster, job: Job | None) -> None:
         self._state, self._roster, self._first_job = state, roster, job
         self._comebacks = Comebacks(state, roster)
+        self._stalled_healing = StalledHealing(state, roster)
         self.volunteers: dict[str, None] = {}  # unknown hosts that ask to be spares
         self.checkpointed_at_s = -CHECKPOINT_EVERY_S
         self.waiting_for = ""
         self._missing = list(job.hosts) if job else []
         self._first_heard_s: float | None = None
-        self._healing_since_s: dict[tuple[int, int], float] = {}  # by replica and view
-        self._dead_since_s: dict[tuple[int, int], float] = {}  # of those, the ones with a rank gone
         self._trained_since_s: float | None = None
 
     def next_record(self, suspected: Collection[str], now: Now) -> Record | None:
@@ -35,7 +40,8 @@ class Upkeep:
         self.waiting_for = ""
         if not state.begun:
             return self._begin_first_job(now_s)
-        if joining := tuple(host for host in self.volunteers if host not in state.known):
+        welcome = (host for host in self.volunteers if host not in state.removed)
+        if joining := tuple(host for host in welcome if host not in state.known):
             return records.AddSpares(joining)
         self.volunteers.clear()
         if returned := returns.next_record(state, self._roster, now_s):
@@ -43,6 +49,8 @@ class Upkeep:
         if not state.running:
             self.waiting_for = f"the job has {state.ended}; run `firstfault start` for another"
             return None
+        if state.is_rescuing:  # no replica is left to join
+            return self._checkpoint(now_s)
         return (
             self._healed(now_s)
             or self._comebacks.next_record(suspected, now_s)
@@ -107,73 +115,18 @@ class Upkeep:
         return records.Admit(whole) if whole and not state.view.stopping else None
 
     def _replan(self, suspected: Collection[str], now: Now) -> Record | None:
-        state, view, now_s = self._state, self._state.view, now.mono_s
-        keys = [(replica, state.since.get(replica, 0)) for replica in view.healing]
-        self._healing_since_s = {key: self._healing_since_s.get(key, now_s) for key in keys}
-        dead = (key for key in keys if self._hosts_down(key[0]))
-        self._dead_since_s = {key: self._dead_since_s.get(key, now_s) for key in dead}
+        state, view = self._state, self._state.view
+        self._stalled_healing.look(now.mono_s)
         frozen = state.paused or state.job.policy.observe_only or view.stopping
-        if frozen or not (view.parked or view.healing):
+        if frozen or self._roster.is_shutting_down(state) or not (view.parked or view.healing):
             return None
         supply = self._roster.supply(state, now)
         if vacant := set(view.parked) - state.stopped:
             if plan := Planner(state, supply, {}).for_refill():
                 return records.Replan(plan)
             self.waiting_for = f"no spare is ready for replica {min(vacant)}"
-        for key, since_s in self._healing_since_s.items():
-            replica = key[0]
-            stuck = self._stuck_hosts(replica, now_s - since_s, now_s)
-            rules_have_it = any(host in suspected for host in self._phases(replica))
-            rules_have_it |= replica in state.sitting  # the others count as waiting on it
-            # A suspicion that has come to nothing by now never will, as the job trains on.
-            rules_have_it &= now_s - since_s < self._patience_s
-            # A rank that exits on a network error is a victim, and may get no verdict. It will
-            # never heal, so it needs neither a deadline nor a spare to be worth starting again.
-            dead_s = now_s - self._dead_since_s.get(key, now_s)
-            if dead_s >= (INQUIRY_WAIT_S if rules_have_it else VERDICT_WAIT_S):
-                down = self._movable(self._hosts_down(replica))
-                retry = Planner(state, supply, {}).for_dead_healing(replica, down)
-            elif stuck and supply.spares and not rules_have_it:
-                retry = Planner(state, supply, {}).for_stalled_healing(replica, stuck)
-            else:
-                continue
-            if isinstance(retry, Plan):
-                return records.Replan(retry)
-        return None
-
-    @property
-    def _deadline_s(self) -> float:
-        timing = self._state.job.timing
-        return 2 * (timing.resync_s + timing.stall_limit_s)
-
-    @property
-    def _patience_s(self) -> float:
-        return SLOW_HEALING * (self._deadline_s + self._state.job.timing.collective_timeout_s)
-
-    def _stuck_hosts(self, replica: int, healing_s: float, now_s: float) -> list[str]:
-        """Hosts that keep a replica from healing without any fault that the rules can see."""
-        state, deadline_s = self._state, self._deadline_s
-        if healing_s < deadline_s or healing_retries(state, replica) >= MAX_HEALING_RETRIES:
-            return []
-        late = self._movable(h for h, phase in self._phases(replica).items() if phase != "ready")
-        lost = [host for host in late if self._roster.silent_s(host, now_s) >= deadline_s]
-        return lost or (late if healing_s >= SLOW_HEALING * deadline_s else [])
-
-    def _hosts_down(self, replica: int) -> list[str]:
-        """An exit counts in whichever view it is reported, as a rank that heals acts in none."""
-        beats, current = self._roster.beats, (replica, self._state.view.generation(replica))
-        return [
-            host
-            for host in self._phases(replica)
-            for duty in (beats[host].duties if host in beats else ())
-            if duty.phase == "down" and (duty.replica, duty.generation) == current
-        ]
-
-    def _movable(self, hosts: Iterable[str]) -> list[str]:
-        """Replacing a host that also serves a live replica would restart that one too."""
-        state = self._state
-        healing, replicas_at = set(state.view.healing), state.topology.replicas_at
-        return [host for host in hosts if replicas_at(state.places[host]) <= healing]
+        retry = self._stalled_healing.plan(suspected, supply, now.mono_s)
+        return records.Replan(retry) if retry else None
 
     def _checkpoint(self, now_s: float) -> Record | None:
         latest = self._roster.checkpoint

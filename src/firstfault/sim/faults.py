@@ -48,6 +48,7 @@ class _Fault(Table):
     id: str = ""  # the scenario names an unnamed fault after its kind
     target: list[str] = Field(min_length=1)
     at_s: Seconds | None = None
+    after_step: int | None = Field(default=None, ge=1)
     on: Moment | None = None
     of: str | None = None
     delay_s: Seconds = 0.0
@@ -57,9 +58,9 @@ class _Fault(Table):
     storm: bool = False
 
     def problems(self) -> Iterator[tuple[str, str]]:
-        if (self.at_s is None) == (self.on is None):
-            yield "at_s", "give either at_s, or on and of"
-        if self.on is None and (self.of or self.delay_s):
+        if sum(each is not None for each in (self.at_s, self.after_step, self.on)) != 1:
+            yield "at_s", "give either at_s, or on and of, or after_step"
+        if self.on is None and (self.of or (self.delay_s and not self.after_step)):
             yield "on", "of and delay_s go with on"
         if self.step_phase and self.hits == "coordinators":
             yield "step_phase", "only a fault of hosts can wait for a step's phase"
@@ -122,6 +123,7 @@ class MgmtPartition(_Fault):
 
 class ReporterCrash(_Fault):
     kind: Literal["reporter_crash"]
+    stand_in: bool = True  # false: the agent's stand-in dies with it
 
 
 class TelemetryLag(_Fault):

@@ -168,6 +168,7 @@ class Scenario(Table):
     about: str = ""
     seed: int = 0
     duration_s: float = Field(default=20.0, gt=0, allow_inf_nan=False)
+    operator_resumes: bool = False  # whenever the job waits for that; only in virtual time
     job: JobTable = Field(default_factory=JobTable)
     timing: PaceTable = Field(default_factory=PaceTable)
     policy: PolicyTable = Field(default_factory=PolicyTable)

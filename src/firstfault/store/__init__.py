@@ -4,4 +4,5 @@ core, messages, holdings   one lane, as a pure core
 gaps, repair               fetching from peers what is missing
 segments, logfile, disk    the files
 reader                     queries, with or without a coordinator
+wording, indexer           the index for searches for text
 """

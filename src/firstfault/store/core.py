@@ -16,10 +16,10 @@ from firstfault.evidence.batch import BadBatch, Batch
 from firstfault.evidence.events import Lane
 from firstfault.store.gaps import GapFiller
 from firstfault.store.holdings import Holdings, Inventory
-from firstfault.store.messages import Fetch, Fill, Have, Load, Store, StoreMessage
+from firstfault.store.messages import FetchPage, Fill, Have, LoadPage, Store, StoreMessage
 from firstfault.wire.messages import Ack
 
-__all__ = ["Effect", "EvidenceStore", "Load", "Store"]
+__all__ = ["Effect", "EvidenceStore", "LoadPage", "Store"]
 
 MAX_QUEUED_BYTES = 32 << 20
 MAX_OWED_ACKS = 1 << 18
@@ -27,7 +27,7 @@ MAX_SEQ = 1 << 62
 BATCH_OVERHEAD_BYTES = 400  # what a queued batch takes in memory, beyond its payload and kinds
 KIND_OVERHEAD_BYTES = 100
 
-Effect = Send | Store | Load
+Effect = Send | Store | LoadPage
 _Key = tuple[str, int, int]  # host, incarnation, first
 _Owed = dict[tuple[str, int], list[int]]  # (sender, incarnation) -> firsts
 
@@ -37,6 +37,7 @@ class EvidenceStore:
         self.lane = lane
         self.held = held  # synced
         self.lives: dict[str, int] = {}
+        self.members = 0  # the number of the list of coordinators that its acks count under
         self.serving = False
         self.full = False  # agents' new batches are refused; what peers hold is still fetched
         self.stored_events = 0  # since this start
@@ -58,6 +59,10 @@ class EvidenceStore:
     def set_serving(self, serving: bool) -> list[Effect]:
         self.serving = serving
         return self._pay()
+
+    def set_peers(self, peers: tuple[str, ...], members: int) -> None:
+        self.members = members
+        self.gaps.set_peers(peers)
 
     def knows(self, batch: Batch) -> bool:
         """Whether it is synced, or on its way to the disk."""
@@ -105,12 +110,14 @@ class EvidenceStore:
             case Have():
                 self.gaps.on_have(peer, message, now)
                 return []
-            case Fetch():
-                return [Load(self.lane, peer, message)]
+            case FetchPage():
+                return [LoadPage(self.lane, peer, message)]
             case Fill():
                 return self._on_fill(peer, message)
 
-    def on_loaded(self, load: Load, batches: Iterable[Batch], older: int | None) -> list[Effect]:
+    def on_loaded(
+        self, load: LoadPage, batches: Iterable[Batch], older: int | None
+    ) -> list[Effect]:
         fetch = load.fetch
         found = tuple(filter(Holdings(fetch.wanted).covers, batches) if fetch.wanted else batches)
         return [Send(load.peer, Fill(self.lane, fetch.began_s, fetch.page, older, found))]
@@ -172,6 +179,6 @@ class EvidenceStore:
             return []
         owed, self._owed, self._owed_count = self._owed, {}, 0
         return [
-            Send(sender, Ack(incarnation, self.lane, tuple(firsts), self.lives))
+            Send(sender, Ack(incarnation, self.lane, tuple(firsts), self.lives, self.members))
             for (sender, incarnation), firsts in owed.items()
         ]

@@ -4,6 +4,8 @@ import os
 from pathlib import Path
 from typing import IO, Any
 
+from firstfault.files import sync_folder
+
 # Logs quote training data, and a configuration may hold a secret. Each file is given its mode,
 # since a umask would pass to the ranks.
 PRIVATE_FILE, PRIVATE_FOLDER = 0o600, 0o700
@@ -24,15 +26,6 @@ class Disk:
 
 
 REAL_DISK = Disk()
-
-
-def sync_folder(folder: Path) -> None:
-    """A new file's name is not durable until its folder is synced."""
-    fd = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(fd)
-    finally:
-        os.close(fd)
 
 
 def make_folder(folder: Path, mode: int = PRIVATE_FOLDER) -> None:

@@ -16,7 +16,7 @@ from firstfault.effects import Now, Send
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Lane
 from firstfault.store.holdings import Holdings, Inventory
-from firstfault.store.messages import Fetch, Fill, Have
+from firstfault.store.messages import FetchPage, Fill, Have
 
 OFFER_GAP_S = 1.0
 UNCHANGED_OFFER_GAP_S = 8.0
@@ -47,15 +47,19 @@ class GapFiller:
         self._put_off: dict[str, Holdings] = {}  # what each peer offered during a pass
         self._swept: dict[str, int] = {}  # how far each peer's offers have got through the streams
         self.missing = 0  # events that a peer is known to hold, and this store does not
-        self.wake_at = 0.0 if peers else inf
-        self._lane, self._peers, self._held = lane, peers, held
+        self._lane, self._held = lane, held
         self._passes: dict[str, _Pass] = {}
         # What a peer listed, and could not wholly give: its retention has dropped the rest.
         self._exhausted: dict[str, Inventory] = {}
         self._counted = ("", Inventory())  # the peer and the list that `missing` was counted from
         self._offered_s: dict[str, float] = {}  # when each peer was told of the present holdings
-        self._offer_at_s = self.wake_at
         self._turn = 0
+        self.set_peers(peers)
+
+    def set_peers(self, peers: tuple[str, ...]) -> None:
+        self._peers, self._offer_at_s = peers, 0.0 if peers else inf
+        self._passes = {peer: each for peer, each in self._passes.items() if peer in peers}
+        self._plan_wake()
 
     @property
     def busy(self) -> bool:
@@ -83,8 +87,10 @@ class GapFiller:
         return wanted
 
     def covers(self, inventory: Inventory) -> bool:
-        if not self.lacking(inventory):
-            return True
+        return not self.lacking(inventory) or self.is_exhausted(inventory)
+
+    def is_exhausted(self, inventory: Inventory) -> bool:
+        """Whether the peer that listed it has given all of it that it still has."""
         sought = any(inventory in (each.inventory, each.newer) for each in self._passes.values())
         return inventory in self._exhausted.values() and not sought
 
@@ -102,6 +108,8 @@ class GapFiller:
 
     def chase(self, peer: str, inventory: Inventory, now: Now) -> list[Send]:
         if under_way := self._passes.get(peer):
+            if under_way.chased and under_way.inventory == inventory:
+                return []  # a second pass would follow it, and a third, so none would count as last
             under_way.newer = inventory
             if under_way.tries or under_way.due_s == inf:
                 return []  # to start again from the newest page each time might never end
@@ -159,7 +167,7 @@ class GapFiller:
         self._plan_wake()
         return sends
 
-    def _next_fetch(self, peer: str, now_s: float) -> Fetch | None:
+    def _next_fetch(self, peer: str, now_s: float) -> FetchPage | None:
         current = self._passes[peer]
         left = Holdings(current.inventory) if current.left is None else current.left
         wanted = current.left = self._less_known(left)
@@ -167,7 +175,7 @@ class GapFiller:
         if wanted and not current.at_end and current.tries < MAX_TRIES:
             current.tries, current.due_s = current.tries + 1, now_s + RETRY_S
             listed = wanted.inventory() if len(wanted) <= 2 * MAX_LISTED_STREAMS else None
-            return Fetch(self._lane, current.began_s, current.page, listed)
+            return FetchPage(self._lane, current.began_s, current.page, listed)
         if wanted and current.at_end:
             self._exhausted[peer], self.missing = current.inventory, 0
         del self._passes[peer]

@@ -12,17 +12,16 @@ import os
 import struct
 import zlib
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+from firstfault.files import replace_file, sync_folder
 from firstfault.store.disk import (
     PRIVATE_FILE,
     REAL_DISK,
     Disk,
     make_folder,
-    open_private,
-    sync_folder,
 )
 
 VERSION = 1
@@ -39,14 +38,14 @@ class WrongFormat(ValueError):
     """The file is sound, but of another kind or release. It is left untouched."""
 
 
-class Record(NamedTuple):
+class LogRecord(NamedTuple):
     start: int  # offsets in the file
     end: int
     body: bytes
 
 
 class Scan(NamedTuple):
-    records: list[Record]
+    records: list[LogRecord]
     damage: Damage
     marker: bytes  # empty if the file has no usable header
 
@@ -74,6 +73,16 @@ def read_records(path: Path, kind: str) -> list[bytes]:
     return [record.body for record in scan(path, kind).records]
 
 
+def write_records(path: Path, kind: str, records: Sequence[bytes], disk: Disk = REAL_DISK) -> None:
+    """Durably puts a file of these records in the place of any other, or raises OSError."""
+    draft = path.with_suffix(".new")
+    draft.unlink(missing_ok=True)
+    with closing(LogFile(draft, kind, disk)) as file:
+        file.append(records)
+    draft.replace(path)
+    sync_folder(path.parent)
+
+
 def _marker(header: bytes, path: Path, kind: str) -> bytes:
     fields = header[: _HEADER.size]
     if len(header) < HEADER_BYTES or header[_HEADER.size :] != _CHECKSUM.pack(zlib.crc32(fields)):
@@ -86,13 +95,13 @@ def _marker(header: bytes, path: Path, kind: str) -> bytes:
     return bytes(marker)
 
 
-def _records(data: bytes, marker: bytes, offset: int) -> Iterator[Record]:
+def _records(data: bytes, marker: bytes, offset: int) -> Iterator[LogRecord]:
     at = data.find(marker) if any(marker) else -1
     while 0 <= at <= len(data) - _RECORD.size:
         _, length, checksum = _RECORD.unpack_from(data, at)
         end = at + _RECORD.size + length
         if end <= len(data) and _checksum(body := data[at + _RECORD.size : end]) == checksum:
-            yield Record(offset + at, offset + end, body)
+            yield LogRecord(offset + at, offset + end, body)
             at = data.find(marker, end)
         else:
             at = data.find(marker, at + 1)
@@ -172,12 +181,8 @@ class LogFile:
     def _rewrite(self) -> None:
         """Gives what was salvaged a new header. The damaged file is kept beside it."""
         data = self._encode(self.recovered, with_header=True)
-        draft, kept = self.path.with_suffix(".new"), self.path.with_suffix(".damaged")
-        with open_private(draft, "wb") as file:
-            file.write(data)
-            file.flush()
-            os.fsync(file.fileno())
+        kept = self.path.with_suffix(".damaged")
         kept.unlink(missing_ok=True)
         os.link(self.path, kept)
-        draft.replace(self.path)
+        replace_file(self.path, data, sync=True)
         self.size_bytes = len(data)

@@ -14,7 +14,7 @@ class Have(Struct, frozen=True, array_like=True, gc=False, tag="have"):
     inventory: Inventory
 
 
-class Fetch(Struct, frozen=True, array_like=True, gc=False, tag="fetch"):
+class FetchPage(Struct, frozen=True, array_like=True, gc=False, tag="fetch"):
     """Asks for the wanted batches on one page of the receiver's disk."""
 
     lane: Lane
@@ -31,7 +31,7 @@ class Fill(Struct, frozen=True, array_like=True, gc=False, tag="fill"):
     batches: tuple[Batch, ...]
 
 
-StoreMessage = Have | Fetch | Fill
+StoreMessage = Have | FetchPage | Fill
 
 
 class Store(Struct, frozen=True, gc=False):
@@ -41,9 +41,9 @@ class Store(Struct, frozen=True, gc=False):
     batches: tuple[Batch, ...]
 
 
-class Load(Struct, frozen=True, gc=False):
+class LoadPage(Struct, frozen=True, gc=False):
     """Read the page that `fetch` names, then call `on_loaded`. If that fails, do nothing."""
 
     lane: Lane
     peer: str
-    fetch: Fetch
+    fetch: FetchPage

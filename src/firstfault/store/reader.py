@@ -1,7 +1,7 @@
 """Reads a coordinator's stored events, whether or not the coordinator is running.
 
 Events come folder by folder, the urgent lane first, each in the order stored. Batch headers are
-used to skip what cannot match, and so is the wording of the segments that `index` has read.
+used to skip what cannot match, and so is the wording of the segments that are indexed.
 One call does a bounded amount of work, so a page may be short, or even empty, while `more` is true.
 """
 
@@ -22,7 +22,7 @@ from firstfault.evidence.batch import MAX_UNPACKED_BYTES, Batch, unpack, unseal
 from firstfault.evidence.events import Event, Lane
 from firstfault.store import wording
 from firstfault.store.holdings import Holdings
-from firstfault.store.logfile import Record, scan
+from firstfault.store.logfile import LogRecord, scan
 from firstfault.store.segments import (
     KIND,
     URGENT_FOLDER,
@@ -121,12 +121,13 @@ class EvidenceReader:
     def counts(self, epoch: int | None = None) -> dict[str, int]:
         """Events by "role/kind"."""
         total: Counter[str] = Counter()
-        for found, counts in self.counts_by_epoch().items():
-            if epoch in (None, found):
-                total.update(counts)
+        for summary in self._counted():
+            by_epoch = summary.counts.copy()
+            for counts in by_epoch.values() if epoch is None else [by_epoch.get(epoch, {})]:
+                total.update(counts.copy())
         return dict(total)
 
-    def counts_by_epoch(self) -> dict[int, dict[str, int]]:
+    def _counted(self) -> list[_Summary]:
         """Reads only what has been stored since the last call.
 
         While another thread is long at that, as after a start, it gives the counts so far.
@@ -136,26 +137,20 @@ class EvidenceReader:
                 self._count_all()
             finally:
                 self._counting.release()
-        totals: dict[int, Counter[str]] = defaultdict(Counter)
-        for summary in self._summaries.copy().values():
-            for epoch, counts in summary.counts.copy().items():
-                totals[epoch].update(counts.copy())
-        return {epoch: dict(counts) for epoch, counts in sorted(totals.items())}
+        return list(self._summaries.copy().values())
 
-    def index(self) -> Iterator[None]:
-        """Reads the wording of the counted segments, newest first, pausing after each batch."""
-        for key, summary in sorted(self._summaries.copy().items(), key=lambda item: -item[0][1]):
-            if summary.sealed and summary.wording is None:
-                draft = wording.Draft()
-                for batch in (
-                    b for each in self._records(*key, 0) for b in decode_group(each.body)
-                ):
-                    draft.add("\n".join([event.text for event in _events(batch)]))
-                    if draft.too_varied:
-                        break
-                    yield
-                summary.wording = draft.finish()
-                yield
+    def unindexed(self) -> dict[Path, int]:
+        """The counted segments whose wording is yet to be read, newest first, and their bytes."""
+        summaries = self._summaries.copy()
+        keys = [key for key, each in summaries.items() if each.sealed and each.wording is None]
+        return {
+            segment_path(self._data / folder, number): summaries[folder, number].offset
+            for folder, number in sorted(keys, key=lambda key: -key[1])
+        }
+
+    def add_wording(self, segment: Path, found: bytes) -> None:
+        if summary := self._summaries.get((segment.parent.name, int(segment.stem))):
+            summary.wording = found
 
     def end(self) -> str:
         places = {}
@@ -194,7 +189,7 @@ class EvidenceReader:
 
         It goes by headers, so not by text.
         """
-        self.counts_by_epoch()
+        self._counted()
         found: dict[str, Counter[str]] = defaultdict(Counter)
         first, hosts = None, _host_bits(query.hosts)
         summaries = sorted(self._summaries.copy().items())
@@ -216,11 +211,8 @@ class EvidenceReader:
         bulk = sorted(path.name for path in self._data.glob("bulk-*") if path.name[5:].isdigit())
         return [URGENT_FOLDER] * (lane != "bulk") + bulk * (lane != "urgent")
 
-    def _records(self, folder: str, number: int, offset: int) -> list[Record]:
-        try:
-            return scan(segment_path(self._data / folder, number), KIND, offset).records
-        except FileNotFoundError:
-            return []  # it has just expired
+    def _records(self, folder: str, number: int, offset: int) -> list[LogRecord]:
+        return _records(segment_path(self._data / folder, number), offset)
 
     def _count_all(self) -> None:
         expired = set(self._summaries)
@@ -259,7 +251,7 @@ class _Search:
     def done(self) -> bool:
         return len(self.events) >= self._limit or self._budget <= 0
 
-    def read(self, record: Record, place: _Place) -> _Place:
+    def read(self, record: LogRecord, place: _Place) -> _Place:
         """Takes events from a record, and returns where it stopped."""
         batches = decode_group(record.body)
         first, skip = (place.batch, place.event) if place.offset == record.start else (0, 0)
@@ -296,6 +288,23 @@ class _Search:
                     return []
         self._budget -= len(events := _events(batch))
         return events
+
+
+def read_wording(segment: Path) -> bytes:
+    draft = wording.WordingDraft()
+    for record in _records(segment, 0):
+        for batch in decode_group(record.body):
+            draft.add("\n".join([event.text for event in _events(batch)]))
+            if draft.too_varied:
+                return draft.finish()
+    return draft.finish()
+
+
+def _records(segment: Path, offset: int) -> list[LogRecord]:
+    try:
+        return scan(segment, KIND, offset).records
+    except FileNotFoundError:
+        return []  # it has just expired
 
 
 def _events(batch: Batch) -> list[Event]:

@@ -14,7 +14,7 @@ MAX_PACKED_BYTES = 16 << 10  # kept in memory for each segment
 _HEX_DIGITS = string.hexdigits.encode()
 
 
-class Draft:
+class WordingDraft:
     def __init__(self) -> None:
         self._distinct: set[bytes] = set()
         self._size_bytes = 0

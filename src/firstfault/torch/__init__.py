@@ -16,9 +16,11 @@ docs/pytorch.md is the manual. In reading order:
     world, start             a process joins its replica, and finds its place in the job
     loop, automatic, exits   attempts at steps, their last lines, and the ways of leaving
     commit                   what the training thread does while it waits in `reduce()`
-    averaging, twins         the reduction across replicas
-    guards, clipping         the mistakes that digests cannot show
-    state, setup, own, course
+    averaging, buckets, twins
+                             the reduction across replicas
+    guards, clipping, loaders
+                             the mistakes that digests cannot show
+    state, setup, own, iterators, course
                              what is tracked
     skeleton, snapshot, digests, first_format
                              how that is stored and compared
@@ -27,6 +29,7 @@ docs/pytorch.md is the manual. In reading order:
     runtime, mesh, notes     the shell of `firstfault.rank.driver`, and its messages
     position                 what the rank tells its agent
     groups, backends, nccl   the group across replicas
+    memory, threads          keep large copies from holding up a step
 """
 
 from firstfault.torch.counts import Counts

@@ -1,13 +1,15 @@
 """One step's reduction across twins, which gives what DistributedDataParallel would.
 
 1. Twins exchange reports: which gradients each has, its own state, and the metrics that it shares.
-2. Each gradient that any twin has is averaged, a bucket at a time. A twin without it adds zeros.
+2. Each gradient that any twin has is averaged, and a twin without it adds zeros. As a rule,
+   `buckets` has begun that during the backward pass.
 3. Buffers are taken from the lowest replica.
 
 All of that works on copies, so it can be aborted and run again. The script's tensors change only
 in `Average.put_back`, once the step is decided, and each gradient then keeps its own layout.
 """
 
+import threading
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from enum import IntEnum
@@ -18,14 +20,11 @@ import torch
 import xxhash
 from msgspec import Struct
 
-from firstfault.torch import clipping, skeleton, snapshot
-from firstfault.torch.groups import Aborted
+from firstfault.torch import clipping, skeleton, snapshot, threads
+from firstfault.torch.buckets import Buckets, Home, Parameters, Passes, Spare, reserve
 from firstfault.torch.refusal import RefusalError
+from firstfault.torch.sampler import LocalSamplers
 from firstfault.torch.twins import Twins
-
-BUCKET_BYTES = 32 << 20  # a quarter of a second at 1 Gbit/s, and each one is a move
-
-Parameters = dict[int, torch.Tensor]  # by their places in an offer
 
 
 class Kind(IntEnum):
@@ -39,7 +38,10 @@ class Kind(IntEnum):
 class Report(Struct, frozen=True, array_like=True):
     layout: int  # a hash of the parameters' and buffers' shapes
     kinds: bytes
+    left_alone: bytes  # by the script, since the backward pass
+    changed: list[int]  # since they were sent
     change: clipping.Change
+    gradient: bytes  # a digest, if its data is in doubt
     own: bytes
     metrics: dict[str, float]
 
@@ -69,6 +71,7 @@ class Average(NamedTuple):
     def put_back(self) -> None:
         if self.gradients is None:
             return
+        pairs = []
         for index, parameter in enumerate(self.offer.parameters):
             mean = self.gradients.get(index)
             if mean is None or mean.is_sparse:
@@ -76,111 +79,95 @@ class Average(NamedTuple):
                 continue
             if parameter.grad is None or parameter.grad.is_sparse:
                 parameter.grad = torch.empty_like(parameter, dtype=mean.dtype)
-            skeleton.local(parameter.grad).copy_(mean)
+            pairs.append((skeleton.local(parameter.grad).detach(), mean))
+        size = sum(own.nbytes for own, _ in pairs) * all(own.is_cpu for own, _ in pairs)
+        threads.over_memory(lambda pair: pair[0].copy_(pair[1]), pairs, size)
         for buffer, value in zip(self.offer.buffers, self.buffers, strict=False):
             buffer.copy_(value)
 
 
 class Averager:
-    """Keeps its buckets from step to step, since touching new memory costs more than a copy."""
-
     def __init__(self) -> None:
-        self._buckets: dict[tuple[torch.dtype, torch.device], torch.Tensor] = {}
+        self._buckets: Buckets | None = None
+        self._spare: Spare = defaultdict(list)
+        self._warming: threading.Thread | None = None
+        self._passes = Passes()
+
+    def warm_up(self, parameters: Sequence[torch.Tensor], home: Home) -> None:
+        """Others will wait for a joiner's first step, which must then touch no new memory."""
+        self._warming = threading.Thread(target=reserve, args=[self._spare, parameters, home])
+        self._warming.start()
+
+    def expect(self, parameters: Sequence[torch.Tensor]) -> None:
+        """At the top of an attempt, with the parameters whose gradients may be summed early."""
+        self._passes = Passes(parameters)
+
+    def after_backward(self, parameter: torch.Tensor) -> None:
+        if self._passes.note(parameter) and self._buckets:
+            self._buckets.send_ready(self._passes)
 
     @torch.no_grad()  # type: ignore[untyped-decorator]
     def average(self, twins: Twins, offer: Offer, meanwhile: Callable[[], object]) -> Average:
         """`meanwhile` is called while the gradients are on the network."""
-        reports = _exchange_reports(twins, offer)
-        if len(reports) == 1:
-            return Average(offer, reports, None, [])
-        if clipping.shows_clipping([report.change for report in reports]):
-            raise RefusalError(
-                "the loop clips each replica's own gradient, where DDP would clip their average; "
-                "call step.reduce() after the last backward pass, and clip after that"
-            )
+        if len(twins.group.ranks) == 1:
+            return Average(offer, [self._report(offer, [])], None, [])
+        if self._buckets is None or self._buckets.group is not twins.group:
+            if self._warming:
+                self._warming.join()
+            spare = self._buckets.release() if self._buckets else self._spare
+            self._buckets = Buckets(twins.group, spare)
+        buckets = self._buckets
+        own = self._report(offer, buckets.send_planned(offer.parameters))
+        if buckets.last_call:
+            meanwhile()
+        reports = _exchange_reports(twins, own)  # which ends after all calls before it
         by_kind: dict[int, Parameters] = defaultdict(dict)
         columns = zip(*{report.kinds for report in reports}, strict=True)
         for index, kind in enumerate(map(max, columns)):
             by_kind[kind][index] = offer.parameters[index]
-        share = 1 / len(reports)
-        try:
-            gradients, calls = self._begin_dense(twins, by_kind[Kind.DENSE], share)
-            meanwhile()
-            for call in calls:
-                twins.wait_for(call)
-        except Aborted:
-            self._buckets = {}  # an abandoned call may go on writing to them
-            raise
-        gradients |= _sparse(twins, by_kind[Kind.SPARSE], share)
-        buffers = _lowest_buffers(twins, offer.buffers)
-        return Average(offer, reports, gradients, buffers)
+        changed = {place for report in reports for place in report.changed}
+        gradients = buckets.send_rest(by_kind[Kind.DENSE], own.layout, changed)
+        meanwhile()
+        twins.wait_for(buckets.last_call)
+        flags = zip(*{report.left_alone for report in reports}, strict=True)
+        buckets.close_round(list(map(min, flags)), self._passes)
+        gradients |= _sparse(twins, by_kind[Kind.SPARSE], 1 / len(reports))
+        return Average(offer, reports, gradients, _lowest_buffers(twins, offer.buffers))
 
-    def _begin_dense(
-        self, twins: Twins, parameters: Parameters, share: float
-    ) -> tuple[dict[int, torch.Tensor], list[int]]:
-        """The next gradient is copied while the last is on the network."""
-        group, means, calls = twins.group, {}, []
-        for key, alike in _by_type(parameters, twins).items():
-            parts = {index: skeleton.local(parameter) for index, parameter in alike.items()}
-            flat = self._bucket(*key, sum(part.numel() for part in parts.values()))
-            length, filled, sent = BUCKET_BYTES // flat.element_size(), 0, 0
-            for index, part in parts.items():
-                means[index] = flat[filled : filled + part.numel()].view(part.shape)
-                _fill(means[index], alike[index].grad, share)
-                filled += part.numel()
-                while sent < filled and (filled - sent >= length or filled == len(flat)):
-                    piece, sent = flat[sent : sent + length], sent + length
-                    real = torch.view_as_real(piece) if piece.is_complex() else piece
-                    calls.append(group.reduce(real))
-        return means, calls
-
-    def _bucket(self, dtype: torch.dtype, device: torch.device, length: int) -> torch.Tensor:
-        if (kept := self._buckets.get((dtype, device))) is None or len(kept) < length:
-            pinned = device.type == "cpu" and torch.cuda.is_initialized()
-            kept = torch.empty(length, dtype=dtype, device=device, pin_memory=pinned)
-            self._buckets[dtype, device] = kept
-        return kept[:length]
+    def _report(self, offer: Offer, changed: list[int]) -> Report:
+        tensors = (*map(skeleton.local, offer.parameters), *offer.buffers)
+        shapes = repr([(each.shape, each.dtype) for each in tensors])
+        return Report(
+            layout=xxhash.xxh32_intdigest(shapes.encode()),
+            kinds=bytes(_kind(parameter.grad) for parameter in offer.parameters),
+            left_alone=self._passes.left_alone(offer.parameters),
+            changed=changed,
+            change=offer.change,
+            gradient=LocalSamplers.digest(offer.parameters),
+            own=offer.own,
+            metrics=offer.metrics,
+        )
 
 
-def _exchange_reports(twins: Twins, offer: Offer) -> list[Report]:
-    tensors = (*map(skeleton.local, offer.parameters), *offer.buffers)
-    layout = xxhash.xxh32_intdigest(repr([(each.shape, each.dtype) for each in tensors]).encode())
-    kinds = bytes(_kind(parameter.grad) for parameter in offer.parameters)
-    own = Report(layout, kinds, offer.change, offer.own, offer.metrics)
+def _exchange_reports(twins: Twins, own: Report) -> list[Report]:
     sent = twins.exchange(msgspec.msgpack.encode(own))
     reports = [msgspec.msgpack.decode(data, type=Report) for data in sent]
-    if any(report.layout != layout for report in reports):
+    if any(report.layout != own.layout for report in reports):
         raise RefusalError(
             "the tracked parameters or buffers differ in number, shape or type between replicas; "
             "build the same model in each"
+        )
+    LocalSamplers.compare([report.gradient for report in reports])
+    if clipping.shows_clipping([report.change for report in reports]):
+        raise RefusalError(
+            "the loop clips each replica's own gradient, where DDP would clip their average; "
+            "call step.reduce() after the last backward pass, and clip after that"
         )
     return reports
 
 
 def _kind(gradient: torch.Tensor | None) -> Kind:
     return Kind.NONE if gradient is None else Kind.SPARSE if gradient.is_sparse else Kind.DENSE
-
-
-def _by_type(
-    parameters: Parameters, twins: Twins
-) -> dict[tuple[torch.dtype, torch.device], Parameters]:
-    found: dict[tuple[torch.dtype, torch.device], Parameters] = defaultdict(dict)
-    for index, parameter in parameters.items():
-        dtype = getattr(parameter, "grad_dtype", None) or parameter.dtype
-        found[dtype, twins.group.backend.home(parameter.device)][index] = parameter
-    return found
-
-
-def _fill(place: torch.Tensor, gradient: torch.Tensor | None, share: float) -> None:
-    """Divides before the sum, as DDP does, so that half precision cannot overflow in it."""
-    if gradient is None:
-        place.zero_()
-        return
-    part = gradient.to_dense() if gradient.is_sparse else skeleton.local(gradient)
-    if part.device == place.device:
-        torch.mul(part, share, out=place)
-    else:
-        place.copy_(part * share)
 
 
 def _sparse(twins: Twins, parameters: Parameters, share: float) -> dict[int, torch.Tensor]:

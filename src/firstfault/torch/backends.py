@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from datetime import timedelta
 from itertools import cycle
+from math import inf
 from typing import Any, Protocol
 
 import msgspec
@@ -29,6 +30,10 @@ Exchange = Callable[[bytes], Iterable[bytes]]  # takes this rank's card, and giv
 class Backend(Protocol):
     """A formed group. Each operation begins at once, and returns a function that waits for it."""
 
+    # Since when a device has been in the present operation, and otherwise infinity. A script that
+    # waits for its whole device then waits for twins.
+    on_device_since_s: float
+
     def home(self, device: torch.device) -> torch.device:
         """Where a tensor from this device must be for an operation."""
 
@@ -42,20 +47,27 @@ class Backend(Protocol):
     def break_calls(self) -> None:
         """Ends every wait, at whatever cost to the peers."""
 
+    def close(self) -> None:
+        """After an abort. Returns once no thread of its own is left."""
+
 
 class Gloo:
     """It sees only host memory, so no CUDA stream of the script's can matter to it."""
 
+    on_device_since_s = inf
+
     def __init__(self, host: str, exchange: Exchange, index: int, size: int) -> None:
         self.host, self.index, self.size = host, index, size
+        # Twins interleave their sums and their other calls differently, so those share no lane.
         self._lanes = [self._form(exchange)]
-        self._turns = cycle(self._lanes)
+        self._lanes.append(self._form(self.exchange) if size > 1 else self._lanes[0])
+        self._turns = cycle(self._lanes[1:])
 
     def widen(self, gradient_bytes: int) -> None:
         """All twins must give the same number."""
         for _ in range(min(gradient_bytes // BYTES_PER_LANE, MAX_LANES) - 1):
             self._lanes.append(self._form(self.exchange))
-        self._turns = cycle(self._lanes)
+        self._turns = cycle(self._lanes[1:])
 
     def exchange(self, card: bytes) -> list[bytes]:
         """Only while the group forms, since it blocks."""
@@ -87,6 +99,9 @@ class Gloo:
             for peer in set(range(self.size)) - {self.index}:
                 with suppress(RuntimeError):
                     lane.recv([torch.empty(1)], peer, 0).wait(timedelta(milliseconds=1))
+
+    def close(self) -> None:
+        self.break_calls()  # or each lane would wait for them as it is destroyed
 
     def _form(self, exchange: Exchange) -> Any:
         options = dist.ProcessGroupGloo._Options()

@@ -4,6 +4,10 @@ A folder that no host could use is a refusal. A host that cannot see the folder 
 ordinary error, so that another takes its place. A save that fails is no fault of its host: the job
 trains on, and the rank publishes the trouble.
 
+A thread of its own writes and prunes, one task at a time, so training waits only while the state is
+copied, or for the save before. A checkpoint counts as soon as any rank sees it whole: its writers
+look when they have written, and a few others at each new view, in case a writer has died.
+
 Each `view` is the one that the rank acts in. Only `show` may be called off the training thread.
 """
 
@@ -13,15 +17,17 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from firstfault.job.topology import Topology
 from firstfault.job.view import Checkpoint, View
-from firstfault.rank.client import RankClient
 from firstfault.rank.disk import Disk, Stream
-from firstfault.rank.folder import Fenced, Folder
+from firstfault.rank.fence import outdated
+from firstfault.rank.folder import Fenced, Folder, Turn
 from firstfault.rank.lineages import Shape, Unusable, folder_of
 from firstfault.rank.routes import informs_store
-from firstfault.rank.seat import read_view
+from firstfault.rank.run_folder import read_view
+from firstfault.torch import memory
 from firstfault.torch.refusal import RefusalError
+from firstfault.torch.runtime import Runtime
+from firstfault.torch.snapshot import Snapshot
 
 CHECKPOINT_S = 600.0  # for one rank to write or read its shard
 # A view's first step may have been left over from the view before. Its writer claims the folder
@@ -29,27 +35,15 @@ CHECKPOINT_S = 600.0  # for one rank to write or read its shard
 STEPS_UNTIL_CLAIMED = 3
 RECORD_WAIT_S = 10.0  # at the job's end, for the ledger to hear of the last checkpoint
 RECORD_POLL_S = 0.05
+FAILING_WAIT_S = 1.0  # a failing rank's twins wait for its death, so it spares a save only this
 
 
 class Checkpoints:
-    def __init__(
-        self,
-        root: Path,
-        keep: int | None,
-        client: RankClient,
-        topology: Topology,
-        report: Callable[[str], None],
-        writes: Callable[[], bool],
-    ) -> None:
-        """`report` publishes why this rank's latest save failed, or "" if it did not.
-
-        `writes` says whether its replica is now the one that writes.
-        """
-        self._writes = writes
-        self._keep, self._client, self._topology, self._publish = keep, client, topology, report
-        self._seat, job = client.seat, topology.job
-        self._replica = topology.replica(self._seat.rank)
-        self._shard = topology.shard(self._seat.rank)
+    def __init__(self, root: Path, keep: int | None, runtime: Runtime) -> None:
+        self._keep, self._runtime = keep, runtime
+        self._assignment, topology, job = runtime.client.assignment, runtime.topology, runtime.job
+        self._replica = topology.replica(self._assignment.rank)
+        self._shard = topology.shard(self._assignment.rank)
         self._folder = Folder(Disk(root), Shape(job.tp, job.pp), self._shard)
         self.path_hash = self._folder.path_hash
         self.trouble = ""
@@ -59,14 +53,16 @@ class Checkpoints:
         self._steps_in_view = (-1, 0)  # a view's number, and how many
         self._awaits_ledger = False  # it could prune more, if the ledger had caught up
         self._pruned_by: Checkpoint | None = None
+        self._task = threading.Thread()
+        self._error: Exception | None = None  # of a task, for the training thread to raise
         self._folder.check_seen(self._ordered())
 
     def first_step(self, view: View) -> int:
         """For a rank that loads: the step that its lineage starts from."""
         with self._starting(view):
             self._origin = self._folder.origin(view)
-        if self._origin and self._seat.rank == 0:
-            self._say(f"resuming from {self._folder.root / folder_of(self._origin)}")
+        if self._origin and self._assignment.rank == 0:
+            self._runtime.say(f"resuming from {self._folder.root / folder_of(self._origin)}")
         return self._origin.step if self._origin else 0
 
     def read(self, view: View, read: Stream) -> None:
@@ -87,6 +83,7 @@ class Checkpoints:
 
     def applied(self, view: View) -> None:
         """After each step. As a rule it touches no file."""
+        self._raise_error()
         number, steps = self._steps_in_view
         self._steps_in_view = _, steps = view.number, steps + 1 if number == view.number else 1
         if self._leads() and not self._has_claimed:
@@ -95,53 +92,112 @@ class Checkpoints:
                 self._has_claimed = True
         if steps >= STEPS_UNTIL_CLAIMED and not self._is_shared:
             with self._starting(view):
-                self._folder.check_shared(view, self._seat.generation)
+                self._folder.check_shared(view, self._assignment.generation)
             self._is_shared = True
-        if self.trouble and not self._writes():
+        if self.trouble and not self._runtime.driver.writes_checkpoints:
             self._report("")
-        self._prune_further(view)
+        if not self._task.is_alive() and self._can_prune_further():
+            self._begin(lambda: self._prune(view))
 
-    def save(self, view: View, step: int, write: Stream) -> bool:
-        """For a writer. Returns whether its shard of that step is now durable."""
-        if self._saved_step != step:
-            if self._leads():
-                with suppress(OSError, Unusable):
-                    self._folder.clear_failed(view, step)
-            with self._reporting(f"the checkpoint of step {step} was not saved"):
-                self._folder.save(view, self._replica, self._seat.generation, step, write)
-                self._saved_step = step
-                self._report("")
-            self._prune(view)
-        return self._saved_step == step
+    def save(self, view: View, step: int, state: Callable[[], Snapshot], is_last: bool) -> None:
+        """Tells the driver once it is done. After a loop's last, there is nothing to go on with."""
+        self.wait()
+        if self._saved_step == step:
+            return self._runtime.tell(self._runtime.driver.saved, step, True)
+        own = state()
+        copy = None if is_last else memory.stage(own, self._runtime.job.ranks_per_host)
+        if copy is None:
+            self._save(view, step, own.write)
+        else:
+            self._begin(lambda: self._save(view, step, copy.write))
+
+    def wait(self) -> None:
+        if self._task.is_alive():
+            with self._runtime.tracker.long_section(CHECKPOINT_S):
+                self._task.join()
+        self._raise_error()
 
     def finish(self, view: View) -> None:
         """Before the process exits, so that the job leaves no more than it was to keep."""
+        self.wait()
         self._prune(view)
         deadline_s = time.monotonic() + RECORD_WAIT_S
         while self._awaits_ledger and not self.trouble and time.monotonic() < deadline_s:
             time.sleep(RECORD_POLL_S)
-            self._prune_further(view)
+            if self._can_prune_further():
+                self._prune(view)
+
+    def close(self) -> None:
+        if self._task.is_alive():
+            self._task.join(FAILING_WAIT_S)
 
     def show(self, view: View) -> None:
         """For each view that a rank which has trained learns of, to fence whom it replaces."""
-        if informs_store(self._topology, view, self._seat.rank):
+        if informs_store(self._runtime.topology, view, self._assignment.rank):
             threading.Thread(target=self._show, args=[view], daemon=True).start()
 
-    def is_fenced(self, view: View) -> bool:
-        """Whether the folder shows that a plan or a later run has replaced this process."""
+    # For `Exports`. A script must be able to save its model when this folder is broken.
+
+    def turn(self, step: int, earlier: int) -> Turn:
+        view = self._runtime.driver.view
+        with suppress(OSError, Unusable):
+            return self._folder.turn(view, step, earlier)
+        return Turn(0, view.lineage, step, earlier)
+
+    def take_turn(self, path: Path, turn: Turn) -> bool:
+        driver, generation = self._runtime.driver, self._assignment.generation
         try:
-            self._folder.check_not_fenced(view, self._replica, self._seat.generation)
+            self._folder.check_not_fenced(driver.view, self._replica, generation)
+            return self._folder.take_turn(path, turn)
         except (Fenced, Unusable):
-            return True
+            return False
+        except OSError:
+            return not outdated(driver.latest, self._replica, generation)
+
+    def has_come(self, path: Path, turn: Turn) -> bool:
+        with suppress(OSError):
+            return any(other >= turn for other in self._folder.turns_at(path))
         return False
+
+    # Tasks.
+
+    def _begin(self, task: Callable[[], None]) -> None:
+        def run() -> None:
+            try:
+                task()
+            except Exception as error:
+                self._error = error
+
+        self._task = threading.Thread(target=run, name="checkpoints", daemon=True)
+        self._task.start()
+
+    def _raise_error(self) -> None:
+        if self._error:
+            raise self._error
+
+    def _save(self, view: View, step: int, write: Stream) -> None:
+        if self.trouble:  # there may be room only without what the failed saves left
+            with suppress(OSError, Unusable):
+                self._folder.clear_failed(view, step)
+        with self._reporting(f"the checkpoint of step {step} was not saved"):
+            self._folder.save(view, self._replica, self._assignment.generation, step, write)
+            self._saved_step = step
+            self._report("")
+            self._look_for_complete(view)
+        self._runtime.tell(self._runtime.driver.saved, step, self._saved_step == step)
+        self._prune(view)
+
+    def _look_for_complete(self, view: View) -> None:
+        if complete := self._folder.latest_complete(view):
+            self._runtime.tell(self._runtime.driver.found, complete)
 
     def _leads(self) -> bool:
         """One of the writers claims and prunes."""
-        return self._shard == 0 and self._writes()
+        return self._shard == 0 and self._runtime.driver.writes_checkpoints
 
     def _ordered(self) -> View:
         """The agent's view, whose `recorded` is newer than that of the rank's own."""
-        return read_view(Path(self._seat.run_dir))
+        return read_view(Path(self._assignment.run_dir))
 
     def _prune(self, view: View) -> None:
         self._awaits_ledger = False
@@ -152,14 +208,15 @@ class Checkpoints:
                     self._pruned_by = ordered.recorded
                     self._awaits_ledger = self._folder.prune(ordered, self._keep)
 
-    def _prune_further(self, view: View) -> None:
+    def _can_prune_further(self) -> bool:
         with suppress(OSError):
-            if self._awaits_ledger and self._ordered().recorded != self._pruned_by:
-                self._prune(view)
+            return self._awaits_ledger and self._ordered().recorded != self._pruned_by
+        return False
 
     def _show(self, view: View) -> None:
         with suppress(OSError, Unusable):  # the next save shows it again, and reports any trouble
             self._folder.show(view)
+            self._look_for_complete(view)
 
     @contextmanager
     def _starting(self, view: View) -> Iterator[None]:
@@ -183,9 +240,6 @@ class Checkpoints:
 
     def _report(self, trouble: str) -> None:
         if trouble and trouble != self.trouble:
-            self._say(trouble)
+            self._runtime.say(trouble)
         self.trouble = trouble
-        self._publish(trouble)
-
-    def _say(self, text: str) -> None:
-        self._client.log([f"firstfault: {text}"])
+        self._runtime.position.publish(checkpoint_trouble=trouble)

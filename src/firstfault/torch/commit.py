@@ -2,16 +2,15 @@
 
 The state stands still here, so this is where it is reduced, compared, aligned and copied.
 
-The driver would let a joiner apply the others' average in whatever attempt it is waiting in. But
-that attempt has taken its branches by another step's number and state. So a joiner that has copied
-the state runs the step from its top, beside the others, and its gradient counts too. To the driver,
-it has been waiting in one offer all along.
+A joiner waits here in an attempt that has taken its branches by another step's number and state.
+So once it has the weights, it is told to run the step from its top, beside the others, while the
+optimizers' state arrives.
 """
 
 import copy
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager, ExitStack, suppress
 
 import msgspec
 
@@ -38,44 +37,36 @@ OTHER_SHARD_S = 10.0  # for the shard that differs to end the job, with a messag
 MAX_NAMED_KEYS = 3
 
 
-class Redo:
-    """An answer of the shell's own: the rank has the state, and is to run the step from its top."""
-
-
-Answer = Effect | Redo
-
-
 class CommitPoint:
     def __init__(self, runtime: Runtime, world: World, checkpoint_steps: int) -> None:
         self._runtime, self._driver, self._world = runtime, runtime.driver, world
         self._checkpoint_steps = checkpoint_steps
-        self._averager, self._donor = Averager(), Donor(runtime, self._snapshot, self.digest)
+        self.averager, self._donor = Averager(), Donor(runtime, self._snapshot, self.digest)
         self._twins: Twins | None = None
         self._offer: Offer | None = None  # None if it was not computed on the state that is held
         self._average: Average | None = None  # the latest that was finished
         self._digest: int | None = None  # while the state stands still
         self._unconfirmed: tuple[int, copying.Fetcher] | None = None  # a copy, and its group
-        self._is_leaving = self._has_odd_twin = False
-        self.is_offering = False  # as far as the driver knows
+        self._arriving = ExitStack()
+        self._is_leaving = False
         self.state: State
         self.save: Callable[[int], None]
         self.course = Course()
         self.holds_state = False  # and not only what the script built, as a new process does
+        self.has_trained = False  # in this process, or it began with the others
         self.has_fetched = False  # during the latest wait
         self.metrics: dict[str, float] = {}  # to share at the next step that counts
         self.is_stopped = False  # by an operator
 
-    def start(self, step: int | None, alike: bool) -> Answer:
+    def start(self, step: int | None, alike: bool) -> Effect:
         self._runtime.tell(self._driver.start, step, alike)
         return self._wait()
 
-    def offer(self, offer: Offer | None) -> Answer:
+    def offer(self, offer: Offer | None) -> Effect:
         """A process that has yet to hold the state has nothing to offer, but waits here too."""
         self._offer = offer
-        if not self.is_offering:
-            self._runtime.tell(self._driver.offer)
-        answer = self._wait()
-        self.is_offering, self._offer = isinstance(answer, Redo), None
+        self._runtime.tell(self._driver.offer)
+        answer, self._offer = self._wait(), None
         return answer
 
     def leave(self, save: bool = False, is_first: bool = False) -> bool:
@@ -89,6 +80,12 @@ class CommitPoint:
         finally:
             self._is_leaving = False
 
+    def await_copy(self) -> None:
+        """For the last of a twin's state, if this attempt began without it."""
+        if self._unconfirmed:
+            self._unconfirmed[1].finish()
+            self._arriving.close()
+
     def take_average(self) -> Average:
         average, self._average = self._average, None
         if average is None:
@@ -100,11 +97,11 @@ class CommitPoint:
         self._runtime.shown = copy.copy(self.course)
 
     def prepare_to_serve(self) -> None:
-        """At the top of each step."""
+        """At the top of each step in which a twin may join, or be found to differ."""
         away = self._runtime.job.dp - len(self.course.dealt) - len(self._driver.latest.parked)
-        if (away > 0 or self._has_odd_twin) and not self.is_offering:
+        compares = self._runtime.job.dp > 1 and self.course.is_check_due(self._checkpoint_steps)
+        if (away > 0 or compares) and not self._unconfirmed:
             self._donor.prepare()
-        self._has_odd_twin = False
 
     def digest(self) -> int:
         """Only for a thread that waits, or is about to."""
@@ -118,7 +115,7 @@ class CommitPoint:
         size = sum(skeleton.local(each).nbytes for each in self.state.parameters())
         return self._runtime.tracker.long_section(STATE_GROWTH * size / SLOWEST_BYTES_PER_S)
 
-    def _wait(self) -> Answer:
+    def _wait(self) -> Effect:
         self.has_fetched = False
         self._confirm()
         while (answer := self._obey(self._runtime.next_order())) is None:
@@ -127,7 +124,7 @@ class CommitPoint:
         self._donor.forget()
         return answer
 
-    def _obey(self, order: Order) -> Answer | None:
+    def _obey(self, order: Order) -> Effect | None:
         match order:
             case effects.Reduce() | effects.Align() | effects.Fetch():
                 with suppress(Aborted), self._runtime.position.busy():
@@ -144,7 +141,7 @@ class CommitPoint:
 
     def _work_in_group(
         self, order: effects.Reduce | effects.Align | effects.Fetch
-    ) -> Answer | None:
+    ) -> Effect | None:
         if (group := self._runtime.group(order.group)) is None:
             return None
         if isinstance(order, effects.Fetch):
@@ -168,7 +165,7 @@ class CommitPoint:
     def _reduce(self, order: effects.Reduce, offer: Offer, twins: Twins) -> None:
         is_due = order.compare or self.course.is_check_due(self._checkpoint_steps)
         compares = is_due and len(twins.group.ranks) > 1
-        self._average = self._averager.average(twins, offer, self.digest if compares else int)
+        self._average = self.averager.average(twins, offer, self.digest if compares else int)
         self._runtime.tell(self._driver.reduced, order.group, self._digest if compares else None)
 
     def _align(self, order: effects.Align, twins: Twins) -> None:
@@ -189,7 +186,6 @@ class CommitPoint:
 
     def _note_difference(self, order: effects.Differs) -> None:
         runtime, replicas = self._runtime, ", ".join(map(str, order.replicas))
-        self._has_odd_twin = True
         if not order.split and self.course.note_differing(order.replicas) <= MAX_HEALS_IN_A_ROW:
             if runtime.replica in order.replicas and runtime.shard == 0:
                 runtime.say(
@@ -209,10 +205,12 @@ class CommitPoint:
 
     def _differing_keys(self) -> list[str]:
         own = digests.by_path(tree := self.state.without_buffers())
+        group = self._runtime.latest_group()  # a new one, if the driver means to heal the odd
+        if self._twins and self._twins.group.ranks != group.ranks:
+            return []
+        group.await_formed()
         try:
-            sent = self._twins_in(self._runtime.latest_group()).exchange(
-                msgspec.msgpack.encode(own)
-            )
+            sent = self._twins_in(group).exchange(msgspec.msgpack.encode(own))
         except Aborted:
             return []
         theirs = [msgspec.msgpack.decode(data, type=dict[str, bytes]) for data in set(sent)]
@@ -225,7 +223,8 @@ class CommitPoint:
 
     # Copying.
 
-    def _fetch(self, order: effects.Fetch, group: Group) -> Answer | None:
+    def _fetch(self, order: effects.Fetch, group: Group) -> Effect | None:
+        self._confirm()  # which ends any copy that a regroup has cut short
         runtime, self._offer, self.holds_state = self._runtime, None, False
         fetcher = copying.Fetcher(
             group.sockets,
@@ -235,33 +234,37 @@ class CommitPoint:
         )
         pull = Pull(runtime.sender, order.group, fetcher.port, fetcher.key)
         runtime.mesh.send(map(runtime.address, order.donors), pull)
+        late = self.state.needed_late()
         try:
-            fetched = fetcher.fetch(len(order.donors), self.state.reusable())
+            fetched = fetcher.fetch(len(order.donors), self.state.reusable(), late)
         except OSError as error:
             fetcher.close()
             runtime.failed(order.group, error)
             return None
         self._load(fetched)
-        self.course = Course.decode(fetched.manifest.header)
+        if not self.state.needed_late() >= late & set(map(skeleton.identity, fetched.tensors)):
+            fetcher.finish()  # an optimizer has taken copies of what had not arrived
+            self._load(fetched)
+        self._arriving.enter_context(self.state.arriving(fetcher.finish))
+        differed, self.course = self.course.differed, Course.decode(fetched.manifest.header)
+        for replica, own in differed.items():  # the snapshot may be older than the latest vote
+            self.course.differed[replica] = max(own, self.course.differed.get(replica, own))
         self.has_fetched = self.holds_state = True
         self._unconfirmed = order.group, fetcher
         if not self.course.ended:
             if self._is_leaving:
+                self.await_copy()
                 return effects.Alone()
-            if self._may_redo(group):
-                return Redo()
+            if order.runs:
+                runtime.tell(self._driver.loaded, order.group)
+                return None
         self._confirm()
         return None
-
-    def _may_redo(self, group: Group) -> bool:
-        """A replica's passes cannot be interrupted, so all its ranks must run them or none."""
-        name = f"redo/{group.number}/{self.course.step}"
-        with self._runtime.position.waiting():
-            return self._world.all_arrive(name, lambda: group.is_over)
 
     def _confirm(self) -> None:
         if self._unconfirmed is None:
             return
+        self.await_copy()
         (group, fetcher), self._unconfirmed = self._unconfirmed, None
         buffers = (
             [buffer.detach().clone() for buffer in self.state.buffers()] if self._offer else []
@@ -269,6 +272,7 @@ class CommitPoint:
         try:
             again = fetcher.confirm(self.digest(), self.state.reusable)
         except OSError as error:
+            self._offer, self.holds_state = None, False
             return self._runtime.failed(group, error)
         finally:
             fetcher.close()

@@ -3,22 +3,24 @@
 1. The joiner listens, and tells its donors the port and a new key over the ranks' own connections,
    which are fenced and authenticated. Every byte after that is sealed with the key.
 2. Each donor sends its share of the state as it was at the top of the step, while its own training
-   thread computes. Only buffers and small tensors were copied for that, so a parameter that the
-   script changes before `reduce()` may arrive torn.
-3. The joiner runs the step too. Once it and the first donor both wait in `reduce()`, they compare
-   digests. If those differ, that donor sends its state again, which now stands still.
+   thread computes. First comes all that the passes need. The joiner then runs the step too, while
+   the optimizers' state arrives, which is most of it.
+3. Donors copy only what they expect their passes to change, so a tensor may arrive torn. Once the
+   joiner and the first donor both wait in `reduce()`, they compare digests. If those differ, that
+   donor sends its state again, which now stands still.
 
-It is not TLS, because Python would then handle each
-16 kB record itself, and contend with the training thread for the interpreter.
+It is not TLS, because Python would then handle each 16 kB record itself, and contend with the
+training thread for the interpreter.
 """
 
+import mmap
 import secrets
 import socket
 import struct
 import threading
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import AbstractContextManager, nullcontext, suppress
-from itertools import count, islice
+from itertools import count, product
 from typing import TypeVar
 
 import msgspec
@@ -26,12 +28,12 @@ import torch
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
-from firstfault.torch import snapshot
+from firstfault.torch import skeleton, snapshot, threads
 from firstfault.torch.snapshot import Manifest, Snapshot
 from firstfault.wire.network import bind
 from firstfault.wire.peers import Address
 
-STREAMS = 2  # from each donor
+STREAMS = 4  # from each donor. One carries about 1.5 GB/s
 GREETING_S = 10.0  # for whoever connects to show that it has the key
 TAG_BYTES = 16
 
@@ -72,7 +74,7 @@ class _Line:
         self.sock, self._cipher = sock, algorithms.AES(key)
         self._sent = (_NONCE.pack(stream, is_donor, number) for number in count())
         self._received = (_NONCE.pack(stream, not is_donor, number) for number in count())
-        self._sealed = memoryview(bytearray(snapshot.PIECE_BYTES + TAG_BYTES))
+        self._sealed = memoryview(mmap.mmap(-1, snapshot.PIECE_BYTES + TAG_BYTES))
 
     def send_pieces(self, pieces: Iterable[torch.Tensor]) -> None:
         for piece in pieces:
@@ -124,6 +126,7 @@ def serve(
     at_rest: Callable[[], Snapshot],
 ) -> None:
     """The last two wait until the state stands still."""
+    cut = [list(snapshot.pieces([tensor])) for tensor in at_top.tensors]
 
     def send(stream: int) -> None:
         family = socket.AF_INET6 if ":" in joiner.host else socket.AF_INET
@@ -132,19 +135,21 @@ def serve(
             sock.sendall(_NUMBER.pack(stream))
             line = _Line(sock, key, stream, is_donor=True)
             line.send_value(at_top.manifest)
-            for part in line.receive_value(list[int]):
-                line.send_pieces(_part(at_top.tensors, part, shares * STREAMS))
+            parts, waves = line.receive_value(tuple[list[int], list[list[int]]])
+            for wave, part in product(waves, parts):
+                pieces = [piece for slot in wave for piece in cut[slot]]
+                line.send_pieces(pieces[part :: shares * STREAMS])
             if stream == 0:
                 line.send_value(digest_at_rest())
                 if line.receive_value(bool):
                     line.send_value((whole := at_rest()).manifest)
                     line.send_pieces(snapshot.pieces(whole.tensors))
 
-    _side_by_side(send, range(share * STREAMS, (share + 1) * STREAMS))
+    threads.side_by_side(send, range(share * STREAMS, (share + 1) * STREAMS), STREAMS)
 
 
 class Fetcher:
-    """For the training thread. It writes to tensors only within a call."""
+    """For the training thread. It writes to tensors from `fetch` until `finish` has returned."""
 
     def __init__(
         self,
@@ -156,31 +161,61 @@ class Fetcher:
         self._sockets, self._moved, self._waiting = sockets, moved, waiting
         self._listener = sockets.add(bind(Address(host, 0)))
         self._lines: dict[int, tuple[_Line, Manifest]] = {}
+        self._rest = threading.Thread()
+        self._error: Exception | None = None  # of that thread
         self.port, self.key = self._listener.getsockname()[1], secrets.token_bytes(32)
 
-    def fetch(self, shares: int, reusable: Mapping[str, torch.Tensor]) -> Snapshot:
+    def fetch(
+        self, shares: int, reusable: Mapping[str, torch.Tensor], may_be_late: Collection[object]
+    ) -> Snapshot:
+        """Tensors whose identities are in `may_be_late` are still arriving when it returns."""
         lines = self._lines
         while len(lines) < shares * STREAMS:
             self._accept()
         manifest = lines[0][1]
         tensors = manifest.allocate(reusable)
+        is_late = [skeleton.identity(tensor) in may_be_late for tensor in tensors]
+        first, late = ([i for i, flag in enumerate(is_late) if flag == w] for w in (False, True))
         # The first donor sends the parts of any other whose tensors are not laid out as its own.
         unlike = [stream for stream, (_, other) in lines.items() if other.slots != manifest.slots]
+        parts = {s: [] if s in unlike else [s] if s else [s, *unlike] for s in lines}
+        for stream, (line, _) in lines.items():
+            line.send_value((parts[stream], (first, late)))
 
-        def take(stream: int) -> None:
-            parts = [] if stream in unlike else [stream] if stream else [stream, *unlike]
-            lines[stream][0].send_value(parts)
-            for part in parts:
-                lines[stream][0].receive_pieces(_part(tensors, part, len(lines)), self._moved)
+        def take(wave: list[int]) -> None:
+            pieces = list(snapshot.pieces([tensors[slot] for slot in wave]))
+
+            def from_one(stream: int) -> None:
+                for part in parts[stream]:
+                    lines[stream][0].receive_pieces(pieces[part :: len(lines)], self._moved)
+
+            threads.side_by_side(from_one, list(lines), len(lines))
+
+        def take_the_rest() -> None:
+            try:
+                take(late)
+            except Exception as error:
+                self._error = error
 
         with self._waiting():
-            _side_by_side(take, lines)
+            take(first)
+        self._rest = threading.Thread(target=take_the_rest, name="copy", daemon=True)
+        self._rest.start()
         return Snapshot(manifest, tensors)
+
+    def finish(self) -> None:
+        """If the rest could not arrive, `confirm` says so."""
+        if self._rest.is_alive():
+            with self._waiting():
+                self._rest.join()
 
     def confirm(
         self, digest: int, reusable: Callable[[], Mapping[str, torch.Tensor]]
     ) -> Snapshot | None:
         """None if the first donor has this digest, and otherwise that donor's state."""
+        self.finish()
+        if self._error:
+            raise self._error
         line = self._lines[0][0]
         with self._waiting():
             differs = line.receive_value(int) != digest
@@ -211,10 +246,6 @@ class Fetcher:
             sock.close()
 
 
-def _part(tensors: list[torch.Tensor], stream: int, streams: int) -> Iterator[torch.Tensor]:
-    return islice(snapshot.pieces(tensors), stream, None, streams)
-
-
 def _cut(data: memoryview) -> list[memoryview]:
     size = snapshot.PIECE_BYTES
     return [data[start : start + size] for start in range(0, len(data), size)]
@@ -225,22 +256,3 @@ def _fill(sock: socket.socket, memory: memoryview) -> None:
         if not (got := sock.recv_into(memory, 0, socket.MSG_WAITALL)):
             raise ConnectionError("a twin closed the connection in the middle of a copy")
         memory = memory[got:]
-
-
-def _side_by_side(task: Callable[[int], None], streams: Iterable[int]) -> None:
-    """Waits for all, and then raises the first error."""
-    errors: list[Exception] = []
-
-    def run(stream: int) -> None:
-        try:
-            task(stream)
-        except Exception as error:
-            errors.append(error)
-
-    threads = [threading.Thread(target=run, args=[stream], daemon=True) for stream in streams]
-    for thread in threads:
-        thread.start()
-    for thread in threads:
-        thread.join()
-    if errors:
-        raise errors[0]

@@ -30,10 +30,14 @@ class Course(Struct):
     # For each replica: the last step at which it differed, and how often in a row it had.
     differed: dict[int, tuple[int, int]] = {}
 
-    @property
-    def deputy(self) -> int | None:
-        """The replica that stands in if the lead dies."""
-        return min(set(self.dealt) - {self.lead}, default=None)
+    def deputy(self, present: Collection[int]) -> int | None:
+        """The replica that stands in if the lead dies.
+
+        One that was in the last step comes first. The rest run the same lines only if they joined
+        as a loop ended.
+        """
+        others = set(present) - {self.lead}
+        return min(others.intersection(self.dealt) or others, default=None)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

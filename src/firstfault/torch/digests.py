@@ -1,17 +1,13 @@
 """Equal states have equal digests, in any process and whatever their keys' order."""
 
-import threading
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import msgspec
 import torch
 import xxhash
 
-from firstfault.torch import skeleton, snapshot
-
-THREADS = 4
-BYTES_WORTH_THREADS = 8 << 20
+from firstfault.torch import skeleton, snapshot, threads
 
 
 def of_tree(tree: object) -> bytes:
@@ -19,33 +15,27 @@ def of_tree(tree: object) -> bytes:
 
 
 def by_path(tree: object) -> dict[str, bytes]:
-    tensors, known = snapshot.dense(tree), {}
-    if sum(tensor.nbytes for tensor in tensors.values()) > BYTES_WORTH_THREADS:
-
-        def work(left: Iterator[tuple[str, torch.Tensor]]) -> None:
-            for path, tensor in left:
-                known[path] = _of_tensor(tensor)
-
-        # Not an executor's threads, which take no work once the script has ended.
-        left = iter(tensors.items())
-        threads = [threading.Thread(target=work, args=[left]) for _ in range(THREADS)]
-        for thread in threads:
-            thread.start()
-        for thread in threads:
-            thread.join()
+    tensors = snapshot.dense(tree)
+    known = dict(zip(tensors, of_tensors(list(tensors.values())), strict=True))
     return {path: known.get(path) or _of_leaf(leaf) for path, leaf in skeleton.leaves(tree)}
 
 
-def _of_tensor(tensor: torch.Tensor) -> bytes:
+def of_tensors(tensors: Sequence[torch.Tensor]) -> list[bytes]:
+    cut = [(tensor, list(snapshot.pieces([tensor]))) for tensor in tensors]
+    return threads.over_memory(_of_pieces, cut, sum(tensor.nbytes for tensor in tensors))
+
+
+def _of_pieces(cut: tuple[torch.Tensor, list[torch.Tensor]]) -> bytes:
+    tensor, pieces = cut
     hasher = xxhash.xxh3_128(repr((tensor.dtype, tuple(tensor.shape))).encode())
-    for piece in snapshot.pieces([tensor]):
+    for piece in pieces:
         hasher.update(snapshot.readable(piece))
     return hasher.digest()
 
 
 def _of_leaf(leaf: Any) -> bytes:
     if isinstance(leaf, torch.Tensor) and skeleton.is_dense(part := skeleton.local(leaf)):
-        return _of_tensor(part)
+        return of_tensors([part])[0]
     if isinstance(leaf, set | frozenset):  # whose order depends on the process
         return xxhash.xxh3_128_digest(b"".join(sorted(map(_of_leaf, leaf))))
     if isinstance(leaf, Mapping | Sequence) and not leaf:
@@ -53,4 +43,4 @@ def _of_leaf(leaf: Any) -> bytes:
     if hasattr(leaf, "__dict__") and not (callable(leaf) or isinstance(leaf, torch.Tensor)):
         return of_tree(vars(leaf))
     bones, tensors = skeleton.split(leaf)
-    return xxhash.xxh3_128_digest(b"".join([bones, *map(_of_tensor, tensors)]))
+    return xxhash.xxh3_128_digest(b"".join([bones, *of_tensors(tensors)]))

@@ -12,6 +12,7 @@ import queue
 import threading
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from math import inf
 from typing import NamedTuple, Protocol
 
 import torch
@@ -67,7 +68,7 @@ class Group:
         self._backend: Backend | None = None
         self._waits: queue.SimpleQueue[Wait | None] = queue.SimpleQueue()
         self._changed = threading.Condition()
-        self._begun = self._ended = 0
+        self._begun = self.ended = 0  # calls
         self._cards: Mapping[int, bytes] | None = None
         self.is_over = False
         self.sockets = Sockets()  # of the copies of state that are made in it
@@ -79,6 +80,16 @@ class Group:
         if self.is_over or (backend := self._backend) is None:
             raise Aborted
         return backend
+
+    def await_formed(self) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: self.is_over or self._backend)
+
+    @property
+    def on_device_since_s(self) -> float:
+        return (
+            inf if self.is_over or (backend := self._backend) is None else backend.on_device_since_s
+        )
 
     def connect(self, cards: Mapping[int, bytes]) -> None:
         with self._changed:
@@ -108,7 +119,7 @@ class Group:
 
     def wait_for(self, number: int) -> None:
         with self._changed:
-            self._changed.wait_for(lambda: self.is_over or self._ended >= number)
+            self._changed.wait_for(lambda: self.is_over or self.ended >= number)
             if self.is_over:
                 raise Aborted
 
@@ -124,17 +135,20 @@ class Group:
     def _serve(self, form: Callable[[Exchange, int, int], Backend]) -> None:
         try:
             self._backend = form(self._exchange, self.index, len(self.ranks))
+            with self._changed:
+                self._changed.notify_all()
             self._listener.formed(self.number)
             while wait := self._waits.get():
                 wait()
                 del wait  # or its tensors would be kept until the next one
                 with self._changed:
-                    self._ended += 1
+                    self.ended += 1
                     self._changed.notify_all()
         except RuntimeError as error:
             self._fail(error)
         self.abort()
-        self.break_calls()  # or the backend would wait for them as it is destroyed
+        if self._backend:
+            self._backend.close()
         self._backend = None
 
     def _fail(self, error: RuntimeError) -> None:

@@ -4,6 +4,7 @@ Digests show whatever makes twins differ. They do not show what all twins get wr
 would be lost only at a restart:
 
 - Data that is tracked as shared, so that every replica would read the same.
+- A loader that is not tracked, which `loaders` looks for.
 - An optimizer, a scheduler or a GradScaler that trains the model but is not tracked.
 - An optimizer that steps on a gradient which has not been averaged. Digests would show that one,
   but could not say why.
@@ -21,6 +22,7 @@ from torch.utils.data import Dataset
 from firstfault.torch import skeleton, snapshot
 from firstfault.torch.automatic import MANUAL, Automatic
 from firstfault.torch.clipping import Probes
+from firstfault.torch.loaders import UntrackedLoaders
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.setup import parameters_of
 from firstfault.torch.state import State
@@ -51,14 +53,19 @@ class Guards:
     """They hold from `begin` to `end`, which is for one call of `steps`."""
 
     def __init__(
-        self, state: State, probes: Probes, automatic: Automatic | None, moved: Callable[[], None]
+        self,
+        state: State,
+        probes: Probes,
+        automatic: Automatic | None,
+        on_gradient: Callable[[torch.Tensor], None],
     ) -> None:
-        self._moved = moved
+        self._on_gradient = on_gradient
         self._state, self._probes, self._automatic = state, probes, automatic
         self._hooks: dict[object, Any] = {}
         self._known: set[Optimizer] = set()  # to be tracked, or to train something else
         self._scaler_is_known = self._scheduler_is_known = False
         self._plain_scale = torch.amp.GradScaler.scale
+        self.loaders = UntrackedLoaders()
         self.unaveraged: set[torch.Tensor] = set()  # parameters, since a backward pass
 
     def begin(self) -> None:
@@ -73,9 +80,12 @@ class Guards:
             return self._plain_scale(scaler, outputs)
 
         torch.amp.GradScaler.scale = scale
+        if not self._state.own.objects:
+            self.loaders.begin()
 
     def end(self) -> None:
         torch.amp.GradScaler.scale = self._plain_scale
+        self.loaders.end()
         while self._hooks:
             self._hooks.popitem()[1].remove()
 
@@ -87,9 +97,10 @@ class Guards:
                 self._hooks[each] = each.register_post_accumulate_grad_hook(self._after_backward)
 
     def _after_backward(self, parameter: torch.Tensor) -> None:
+        skeleton.place_gradient(parameter)
         self.unaveraged.add(parameter)
         self._probes.note(parameter)
-        self._moved()
+        self._on_gradient(parameter)
 
     def _before_step(self, optimizer: Optimizer, *_: Any) -> None:
         automatic = self._automatic

@@ -12,15 +12,20 @@ run in all of them, and no process is ever more than one loop behind the job.
 """
 
 import copy
+from contextlib import AbstractContextManager, nullcontext
+from functools import partial
+
+import torch
 
 from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.job.view import Checkpoint
 from firstfault.rank.driver import effects
+from firstfault.torch import memory
 from firstfault.torch.automatic import Automatic
 from firstfault.torch.averaging import Offer
 from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
 from firstfault.torch.clipping import Probes
-from firstfault.torch.commit import Answer, CommitPoint
+from firstfault.torch.commit import CommitPoint
 from firstfault.torch.exits import Exits
 from firstfault.torch.files import Exports
 from firstfault.torch.guards import Guards
@@ -44,12 +49,13 @@ class Loop:
         self._exports, self._exits = exports, exits
         self._automatic = None if manual else Automatic(self._state)
         self._probes = Probes(trusts_small_tensors=runtime.topology.shards == 1)
-        self.guards = Guards(self._state, self._probes, self._automatic, runtime.position.tick)
+        self.guards = Guards(self._state, self._probes, self._automatic, self._on_gradient)
         self._step: Step | None = None  # the latest attempt
         self._metrics: dict[str, float] = {}  # shared within it
         self._has_failed = False  # its block raised
         self._is_torn = False  # from an offer until its answer has been acted on in full
-        self._is_warm = False
+        self._is_warm = self._is_first_attempt = False
+        self._total = 0
         self._restored: bytes | None = None  # the own state that was last put back
         self.is_over = False  # the job has left this loop, or an operator has stopped it
         self.refusal: RefusalError | None = None  # it stands, even if the script has caught it
@@ -60,10 +66,14 @@ class Loop:
         (self._metrics if is_open else self._point.metrics).update(metrics)
 
     def next_step(self, total: int) -> Step | None:
-        point, state, last = self._point, self._state, self._step
+        point, state, last, self._total = self._point, self._state, self._step, total
         if last and not last.ended:
             raise RefusalError("put the body of the training loop inside `with step:`")
         self._finish_attempt()
+        if last:
+            self.guards.loaders.after_attempt(last.batch_was_asked_for)
+        if self._is_warm and not point.holds_state:
+            memory.keep_room_for_gradients(state.parameters())
         while self._is_warm and not (point.holds_state or self.is_over):
             self._runtime.position.end_passes()
             self._runtime.position.move(between_steps=False)
@@ -71,17 +81,20 @@ class Loop:
         if self.is_over or point.course.step >= total:
             return None
         for order in self._runtime.take_orders(effects.Save):
-            self.save(order.step)
+            self.save(order.step, is_last=False)
         parameters = state.parameters()
         if self._automatic:
             self._automatic.check_schedules()
             for parameter in parameters:
                 parameter.grad = None
         self.guards.watch(parameters)
-        state.mark()
+        self._is_first_attempt = last is None
+        with self._looking_at_weights():
+            state.mark(by_content=self._is_first_attempt)
         course, replica = point.course, self._runtime.replica
         if point.holds_state:
             point.prepare_to_serve()
+            point.averager.expect(parameters)
         batches = course.deal({*course.dealt, replica} if point.holds_state else {replica})
         self._runtime.position.begin_passes()
         self._step, self._metrics = Step(course.step, batches, replica, self._reduce, self._end), {}
@@ -94,11 +107,12 @@ class Loop:
         if self._automatic and point.holds_state:
             self._automatic.check_schedules()
         runtime.position.end_passes()
+        self._checkpoints.wait()
         runtime.position.move(state="running", between_steps=False)
         before = copy.copy(point.course)
         self._state.mark()
         point.course.leave()
-        have_left = not point.is_offering and point.leave(is_first=True)
+        have_left = point.leave(is_first=True)
         while have_left and not point.holds_state:  # that was the end of a loop that it skipped
             have_left = point.leave(is_first=True)
         if not have_left:
@@ -116,17 +130,29 @@ class Loop:
         is_out = not driver.latest.trains(self._runtime.replica)  # so it cannot know
         return is_out or driver.checkpoint == Checkpoint(driver.view.lineage, driver.step)
 
-    def save(self, step: int) -> None:
-        point, durable = self._point, False
-        with self._runtime.tracker.long_section(CHECKPOINT_S):
-            if point.holds_state and point.course.step == step:
-                self._state.check_plain()
-                durable = self._checkpoints.save(
-                    self._driver.view,
-                    step,
-                    lambda file: self._state.write(file, point.course),
-                )
-        self._runtime.tell(self._driver.saved, step, durable)
+    def save(self, step: int, is_last: bool = True) -> None:
+        point = self._point
+        if not (point.holds_state and point.course.step == step):
+            return self._runtime.tell(self._driver.saved, step, False)
+        # A replica that sits out is asked to save while it waits in the step after.
+        at_top = self._state.as_marked() if self._is_in_passes else nullcontext()
+        with self._runtime.tracker.long_section(CHECKPOINT_S), at_top:
+            self._state.check_plain()
+            state = partial(self._state.for_a_checkpoint, point.course)
+            self._checkpoints.save(self._driver.view, step, state, is_last)
+
+    @property
+    def _is_in_passes(self) -> bool:
+        return self._step is not None and not (self._step.reduced or self._step.dropped)
+
+    def _looking_at_weights(self) -> AbstractContextManager[None]:
+        """A loop's first attempt hashes them, to learn which its passes change."""
+        return self._point.whole_state() if self._is_first_attempt else nullcontext()
+
+    def _on_gradient(self, parameter: torch.Tensor) -> None:
+        self._runtime.position.tick()
+        if self._is_in_passes and not (self._step and self._step.ended):
+            self._point.averager.after_backward(parameter)
 
     def _reduce(self, step: Step) -> None:
         runtime, point, state = self._runtime, self._point, self._state
@@ -134,14 +160,19 @@ class Loop:
             raise RefusalError("call step.reduce() inside `with step:`")
         if self._automatic:
             self._automatic.check_schedules()
-        state.settle()
+        state.settle(whole=False)  # early sums wait on twins, which is no part of computing
         runtime.position.end_passes()
+        state.settle()
+        point.await_copy()
+        with self._looking_at_weights():
+            state.note_early_changes()
         ran_backward, self.guards.unaveraged = bool(self.guards.unaveraged), set()
         metrics = point.metrics | self._metrics
         if not point.holds_state:
             step.shared, step.reduced = metrics, True
             self._restore_own()
             return
+        state.own.check_repeated()
         own = state.own.dump()
         offer = Offer(state.parameters(), state.buffers(), self._probes.change(), own, metrics)
         if point.course.step < point.course.check_until:  # what a first step adds must be plain too
@@ -149,16 +180,18 @@ class Loop:
         self._is_torn = True
         if not isinstance(answer := point.offer(offer), effects.Decided):
             step.dropped, self._is_torn = True, False
+            state.own.dropped()
             return self._follow(answer)
-        average, course = point.take_average(), point.course
+        average, course, point.has_trained = point.take_average(), point.course, True
         average.put_back()
+        state.own.counted()
         state.settle()
         step.shared, step.reduced, point.metrics = average.metrics(), True, {}
-        self._exports.settle(answer.members.__contains__)
-        step.batches = course.use(answer.present, set(answer.present).difference(answer.members))
+        self._exports.settle(set(answer.members).difference(answer.joined).__contains__)
+        step.batches = course.use(answer.members, answer.joined)
         course.own = course.own | {
             replica: (course.own.get(replica, (b"", b""))[1], report.own)
-            for replica, report in zip(answer.present, average.reports, strict=True)
+            for replica, report in zip(answer.members, average.reports, strict=True)
             if report.own
         }
         state.unapplied = set() if self._automatic else set(offer.parameters)
@@ -167,16 +200,22 @@ class Loop:
             self._automatic.note_schedules()
             self._automatic.note_reduced(ran_backward)
 
-    def _follow(self, answer: Answer, has_read: bool = True) -> None:
+    def _follow(self, answer: effects.Effect, has_read: bool = True) -> None:
         """The step is to be run again, or the job has left a loop."""
         point = self._point
         if isinstance(answer, effects.Again):
-            point.course.dealt = tuple(range(self._runtime.job.dp))
+            self._runtime.position.count_afresh()
         if not point.has_fetched:
             self._state.rewind()
-        self.is_over = point.holds_state and isinstance(answer, effects.Overtaken)
+        # A new process may hear only now of loops that ended before it began. Its copy shows that.
+        is_in_place = not point.has_trained and point.course.total == self._total
+        is_skipping = is_in_place and not point.course.ended
+        has_ended = point.course.ended or (
+            isinstance(answer, effects.Overtaken) and not is_in_place
+        )
+        self.is_over = point.holds_state and has_ended
         point.is_stopped = self.is_over and self._driver.latest.stopping
-        while self._driver.is_overtaken and not point.holds_state:  # by a loop that it skipped
+        while self._driver.is_overtaken and (not point.holds_state or is_skipping):
             point.leave()
         if point.holds_state:
             self._restore_own(has_read)
@@ -225,7 +264,7 @@ class Loop:
         point.show()
         runtime.position.applied()
         runtime.tell(self._driver.applied)
-        if runtime.client.seat.local_rank == 0:
+        if runtime.client.assignment.local_rank == 0:
             course = point.course
             runtime.client.log([f"{METRIC_PREFIX}step={course.step} batches={course.batches}"])
         with runtime.tracker.long_section(CHECKPOINT_S):

@@ -22,13 +22,13 @@ from firstfault.torch import own
 from firstfault.torch.notes import Note
 from firstfault.wire import peers
 from firstfault.wire.frames import frame
-from firstfault.wire.limits import Limits
-from firstfault.wire.network import Accept, Link, Network
+from firstfault.wire.limits import ConnectionLimits
+from firstfault.wire.network import Allowed, Network, PeerLink
 
 Message = messages.Message | Note
 
 FRAME_BYTES = 3 * own.MAX_BYTES  # the largest message holds two own states
-LIMITS = Limits(FRAME_BYTES, 100_000, 1 << 34, 2 * FRAME_BYTES, 256)
+LIMITS = ConnectionLimits(FRAME_BYTES, 100_000, 1 << 34, 2 * FRAME_BYTES, 256)
 MAX_RESENT = 32  # more than one rank sends to another in a step
 BIND_PATIENCE_S = 10.0  # for a replaced rank on this host to die and free the port
 
@@ -45,7 +45,7 @@ class Mesh:
     ) -> None:
         self._config, self._ranks_per_host, self._on_message = config, ranks_per_host, on_message
         self._network = Network(peers.Peer("host", me[0]), config.credentials)
-        self._links: dict[Address, tuple[Link, deque[bytes]]] = {}
+        self._links: dict[Address, tuple[PeerLink, deque[bytes]]] = {}
         self.address = self.locate(me)
         self.loop = uvloop.new_event_loop()
         self._thread = threading.Thread(
@@ -87,7 +87,7 @@ class Mesh:
         return first._replace(port=first.port + rank % self._ranks_per_host)
 
     async def _listen(self) -> None:
-        accepts: dict[peers.PeerRole, Accept] = {"host": Accept(Message, LIMITS)}
+        accepts: dict[peers.PeerRole, Allowed] = {"host": Allowed(Message, LIMITS)}
         give_up_s = self.loop.time() + BIND_PATIENCE_S
         while True:
             try:
@@ -111,7 +111,7 @@ class Mesh:
             recent.append(data)
             link.send(data)
 
-    def _connect(self, address: Address) -> tuple[Link, deque[bytes]]:
+    def _connect(self, address: Address) -> tuple[PeerLink, deque[bytes]]:
         recent: deque[bytes] = deque(maxlen=MAX_RESENT)
 
         def resend() -> None:  # what was sent before may have gone to a process that then died

@@ -3,29 +3,38 @@
 What NCCL does, and what follows from it:
 
 - An aborted operation looks successful, and leaves garbage. So a group is marked as over before it
-  is aborted, and no result is taken from a group that is over.
-- A peer that stops while a communicator forms hangs the others, with no way out. So forming has a
-  thread that can be left behind. A joiner copies the state meanwhile, and the others compute.
-- Aborting takes half a second, so it has a thread too.
+  is aborted, and no result is taken from a group that is over. A twin may be sent that garbage,
+  but no step is decided without the vote of the rank that aborted.
+- A peer that stops while a communicator forms hangs the others, with no way out. So it forms on
+  the group's thread, which can be left behind, and makes all its connections there.
+- Aborting takes half a second, so it has a thread of its own. That starts with the group, since
+  Python 3.12.0 to 3.12.2 start none once the script has ended.
+- Kernels of two communicators can deadlock if ranks launch them in different orders. So the
+  script's own thread launches each operation, which never blocks it.
+- A kernel spins until every twin has launched its own. Whoever waits for the whole device meanwhile
+  waits for them, so the rank's position must say so.
 - PyTorch ends a process whose communicator has failed, unless it is told not to.
 """
 
 import os
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import cache
+from math import inf
 from typing import Any
 
 import torch
 import torch.distributed as dist
 
 from firstfault.job.spec import Job
+from firstfault.rank.watch.cuda import SUCCESS, allow_calls_during_captures
 from firstfault.torch.backends import TIMEOUT, Gloo, Wait
 from firstfault.wire.network import bind
 from firstfault.wire.peers import Address, is_loopback, parse_address
 
-ABORT_WAIT_S = 2.0
-SUCCESS = 0  # of c10d::ErrorType
+HIGH_PRIORITY = -1
 
 
 def is_available() -> bool:
@@ -38,7 +47,11 @@ def outlive_failures() -> None:
         TORCH_NCCL_ASYNC_ERROR_HANDLING="0",
         TORCH_NCCL_ENABLE_MONITORING="0",
         TORCH_NCCL_DUMP_ON_TIMEOUT="0",
+        # After an error the watchdog sleeps four times this, a minute by default. It holds a lock
+        # that each launch needs, and no abort wakes it.
+        TORCH_NCCL_WAIT_TIMEOUT_DUMP_MILSEC="1",
     )
+    os.environ.setdefault("NCCL_RUNTIME_CONNECT", "0")  # or a first operation waits for its peers
 
 
 def allow_shared_gpus(job: Job, rank: int, host: str) -> None:
@@ -50,18 +63,19 @@ def allow_shared_gpus(job: Job, rank: int, host: str) -> None:
 
 class Nccl:
     def __init__(self, gloo: Gloo, device: torch.device) -> None:
+        """Returns once every twin has connected."""
         self._gloo, self._device = gloo, device
-        self.gather = gloo.gather
-        self._group: Any = None
-        self._trouble = ""  # why it cannot be used
-        self._is_settled = threading.Event()  # it has formed, or it never will
-        self._lock = threading.Lock()
-        self._aborting: threading.Thread | None = None
-        listener = bind(Address(gloo.host, 0)) if gloo.index == 0 else None
-        own = Address(gloo.host, listener.getsockname()[1]) if listener else ""
-        store = parse_address(gloo.exchange(str(own).encode())[0].decode(), 0)
-        descriptor = listener.detach() if listener else None
-        threading.Thread(target=self._form, args=[store, descriptor], daemon=True).start()
+        self.gather, self.break_calls = gloo.gather, gloo.break_calls
+        self.on_device_since_s = inf
+        self._given_up = threading.Event()
+        allow_calls_during_captures()
+        torch.cuda.set_device(device)
+        options = dist.ProcessGroupNCCL.Options()
+        options._timeout = TIMEOUT
+        self._group = dist.ProcessGroupNCCL(_store(gloo), gloo.index, gloo.size, options)
+        self._group.eager_connect_single_device(device)
+        self._aborting = threading.Thread(target=self._abort, name="abort", daemon=True)
+        self._aborting.start()
 
     def home(self, device: torch.device) -> torch.device:
         return device if device == self._device else self._gloo.home(device)
@@ -69,64 +83,69 @@ class Nccl:
     def reduce(self, tensor: torch.Tensor) -> Wait:
         if tensor.device != self._device:
             return self._gloo.reduce(tensor)
-        return self._begin(lambda group: group.allreduce([tensor]))
+        return self._begin(self._group.allreduce, tensor, dist.AllreduceOptions())
 
     def broadcast(self, tensor: torch.Tensor, root: int) -> Wait:
         if tensor.device != self._device:
             return self._gloo.broadcast(tensor, root)
-        return self._begin(lambda group: group.broadcast(tensor, root))
+        options = dist.BroadcastOptions()
+        options.rootRank = root
+        return self._begin(self._group.broadcast, tensor, options)
 
     def abort(self) -> None:
-        with self._lock:
-            self._trouble = self._trouble or "the group was given up"
-            self._is_settled.set()
-            group, self._group = self._group, None
-            if group is not None:
-                self._aborting = threading.Thread(target=_abort, args=[group], daemon=True)
-                self._aborting.start()
+        self._given_up.set()
 
-    def break_calls(self) -> None:
-        self._gloo.break_calls()
-        if self._aborting:
-            self._aborting.join(ABORT_WAIT_S)
+    def close(self) -> None:
+        self._gloo.close()
+        self._aborting.join()
 
-    def _begin(self, launch: Callable[[Any], Any]) -> Wait:
+    def _abort(self) -> None:
+        self._given_up.wait()
+        allow_calls_during_captures()
+        with suppress(RuntimeError):
+            self._group.abort()
+
+    def _begin(self, launch: Callable[..., Any], tensor: torch.Tensor, options: Any) -> Wait:
         """The operation follows the caller's stream, which does not wait for it in turn."""
-        self._is_settled.wait()
-        if (group := self._group) is None or self._trouble:
-            raise RuntimeError(self._trouble)
-        work, ended = launch(group), torch.cuda.Event(blocking=True)
-        with torch.cuda.stream(self._stream):
-            work.wait()
-            ended.record(self._stream)
+        self._check()
+        stream = _stream(self._device)
+        reached, ended = torch.cuda.Event(blocking=True), torch.cuda.Event(blocking=True)
+        stream.wait_stream(torch.cuda.current_stream(self._device))
+        reached.record(stream)
+        tensor.record_stream(stream)
+        options.asyncOp = False  # so that it runs on this stream, and not on one of the group's
+        with torch.cuda.stream(stream):
+            launch([tensor], options)
+        ended.record(stream)
 
         def wait() -> None:
+            reached.synchronize()
+            self.on_device_since_s = time.monotonic()
             ended.synchronize()
-            if self._trouble or int(group.get_error()) != SUCCESS:
-                raise RuntimeError(self._trouble or "NCCL reports an error")
+            self.on_device_since_s = inf
+            self._check()
 
         return wait
 
-    def _form(self, address: Address, listener: int | None) -> None:
-        try:
-            torch.cuda.set_device(self._device)
-            self._stream = torch.cuda.Stream(self._device)
-            serves = listener is not None
-            store = dist.TCPStore(*address, None, serves, TIMEOUT, False, master_listen_fd=listener)
-            options = dist.ProcessGroupNCCL.Options()
-            options._timeout = TIMEOUT
-            group = dist.ProcessGroupNCCL(store, self._gloo.index, self._gloo.size, options)
-            group.eager_connect_single_device(self._device)
-        except RuntimeError as error:
-            self._trouble = self._trouble or f"NCCL could not form the group: {error}"
-        else:
-            with self._lock:
-                self._group = group
-            if self._trouble:
-                self.abort()
-        self._is_settled.set()
+    def _check(self) -> None:
+        if self._given_up.is_set():
+            raise RuntimeError("the group was given up")
+        if self._group.get_error().value != SUCCESS:
+            raise RuntimeError("NCCL reports an error")
 
 
-def _abort(group: Any) -> None:
-    with suppress(RuntimeError):
-        group.abort()
+@cache
+def _stream(device: torch.device) -> Any:
+    """One for all groups. PyTorch deals 32 streams in turn, so new ones would meet the script's."""
+    return torch.cuda.Stream(device, HIGH_PRIORITY)
+
+
+def _store(gloo: Gloo) -> Any:
+    """The first twin serves it, on its training address alone."""
+    listener = bind(Address(gloo.host, 0)) if gloo.index == 0 else None
+    own = Address(gloo.host, listener.getsockname()[1]) if listener else ""
+    address = parse_address(gloo.exchange(str(own).encode())[0].decode(), 0)
+    descriptor = listener.detach() if listener else None
+    return dist.TCPStore(
+        *address, None, bool(listener), TIMEOUT, False, master_listen_fd=descriptor
+    )

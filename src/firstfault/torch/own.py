@@ -5,11 +5,13 @@ batch that counted, and is in any twin's checkpoint.
 """
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
 import torch
+from torch.utils.data import DataLoader
 
-from firstfault.torch import digests, skeleton, snapshot
+from firstfault.torch import digests, iterators, skeleton, snapshot
 from firstfault.torch.refusal import RefusalError
 
 MAX_BYTES = 16 << 20  # every twin gets a copy at every step
@@ -19,6 +21,8 @@ class Own:
     def __init__(self, objects: Sequence[Any]) -> None:
         self.objects = objects
         self.first = b""
+        self._sources = [iterators.source_of(each) for each in objects]
+        self._to_repeat: dict[int, bytes] = {}  # digests, by object
 
     def begin(self) -> None:
         """Not at `track`, since asking a loader for its state may start it."""
@@ -51,23 +55,43 @@ class Own:
         saved = snapshot.unpack(data)
         if len(saved) != len(self.objects):
             raise ValueError(f"it holds {len(saved)} objects for own=, not {len(self.objects)}")
-        for each, now, wanted in zip(self.objects, self.states(), saved, strict=True):
-            if digests.of_tree([now]) != digests.of_tree([wanted]):
-                _load(each, wanted)
+        for index, (now, wanted) in enumerate(zip(self._digests(), saved, strict=True)):
+            if now != digests.of_tree([wanted]):
+                self._load(index, data)
+                if source := self._sources[index]:
+                    source.loaded_back(partial(self._load, index, data))
 
+    def counted(self) -> None:
+        for source in filter(None, self._sources):
+            source.counted()
 
-def _load(each: Any, state: Any) -> None:
-    if isinstance(each, torch.Generator):
-        each.set_state(state)
-        return
-    # A stateful DataLoader answers a load by dropping its iterator, which the script still reads
-    # from. So that iterator is made the new one.
-    is_loader = isinstance(each, torch.utils.data.DataLoader)
-    held = (
-        each._iterator if is_loader and not vars(each).get("_initial_iter_for_state_dict") else None
-    )
-    each.load_state_dict(state)
-    if held is not None and each._iterator is None:
-        fresh = iter(each)
-        held.__dict__, fresh.__dict__ = fresh.__dict__, held.__dict__
-        each._iterator = held
+    def dropped(self) -> None:
+        """An attempt will be run again. It must then read the same, wherever it reads from."""
+        pairs = enumerate(zip(self.objects, self._sources, strict=True))
+        for index, (each, source) in pairs:
+            is_followed = isinstance(each, DataLoader) or (source and source.is_in_use)
+            if not is_followed and iterators.is_read_by_a_generator(each):
+                self._to_repeat[index] = self._digests()[index]
+
+    def check_repeated(self) -> None:
+        """Before a gradient is offered. Only a new process can take such a generator back."""
+        to_repeat, self._to_repeat = self._to_repeat, {}
+        for index, digest in to_repeat.items():
+            if self._digests()[index] != digest:
+                raise RuntimeError(
+                    f"a generator that reads {type(self.objects[index]).__name__} would skip the "
+                    "batch that this replica read as it sat out, so the replica starts again; to "
+                    "spare it that, let the generator read its place from that object each time"
+                )
+
+    def _digests(self) -> list[bytes]:
+        return [digests.of_tree([state]) for state in self.states()]
+
+    def _load(self, index: int, data: bytes) -> None:
+        each, state = self.objects[index], snapshot.unpack(data)[index]
+        if isinstance(each, torch.Generator):
+            each.set_state(state)
+        elif isinstance(each, DataLoader):
+            iterators.load_with_its_iterator(each, state)
+        else:
+            each.load_state_dict(state)

@@ -17,6 +17,7 @@ from firstfault.rank.progress import Progress
 from firstfault.rank.watch.publisher import Publisher
 
 TICK_S = 0.05  # a backward pass need not show more moves than this
+HELD_AFTER_S = 0.25  # a sum between twins that are level ends sooner
 
 
 class Position:
@@ -29,7 +30,7 @@ class Position:
         self._said: dict[str, Any] = {"state": "loading"}  # in place of the watcher's fields
         self._enqueued_before = self._driver_moves = 0
         self._moved_at_s = 0.0
-        self._is_in_passes = self._is_busy = False
+        self._is_in_passes = self._is_busy = self._is_held = False
         self._computed_s = self._computed_before_s = 0.0
         publisher.hand_over(driver.topology.ranks_of(driver.replica), self._take)
 
@@ -37,8 +38,8 @@ class Position:
         """Sets fields of `Progress` that the watcher cannot know."""
         with self._lock:
             self._said |= fields
-            # The driver takes a thread that works at the commit point, or runs a step again, to be
-            # waiting. But then its views are no moves of this thread, which is ready for nothing.
+            # The driver takes a thread that works at the commit point to be waiting. But then its
+            # views are no moves of this thread, which is ready for nothing.
             works = self._is_in_passes or self._is_busy
             if self._driver_moves != self._driver.moves and not works:
                 self._driver_moves, self._moved_at_s = self._driver.moves, time.monotonic()
@@ -63,7 +64,24 @@ class Position:
                         awaits=(),
                         enqueued=own.enqueued,
                     )
+                if self._is_held and whole.pending == own.pending:
+                    pending = self._driver.next_sum(), *own.pending
+                    whole = replace(whole, pending=pending, enqueued=own.enqueued + 1)
                 self._client.publish(whole)
+
+    def note_early_sum(self, on_device_since_s: float) -> None:
+        """A rank that is still while its device is in a sum may be held up by that alone.
+
+        It then shows as if it had come to `reduce()`. If the stillness is its own, that shows again
+        once its twins have come as far.
+        """
+        with self._lock:
+            now_s, moved_at_s = time.monotonic(), self._watched.moved_at_s if self._watched else 0.0
+            is_held = now_s - max(on_device_since_s, moved_at_s) > HELD_AFTER_S
+            if is_held != self._is_held:
+                self._is_held = is_held
+                self._moved_at_s = self._moved_at_s if is_held else now_s
+                self.publish()
 
     def move(self, **fields: Any) -> None:
         with self._lock:
@@ -99,10 +117,15 @@ class Position:
         self.move()
         self._is_in_passes = False
 
+    def count_afresh(self) -> None:
+        """For a step that begins again, so that its operations count as its twins' do."""
+        with self._lock:
+            self._enqueued_before = self._tracker.issued()
+
     def applied(self) -> None:
         """Just before the driver is told, which publishes it."""
         with self._lock:
-            self._enqueued_before = self._watched.enqueued if self._watched else 0
+            self._enqueued_before = self._tracker.issued()
             self._moved_at_s = time.monotonic()
             self._said |= {
                 "between_steps": True,

@@ -30,6 +30,8 @@ from firstfault.torch.mesh import Mesh, Message
 from firstfault.torch.notes import Ask, Meet, Note, Pull, Told
 from firstfault.torch.position import Position
 
+LOOK_S = 0.1
+
 T = TypeVar("T")
 
 Order = Effect | Callable[[], None]
@@ -37,13 +39,19 @@ Order = Effect | Callable[[], None]
 
 class Runtime:
     def __init__(self, publisher: Publisher, config: Config, checkpoint_steps: int) -> None:
-        self.client, self.tracker, seat = publisher.client, publisher.tracker, publisher.client.seat
+        self.client, self.tracker, assignment = (
+            publisher.client,
+            publisher.tracker,
+            publisher.client.assignment,
+        )
         self.job, view = self.client.orders()
         self.topology = Topology(self.job)
-        self.sender = Sender(seat.rank, seat.generation, secrets.randbits(63))
-        self.driver = Driver(self.topology, self.sender, view, seat.host, checkpoint_steps)
-        self.replica, self.shard = self.driver.replica, self.topology.shard(seat.rank)
-        self.mesh = Mesh(config, (seat.host, seat.rank), self.job.ranks_per_host, self._receive)
+        self.sender = Sender(assignment.rank, assignment.generation, secrets.randbits(63))
+        self.driver = Driver(self.topology, self.sender, view, assignment.host, checkpoint_steps)
+        self.replica, self.shard = self.driver.replica, self.topology.shard(assignment.rank)
+        self.mesh = Mesh(
+            config, (assignment.host, assignment.rank), self.job.ranks_per_host, self._receive
+        )
         self.on_view: Callable[[View], None] = lambda _: None
         self.on_serve: Callable[[effects.Serve, Group], None] = lambda *_: None
         self.needs = groups.Needs()
@@ -59,6 +67,7 @@ class Runtime:
         loop = self.mesh.loop
         loop.call_soon_threadsafe(loop.add_reader, self.client.fileno(), self._learn)
         loop.call_soon_threadsafe(self._resend)
+        loop.call_soon_threadsafe(self._look_at_device)
 
     def stop(self) -> None:
         self.mesh.flush()
@@ -140,7 +149,7 @@ class Runtime:
         with self._changed:
             while not (told := [n for n in self._notes.values() if isinstance(n, Told)]):
                 if twin := twin_for(self.topology, self.driver.latest, self.sender.rank, turn):
-                    self.mesh.send([twin], Ask(self.sender, self.client.seat.host))
+                    self.mesh.send([twin], Ask(self.sender, self.client.assignment.host))
                 turn += not self._changed.wait(RESEND_S)
         return Course.decode(told[0].course)
 
@@ -170,12 +179,17 @@ class Runtime:
                 self.order(effect)
 
     def _learn(self) -> None:
-        self.tell(self.driver.learn, self.client.orders()[1], self.client.seat.host)
+        self.tell(self.driver.learn, self.client.orders()[1], self.client.assignment.host)
 
     def _resend(self) -> None:
         if self.driver.unanswered:
             self.tell(self.driver.resend)
         self.mesh.loop.call_later(RESEND_S, self._resend)
+
+    def _look_at_device(self) -> None:
+        if self._groups:
+            self.position.note_early_sum(self._groups[-1].on_device_since_s)
+        self.mesh.loop.call_later(LOOK_S, self._look_at_device)
 
     def _receive(self, host: str, message: Message) -> None:
         with self._changed:

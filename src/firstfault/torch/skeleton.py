@@ -69,6 +69,13 @@ def local(tensor: torch.Tensor) -> torch.Tensor:
     return tensor._local_tensor if _is_d(tensor) else tensor
 
 
+def place_gradient(parameter: torch.Tensor) -> None:
+    """As its parameter is. Tensor parallelism can leave a shard's gradient whole, or partial."""
+    gradient = parameter.grad
+    if _is_d(gradient) and gradient.placements != parameter.placements:
+        parameter.grad = gradient.redistribute(placements=parameter.placements)
+
+
 def identity(tensor: torch.Tensor) -> tuple[object, ...]:
     """Equal for two dense tensors only if they are the same elements of memory."""
     return tensor.data_ptr(), tensor.device, tensor.dtype, tuple(tensor.shape), tensor.stride()

@@ -125,24 +125,35 @@ def pieces(tensors: Sequence[torch.Tensor]) -> Iterator[torch.Tensor]:
     """Bytes, which are views of each tensor unless its elements have gaps or overlap."""
     for tensor in tensors:
         if tensor.numel():
-            flat = tensor.detach().resolve_conj().permute(_order(tensor)).contiguous()
-            yield from flat.as_strided([flat.numel()], [1]).view(torch.uint8).split(PIECE_BYTES)
+            flat = tensor.detach()
+            if flat.is_conj() or not flat.is_contiguous():
+                flat = flat.resolve_conj().permute(_order(tensor)).contiguous()
+            whole = flat.as_strided([flat.numel()], [1]).view(torch.uint8)
+            yield from whole.split(PIECE_BYTES) if whole.nbytes > PIECE_BYTES else [whole]
 
 
 def readable(piece: torch.Tensor) -> memoryview:
-    """Not through `Tensor.numpy`, after which the script could never resize that tensor."""
-    on_host = piece.cpu()
-    memory = (ctypes.c_ubyte * len(on_host)).from_address(on_host.data_ptr())
+    """Not through `Tensor.numpy`, after which the script could never resize that tensor.
+
+    In host memory it calls no operator. Each hands over the interpreter's lock, and threads that
+    do so for every piece run no faster than one.
+    """
+    on_host = piece if piece.is_cpu else _pinned_like(piece).copy_(piece)
+    memory = (ctypes.c_ubyte * on_host.nbytes).from_address(on_host.data_ptr())
     vars(memory)["owner"] = on_host
     return memoryview(memory).cast("B")
 
 
 @contextmanager
 def writable(piece: torch.Tensor) -> Iterator[memoryview]:
-    on_host = piece if piece.is_cpu else torch.empty_like(piece, device="cpu", pin_memory=True)
+    on_host = piece if piece.is_cpu else _pinned_like(piece)
     yield readable(on_host)
     if on_host is not piece:
         piece.copy_(on_host)
+
+
+def _pinned_like(piece: torch.Tensor) -> torch.Tensor:
+    return torch.empty_like(piece, device="cpu", pin_memory=True)
 
 
 def _order(tensor: torch.Tensor) -> tuple[int, ...]:

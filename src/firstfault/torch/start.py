@@ -8,6 +8,8 @@ in the call of `steps` that the job is in, so the lines before that cannot chang
 from contextlib import suppress
 from typing import BinaryIO
 
+import torch
+
 from firstfault.rank.disk import Stream
 from firstfault.rank.driver import effects
 from firstfault.torch import skeleton
@@ -27,7 +29,8 @@ class Start:
         self._runtime, self._driver = runtime, runtime.driver
         self._point, self._checkpoints, self._world = point, checkpoints, world
         self._loaded: bytes | None = None  # a digest of the state as the checkpoint gave it
-        self._has_checkpoint = self._has_passed_latest = False
+        self._loaded_weights: list[bytes] | None = None
+        self._has_checkpoint = self._has_passed_latest = self._was_asked = False
         if self._driver.restores:
             with runtime.tracker.long_section(CHECKPOINT_S):
                 self._step = checkpoints.first_step(self._driver.view)
@@ -44,13 +47,13 @@ class Start:
     @property
     def step(self) -> int:
         """Short of the total while the job waits for this process, which must not skip the loop."""
-        course = self._point.course
+        course, self._was_asked = self._point.course, True
         is_awaited = not (self._driver.restores or course.ended)
         return max(min(course.step, course.total - 1), 0) if is_awaited else course.step
 
     def load_early(self) -> None:
         """At `track`. The script may yet add to its objects, so a misfit counts only later."""
-        self._loaded = None
+        self._loaded = self._loaded_weights = None
         with suppress(ValueError):
             self._restore_own()
         self._read(self._read_if_it_fits)
@@ -71,7 +74,9 @@ class Start:
     def begin(self, total: int, phase: int) -> None:
         """Returns once the script may run its first attempt."""
         point, driver = self._point, self._driver
-        if self._has_checkpoint and self._loaded != self._digest():
+        if self._has_skipped_by_itself(total):
+            point.state.setup.restore_the_rest()
+        elif self._has_checkpoint and self._loaded != self._digest():
             self._read(point.state.read)
         self._restore_own()
         point.state.own.begin()
@@ -81,12 +86,15 @@ class Start:
         if driver.restores:
             point.course.left_early = [each for each in point.course.left_early if each != total]
             point.course.enter(total, phase)
-            point.holds_state = True
+            point.holds_state = point.has_trained = True
             point.show()
         step = point.course.step if driver.restores else None
         begin = point.start(step, alike=self._has_checkpoint)
         if isinstance(begin, effects.Begin) and begin.warm_up:
             point.holds_state, point.metrics, self._runtime.shown = False, {}, None
+            point.has_trained = False
+            gpu, host = self._runtime.needs.gpu, torch.device("cpu")
+            point.averager.warm_up(point.state.parameters(), lambda at: at if at == gpu else host)
             while driver.is_overtaken:  # by the ends of loops that it has skipped
                 point.leave()
 
@@ -107,6 +115,23 @@ class Start:
         with suppress(RuntimeError, ValueError, KeyError, TypeError, IndexError):
             if not self._point.state.read(file, is_final=False):
                 self._loaded = self._digest()
+            if self._point.course.ended:
+                self._loaded_weights = self._weights()
+
+    def _has_skipped_by_itself(self, total: int) -> bool:
+        """Whether the script went by `job.step` past the loop that its checkpoint ended.
+
+        The lines that lead into this loop then ran for the first time, and what they did stands.
+        Lines that set the weights are taken to have run before.
+        """
+        is_next = self._was_asked and total != self._point.course.total
+        return (
+            is_next and self._loaded_weights is not None and self._loaded_weights == self._weights()
+        )
+
+    def _weights(self) -> list[bytes]:
+        with self._point.whole_state():
+            return list(self._point.state.digests_of_weights().values())
 
     def _digest(self) -> bytes:
         with self._point.whole_state():

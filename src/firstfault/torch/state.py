@@ -4,8 +4,9 @@ The script may compute on any CUDA streams, so whoever reads or writes the state
 whole device first.
 """
 
-from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections import Counter, UserDict
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any, BinaryIO, Protocol
 
 import torch
@@ -32,6 +33,19 @@ class Stateful(Protocol):
     def load_state_dict(self, state: Any, /) -> Any: ...
 
 
+class _Arriving(UserDict[Any, Any]):
+    def __init__(self, state: dict[Any, Any], wait: Callable[[], None]) -> None:
+        self._state, self._wait = state, wait
+
+    @property
+    def data(self) -> dict[Any, Any]:  # type: ignore[override]
+        self._wait()
+        return self._state
+
+    def __missing__(self, key: Any) -> Any:
+        return self._state[key]
+
+
 class State:
     def __init__(self, shared: Sequence[Stateful], own: Sequence[Any]) -> None:
         self.objects = list({id(each): each for each in shared}.values())
@@ -42,7 +56,10 @@ class State:
         # Parameters whose gradients have been averaged, and that no optimizer has stepped since.
         # A loop that accumulates over several steps carries those, so they are state too.
         self.unapplied: set[torch.Tensor] = set()
-        self.setup = Setup(self.parameters, self.optimizers)
+        self.setup = Setup(self.parameters, self.objects)
+        self._marked_versions: dict[torch.Tensor, int] = {}
+        self._marked_digests: dict[torch.Tensor, bytes] = {}
+        self._changed_early: set[torch.Tensor] = set()  # parameters, as `max_norm` changes one
         self._marked_buffers: list[torch.Tensor] = []
         self._marked_gradients: dict[int, torch.Tensor] = {}
         # What could not be sent must fail now, and not in a recovery.
@@ -67,9 +84,13 @@ class State:
     def devices(self) -> set[torch.device]:
         return {each.device for each in self.parameters() if each.is_cuda}
 
-    def settle(self) -> None:
+    def settle(self, whole: bool = True) -> None:
+        """Waits for each device, or only for its current stream."""
         for device in self.devices() if torch.cuda.is_initialized() else ():
-            torch.cuda.synchronize(device)
+            if whole:
+                torch.cuda.synchronize(device)
+            else:
+                torch.cuda.current_stream(device).synchronize()
 
     def tree(self) -> dict[str, Any]:
         self.settle()
@@ -86,12 +107,32 @@ class State:
     def digest(self) -> bytes:
         return digests.of_tree(self.tree())
 
+    def digests_of_weights(self) -> dict[torch.Tensor, bytes]:
+        self.settle()
+        parts = {each: skeleton.local(each) for each in self.parameters()}
+        dense = {each: part for each, part in parts.items() if skeleton.is_dense(part)}
+        return dict(zip(dense, digests.of_tensors(list(dense.values())), strict=True))
+
     # What the passes change: buffers and gradients.
 
-    def mark(self) -> None:
-        """At the top of each attempt."""
+    def mark(self, by_content: bool = False) -> None:
+        """At the top of each attempt.
+
+        A change through `.data` leaves a parameter's version as it was. `by_content` finds those
+        too, at the cost of two passes over the weights.
+        """
+        self._marked_digests = self.digests_of_weights() if by_content else {}
+        self._marked_versions = {each: each._version for each in self.parameters()}
         self._marked_buffers = [buffer.detach().clone() for buffer in self.buffers()]
         self._marked_gradients = {index: each.clone() for index, each in self._carried().items()}
+
+    def note_early_changes(self) -> None:
+        """In `reduce()`."""
+        marked = self._marked_versions.items()
+        self._changed_early.update(each for each, version in marked if each._version != version)
+        if before := self._marked_digests:
+            now = self.digests_of_weights().items()
+            self._changed_early.update(each for each, digest in now if digest != before.get(each))
 
     def rewind(self) -> None:
         self.settle()
@@ -99,6 +140,22 @@ class State:
             if buffer.shape == marked.shape:
                 buffer.detach().copy_(marked)
         self._carry(self._marked_gradients)
+
+    @contextmanager
+    def as_marked(self) -> Iterator[None]:
+        """Rewinds for a moment, and keeps what the passes have done."""
+        gradients = [(each, each.grad) for each in self.parameters()]
+        buffers = [(each, each.detach().clone()) for each in self.buffers()]
+        unapplied = self.unapplied
+        self.rewind()
+        try:
+            yield
+        finally:
+            for buffer, now in buffers:
+                buffer.detach().copy_(now)
+            for parameter, gradient in gradients:
+                parameter.grad = gradient
+            self.unapplied = unapplied
 
     def without_buffers(self) -> dict[str, Any]:
         """The tree, less what differs between twins until their gradients are averaged."""
@@ -123,12 +180,13 @@ class State:
         return {**self.tree(), **more, _SETUP: self.setup.whole()}
 
     def snapshot(self, course: Course) -> Snapshot:
-        """It stays as it is through the script's passes, unless those change a large parameter."""
+        """It stays as it is through the script's passes, unless those change what they have not."""
         manifest, tensors = Snapshot.of(self.for_a_twin(), course.encode())
-        buffers = set(map(skeleton.identity, self.buffers()))
+        changing = *self.buffers(), *map(skeleton.local, self._changed_early)
+        may_change = set(map(skeleton.identity, changing))
         kept = [
             each.clone()
-            if each.nbytes <= SMALL_BYTES or skeleton.identity(each) in buffers
+            if each.nbytes <= SMALL_BYTES or skeleton.identity(each) in may_change
             else each
             for each in tensors
         ]
@@ -141,6 +199,29 @@ class State:
         pairs = zip(self._names, self.objects, strict=True)
         return snapshot.dense({name: tree[name] for name, each in pairs if isinstance(each, kinds)})
 
+    def needed_late(self) -> set[tuple[object, ...]]:
+        """The identities of the optimizers' large tensors, which only the update reads."""
+        held = snapshot.dense([list(each.state.values()) for each in self._with_state()]).values()
+        weights = {skeleton.identity(skeleton.local(each)) for each in self.parameters()}
+        return {skeleton.identity(each) for each in held if each.nbytes > SMALL_BYTES} - weights
+
+    @contextmanager
+    def arriving(self, wait: Callable[[], None]) -> Iterator[None]:
+        """Meanwhile, a script that does read an optimizer's state first waits for it."""
+        held = {optimizer: optimizer.state for optimizer in self._with_state()}
+        for optimizer, state in held.items():
+            optimizer.state = _Arriving(state, wait)
+        try:
+            yield
+        finally:
+            for optimizer, state in held.items():
+                if isinstance(optimizer.state, _Arriving):
+                    optimizer.state = state
+
+    def _with_state(self) -> list[Optimizer]:
+        """A wrapper may have no state of its own."""
+        return [each for each in self.optimizers if "state" in vars(each)]
+
     def load(self, copy: Snapshot, is_at_top: bool = True) -> None:
         """A twin's. In the middle of a step, the rank keeps its own gradients."""
         tree = copy.tree(like=self.tree())
@@ -152,12 +233,12 @@ class State:
 
     # For a checkpoint.
 
-    def write(self, file: BinaryIO, course: Course) -> None:
+    def for_a_checkpoint(self, course: Course) -> Snapshot:
         more = {_CARRIED: self._carried(), _SETUP: self.setup.changes()}
-        Snapshot.of({**self.tree(), **more}, course.encode()).write(file)
+        return Snapshot.of({**self.tree(), **more}, course.encode())
 
     def read(self, file: BinaryIO, is_final: bool = True) -> bool:
-        """Returns whether it left out a setup, which the script may yet make by itself."""
+        """Returns whether it holds a setup, which the script's next lines may undo."""
         if _is_first_format(file):
             like = [each.state_dict() for each in self.objects]
             self._load_objects(first_format.arranged(first_format.decode(file.read())[2], like))
@@ -171,7 +252,9 @@ class State:
         if is_final:
             self.setup.restore(setup, may_shrink=False)
         self._load_tree(tree, is_at_top=True)
-        return not is_final and bool(setup["requires_grad"])
+        if not is_final:
+            self.setup.restore_early(setup)
+        return not is_final and any([setup["requires_grad"], *setup.get("counts", {}).values()])
 
     def _load_tree(self, tree: dict[str, Any], is_at_top: bool) -> None:
         loose, carried = tree.pop(_LOOSE), tree.pop(_CARRIED)

@@ -22,9 +22,15 @@ class Step:
         self._reduce, self._conclude = reduce, conclude
         self.number = number  # steps applied before it
         self.batches = batches  # each member's. Until `reduce` returns, those that were dealt
-        self.batch = batches[replica]
+        self._batch, self.batch_was_asked_for = batches[replica], False
         self.shared: dict[str, float] = {}  # after `reduce`, the mean of each shared metric
         self.reduced = self.dropped = self.ended = self.committed = False
+
+    @property
+    def batch(self) -> int:
+        """The number of the batch that this replica is to read."""
+        self.batch_was_asked_for = True
+        return self._batch
 
     @property
     def members(self) -> tuple[int, ...]:

@@ -19,7 +19,6 @@ from firstfault import watch
 from firstfault.config import CONFIG_VARIABLE
 from firstfault.config.cluster import load_config
 from firstfault.job.spec import Job
-from firstfault.rank.fence import outdated
 from firstfault.rank.watch.publisher import publisher
 from firstfault.torch import exits, files, guards
 from firstfault.torch.checkpoints import Checkpoints
@@ -55,14 +54,7 @@ def join(
     pause.enter_context(runtime.tracker.long_section(START_UP_S))
     try:
         _check(runtime.job, checkpoint_steps, keep_checkpoints, reduce_over)
-        folder = Checkpoints(
-            Path(checkpoints).absolute(),
-            keep_checkpoints,
-            runtime.client,
-            runtime.topology,
-            lambda trouble: runtime.position.publish(checkpoint_trouble=trouble),
-            lambda: runtime.driver.writes_checkpoints,
-        )
+        folder = Checkpoints(Path(checkpoints).absolute(), keep_checkpoints, runtime)
         runtime.position.publish(checkpoint_folder=folder.path_hash)
         runtime.on_view = lambda view: folder.show(view) if runtime.driver.trained else None
         runtime.start()
@@ -130,8 +122,9 @@ class Training:
         self._loop: Loop | None = None  # that the script is in, or that it left in no certain way
         self._total = self._phase = 0
         self._exits, self._replay = exits.Exits(), files.Replay(runtime.say)
-        self._exports = files.Exports(self._is_current)
+        self._exports = files.Exports(checkpoints)
         self._refusal: RefusalError | None = None  # it stands, even if the script has caught it
+        self._is_cut_short = False  # by an operator's stop, so that only a rerun may export
         self._unsaved = ""  # why the last loop ended with no checkpoint
         atexit.register(self._exit, os.getpid())
 
@@ -178,6 +171,7 @@ class Training:
             self._point.state.setup.note_first()
         for phase in phases:
             if self._point.is_stopped:
+                self._is_cut_short = not self._unsaved
                 return
             self._phase += 1
             try:
@@ -207,12 +201,14 @@ class Training:
         (self._loop.share if self._loop else self._point.metrics.update)(values)
 
     def write(self, path: str | os.PathLike[str], write: Callable[[BinaryIO], object]) -> bool:
-        """Writes a file in the replica that leads, unless it has been replaced meanwhile."""
+        """Writes a file in the replica that leads, unless a later one has been written."""
         course, place = self._point.course, Path(path).absolute()
         if self.leads:
-            return self._exports.write(place, write)
-        if self._is_in_step and course.deputy == self.replica:
-            self._exports.stand_in(course.lead, place, write)
+            return self._exports.write(place, course.step, write)
+        if self._is_cut_short and course.lead == self.replica:
+            self._runtime.say(f"{path} is not written, since the job was stopped before that line")
+        elif self._is_in_step and self._is_deputy:
+            self._exports.stand_in(course.lead, place, course.step, write)
         return False
 
     def digest(self) -> str:
@@ -253,6 +249,7 @@ class Training:
             self._replay.begin()
             return None
         self._replay.end()
+        point.state.setup.find_schedulers()
         has_ended = bool(start and start.has_ended(total))
         if start:
             start.begin(total, self._phase)
@@ -296,6 +293,8 @@ class Training:
         if not loop.is_saved():
             why = self._checkpoints.trouble or f"step {self.step} was not saved by every writer"
             self._unsaved = f"the job has no final checkpoint; mend its folder and rerun it ({why})"
+        elif self._point.is_stopped:
+            self._is_cut_short = self.step < self._total
         self._pause.enter_context(self._runtime.tracker.long_section(AFTERWARDS_S))
         self._runtime.position.move(
             state="running" if self._unsaved else "finished", between_steps=True
@@ -305,16 +304,17 @@ class Training:
     def _is_in_step(self) -> bool:
         """Whether the script runs this line with the state that the job has there."""
         restores = self._start is not None and self._runtime.driver.restores
-        return (self._point.holds_state or restores) and not self._replay.is_on
+        holds_state = self._point.holds_state or restores
+        return holds_state and not (self._replay.is_on or self._is_cut_short)
+
+    @property
+    def _is_deputy(self) -> bool:
+        present = {self.replica, *filter(self._runtime.driver.view.trains, range(self.replicas))}
+        return self._point.course.deputy(present) == self.replica
 
     def _check_is_tracking(self) -> None:
         if not self._is_tracking:
             raise self._refusal or RefusalError("call track(model, optimizer) first")
-
-    def _is_current(self) -> bool:
-        driver = self._runtime.driver
-        is_replaced = outdated(driver.latest, self.replica, self.generation)
-        return not (is_replaced or self._checkpoints.is_fenced(driver.view))
 
     @contextmanager
     def _refusing(self) -> Iterator[None]:
@@ -336,6 +336,7 @@ class Training:
                 self._runtime.position.publish(refusal=str(refusal))
             self._exports.settle(self._runtime.driver.latest.trains)
         finally:
+            self._checkpoints.close()
             self._runtime.stop()
 
     def _finish(self) -> None:

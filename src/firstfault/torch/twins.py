@@ -19,8 +19,11 @@ class Twins:
         self._width = FIRST_WIDTH
 
     def wait_for(self, number: int) -> None:
-        with self._waiting():
-            self.group.wait_for(number)
+        """And for all calls before it, since the end of each is a move."""
+        while (ended := self.group.ended) < number:
+            with self._waiting():
+                self.group.wait_for(ended + 1)
+        self.group.wait_for(number)
 
     def exchange(self, data: bytes) -> list[bytes]:
         """Every twin's bytes, in the group's order.

@@ -6,14 +6,12 @@ again, and its first rank serves its store.
 
 import os
 import socket
-import time
 from collections.abc import Callable, Sequence
 from functools import wraps
 from typing import Any
 
 import psutil
 import torch.distributed as dist
-from torch.utils.data import DistributedSampler
 
 from firstfault.job.channels import group_channel
 from firstfault.rank.watch import intercept
@@ -24,6 +22,7 @@ from firstfault.torch.backends import TIMEOUT
 from firstfault.torch.notes import Meet
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.runtime import Runtime
+from firstfault.torch.sampler import LocalSamplers
 from firstfault.wire.network import bind
 from firstfault.wire.peers import Address
 
@@ -52,22 +51,13 @@ class World:
         intercept.install()
         _refuse_a_second_world(topology.shards)
         if runtime.job.dp > 1:
-            _refuse_the_default_sampler()
+            LocalSamplers.watch(topology.shards)
 
     def agree(self, name: str, value: bytes) -> bytes:
         """The first rank's value. Each name is for one use."""
         if self._runtime.shard == 0:
             self._store.set(f"firstfault/{name}", value)
         return bytes(self._store.get(f"firstfault/{name}"))
-
-    def all_arrive(self, name: str, gives_up: Callable[[], bool]) -> bool:
-        """Whether every rank came here before any gave up. All that come get the same answer."""
-        key = f"firstfault/{name}"
-        if self._store.add(f"{key}/count", 1) == len(self._ranks):
-            return bool(self._store.compare_set(key, "", "all") == b"all")
-        while not (self._store.check([key]) or gives_up()):
-            time.sleep(POLL_S)
-        return bool(self._store.compare_set(key, "", "some") == b"all")
 
     def _form(self) -> None:
         runtime, size = self._runtime, len(self._ranks)
@@ -137,20 +127,3 @@ def _refuse_a_second_world(size: int) -> None:
             plain(*arguments, world_size=size, **options)
 
     dist.init_process_group = init_process_group
-
-
-def _refuse_the_default_sampler() -> None:
-    plain = DistributedSampler.__init__
-
-    @wraps(plain)
-    def init(
-        sampler: Any, dataset: Any, num_replicas: Any = None, *more: Any, **options: Any
-    ) -> None:
-        if num_replicas is None:
-            raise RefusalError(
-                "a default DistributedSampler splits the data within one replica, so all replicas "
-                "would read the same; use job.sampler(dataset, batch_size)[step.batch]"
-            )
-        plain(sampler, dataset, num_replicas, *more, **options)
-
-    DistributedSampler.__init__ = init

@@ -16,13 +16,13 @@ import msgspec
 
 from firstfault.job.hostlist import is_host_name
 from firstfault.wire import tls
-from firstfault.wire.frames import LENGTH, VERSION, Hello, decoder, frame
+from firstfault.wire.frames import LENGTH, OLDEST_VERSION, VERSION, Hello, decoder, frame
 from firstfault.wire.limits import (
     DEAD_AFTER_S,
     GREETING_TIMEOUT_S,
     HOST_LIMITS,
     MAX_HELLO_BYTES,
-    Limits,
+    ConnectionLimits,
 )
 from firstfault.wire.peers import Peer
 
@@ -31,17 +31,17 @@ _UNPAID_FRAMES, _UNPAID_BYTES = 32, 64 << 10  # rates are checked once this much
 Gate = Callable[[Peer, bool], bool]  # (peer, outbound) -> whether the message gets through
 
 
-class Accept(NamedTuple):
+class Allowed(NamedTuple):
     """What a peer may send."""
 
     types: Any  # a message type, or a union of tagged ones
-    limits: Limits = HOST_LIMITS
+    limits: ConnectionLimits = HOST_LIMITS
 
 
 class Owner(Protocol):
     """A listener or a link."""
 
-    def admit(self, peer: Peer) -> Accept:
+    def admit(self, peer: Peer) -> Allowed:
         """Raises ValueError to turn the peer away."""
 
     def opened(self, connection: Connection) -> None: ...
@@ -78,7 +78,7 @@ class Connection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         self._timer = self._loop.call_later(self._greeting_timeout_s, self.abort)
         _notice_death(transport.get_extra_info("socket"))
-        self._transport.write(frame(Hello(VERSION, *self._me)))
+        self._transport.write(frame(Hello(VERSION, *self._me, OLDEST_VERSION)))
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._ended, self.open, self.writable = True, False, False
@@ -101,6 +101,14 @@ class Connection(asyncio.Protocol):
             except RuntimeError:  # uvloop closed the socket, and has yet to tell us
                 return False
         return True
+
+    def hold(self) -> None:
+        """Reads nothing more until `release`. What has been read is still delivered."""
+        self._transport.pause_reading()
+
+    def release(self) -> None:
+        if self.open:
+            self._transport.resume_reading()
 
     def close(self) -> None:
         """Sends what is queued first."""
@@ -157,8 +165,7 @@ class Connection(asyncio.Protocol):
     def _greet(self, hello: Hello) -> None:
         peer = Peer(hello.role, hello.name)
         try:
-            if hello.version != VERSION:
-                raise ValueError(f"it speaks protocol {hello.version}, and this release {VERSION}")
+            hello.check_version()
             if not is_host_name(peer.name):
                 raise ValueError(f"{peer.name!a} is not a name")
             if self._transport.get_extra_info("sslcontext") is not None:
@@ -191,11 +198,7 @@ class Connection(asyncio.Protocol):
         if (ahead_s := self._paid_until_s - now_s - 1) > 0 and self.open:
             self._timer.cancel()
             self._transport.pause_reading()
-            self._timer = self._loop.call_later(max(ahead_s, 0.005), self._read_again)
-
-    def _read_again(self) -> None:
-        if self.open:
-            self._transport.resume_reading()
+            self._timer = self._loop.call_later(max(ahead_s, 0.005), self.release)
 
 
 def _notice_death(sock: socket.socket | None) -> None:

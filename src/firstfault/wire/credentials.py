@@ -4,7 +4,6 @@ A file that exists is never replaced, so running it again only adds what is miss
 """
 
 import ipaddress
-import os
 import secrets
 from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime, timedelta
@@ -15,6 +14,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from firstfault.files import replace_file
 from firstfault.job.hostlist import is_host_name
 from firstfault.wire import tls
 from firstfault.wire.peers import Peer, is_ip_address
@@ -118,10 +118,4 @@ def _key_bytes(key: _Key) -> bytes:
 
 def _write(path: Path, data: bytes, mode: int = 0o600, sync: bool = True) -> None:
     path.parent.mkdir(0o755, parents=True, exist_ok=True)
-    draft = path.with_name(path.name + ".new")
-    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
-        file.write(data)
-        if sync:
-            file.flush()
-            os.fdatasync(file.fileno())
-    draft.replace(path)
+    replace_file(path, data, sync, mode)

@@ -1,6 +1,10 @@
 """A frame is a four-byte big-endian length, then that many bytes of MessagePack.
 
 Frames are decoded only into declared types, so nothing on the wire can name code to run.
+
+Two releases talk if the ranges of versions that they speak overlap. So that a site can upgrade one
+process at a time, each release speaks its predecessor's version too. A field that is added at the
+end of a message, with a default, needs no new version, since a reader skips what it does not know.
 """
 
 import struct
@@ -13,6 +17,7 @@ from msgspec import Struct
 from firstfault.wire.peers import PeerRole
 
 VERSION = 3
+OLDEST_VERSION = 3  # that this release also speaks
 LENGTH = struct.Struct(">I")
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -24,6 +29,21 @@ class Hello(Struct, frozen=True):
     version: int
     role: PeerRole
     name: str
+    oldest: int | None = None  # that the sender also speaks; up to version 2, this was not sent
+
+    def check_version(self) -> None:
+        """Raises ValueError unless this release can talk with the sender's."""
+        oldest = self.version if self.oldest is None else self.oldest
+        if self.version < OLDEST_VERSION or oldest > VERSION:
+            behind = self.name if self.version < VERSION else "this one"
+            raise ValueError(
+                f"{self.role} {self.name} speaks protocol {_span(oldest, self.version)}, and this"
+                f" release {_span(OLDEST_VERSION, VERSION)}: upgrade {behind}; see the changelog"
+            )
+
+
+def _span(oldest: int, newest: int) -> str:
+    return f"{oldest} to {newest}" if oldest < newest else str(newest)
 
 
 def frame(message: object) -> bytes:

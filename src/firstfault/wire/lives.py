@@ -15,7 +15,10 @@ one short of a majority, which is enough to meet any majority that lacks the exc
 of a later excusal or of that member's return. journal/a-majority-that-is-up.md has the argument.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+import zlib
+from collections.abc import Collection, Mapping
+
+from firstfault.wire.members import Members
 
 # For each coordinator, the latest known of its lives: a crash vector. Never changed in place.
 Lives = dict[str, int]
@@ -24,27 +27,28 @@ NONCE_BITS = 30  # a life is a rising number, then random bits that tell equal n
 EXCUSAL = "*"  # in `Lives`, the key of the latest excusal's life. No coordinator has this name
 
 
-def excusing(name: str, members: Sequence[str], lives: Lives) -> Lives:
+def excusing(name: str, lives: Lives) -> Lives:
     """What to add to `lives` to excuse this member. It outranks every earlier excusal."""
-    life = (max(lives.values()) >> NONCE_BITS) + 1 << NONCE_BITS | sorted(members).index(name)
+    number = (max(lives.values()) >> NONCE_BITS) + 1
+    life = number << NONCE_BITS | zlib.crc32(name.encode()) % (1 << NONCE_BITS)
     return {name: life, EXCUSAL: life}
 
 
-def excused(lives: Lives) -> str:
-    """Who is excused, and is not known to have come back; "" if nobody."""
+def excused(lives: Lives, members: Members) -> str:
+    """Which member is excused, and is not known to have come back; "" if nobody."""
     life = lives.get(EXCUSAL)
-    return next((name for name in lives if lives[name] == life and name != EXCUSAL), "")
+    return next((name for name in members.names if life and lives.get(name) == life), "")
 
 
-def excusal(lives: Lives) -> int:
+def excusal(lives: Lives, members: Members) -> int:
     """The life that stands for whoever is excused; 0 if nobody is."""
-    return lives[EXCUSAL] if excused(lives) else 0
+    return lives[EXCUSAL] if excused(lives, members) else 0
 
 
-def are_enough(covers: Collection[int], lives: Lives, majority: int) -> bool:
+def are_enough(covers: Collection[int], lives: Lives, members: Members) -> bool:
     """`covers` has an item for each sound peer that was copied: the excusal that it covered."""
-    covered = bool(life := excusal(lives)) and life in covers
-    return len(covers) + covered >= majority
+    covered = bool(life := excusal(lives, members)) and life in covers
+    return len(covers) + covered >= members.majority
 
 
 def show_one_moment(copies: Mapping[str, Lives], lives: Lives) -> bool:

@@ -25,6 +25,10 @@ Phase = Literal["loading", "ready", "training", "down", "terminated", "finished"
 # one across replicas; or the kernel is not running its process, as after a SIGSTOP.
 Doing = Literal["idle", "inside", "across", "suspended"]
 
+# A stall that a host has not reported, because nobody has asked. Either all its stalled ranks wait
+# for others, or waiting may end there.
+Untold = Literal["", "waits", "ends"]
+
 
 class Late(Struct, frozen=True, array_like=True, gc=False):
     """A rank that has held still for longer than it has lately needed to."""
@@ -33,7 +37,7 @@ class Late(Struct, frozen=True, array_like=True, gc=False):
     doing: Doing
     for_s: float  # less what it declared in advance, and any time that the agent was paused
     needed_s: float | None  # by its own history; None until it has been through a whole step
-    channel: str = ""  # of the operation that it is in, if that is inside its replica
+    channel: str = ""  # of the operation that it is in, if inside its replica or forming a group
 
 
 class Lull(Struct, frozen=True, array_like=True, gc=False):
@@ -68,6 +72,9 @@ class Duty(Struct, frozen=True, array_like=True, gc=False):
     computed_s: float = 0.0  # the longest that one of them computed for in `step`; 0 if not known
     long_passes_s: tuple[float, ...] = ()  # one's latest spells of computing, if all were long
     took_s: float = 0.0  # how long `step` took on this host's own clock; 0 if not known
+    declared: bool = False  # one of them holds still in a section that its script declared
+    only_waits: bool = False  # each of them that counts as moving is in an operation
+    has_stopped: bool = False  # one of them no longer counts as moving, and is in no operation
 
 
 class Overheard(Struct, frozen=True, array_like=True, gc=False):
@@ -100,6 +107,11 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     unplugged: bool = False  # a port that the job may use is down
     probes: tuple[Probe, ...] = ()  # how the hosts that it has been asked to probe respond
     overheard: tuple[Overheard, ...] = ()
+    unanswered: tuple[str, ...] = ()  # hosts whose kernels answer none of its knocks
+    untold: Untold = ""
+    # Nonzero if it tells of no trouble. Two with the same number differ only in their counters.
+    calm: int = 0
+    leaving: bool = False  # its launcher has been told to end, and is ending its ranks
 
 
 class PackedJob(Struct, frozen=True, array_like=True):
@@ -165,6 +177,7 @@ class Ask(Struct, frozen=True, array_like=True, gc=False, tag="ask"):
     watch: bool = False  # for a while, let no report wait for its turn; `report` implies it
     refresh: bool = False  # report now even if nothing has moved, for the ages
     check: tuple[str, ...] = ()  # probe these too, but an answer is told only in heartbeats
+    knock: tuple[str, ...] = ()  # see if their kernels answer; one that is up serves as a control
 
 
 class Ack(Struct, frozen=True, array_like=True, gc=False, tag="ack"):
@@ -176,6 +189,7 @@ class Ack(Struct, frozen=True, array_like=True, gc=False, tag="ack"):
     # The latest life of each coordinator that the sender knows of, its own included. An ack
     # from a life that any other ack shows to be over does not count toward a majority.
     lives: dict[str, int]
+    members: int = 0  # the number of the list of coordinators under which alone it counts
 
 
 class Unheard(Struct, frozen=True, array_like=True, gc=False, tag="unheard"):

@@ -18,11 +18,16 @@ from typing import Any
 import structlog
 
 from firstfault.wire import tls
-from firstfault.wire.connection import Accept, Connection, Gate
-from firstfault.wire.limits import CONNECT_TIMEOUT_S, GREETING_TIMEOUT_S, LINK_LIMITS, Limits
+from firstfault.wire.connection import Allowed, Connection, Gate
+from firstfault.wire.limits import (
+    CONNECT_TIMEOUT_S,
+    GREETING_TIMEOUT_S,
+    LINK_LIMITS,
+    ConnectionLimits,
+)
 from firstfault.wire.peers import Address, Peer, PeerRole, is_ip_address, is_loopback
 
-__all__ = ["Accept", "Connection", "Gate", "Link", "Listener", "Network", "bind"]
+__all__ = ["Allowed", "Connection", "Gate", "Listener", "Network", "PeerLink", "bind"]
 
 BACKLOG = 16_384  # the kernel caps it at net.core.somaxconn
 FIRST_RETRY_S = 0.05
@@ -54,7 +59,7 @@ class Network:
     async def listen(
         self,
         address: Address | socket.socket,
-        accepts: Mapping[PeerRole, Accept],
+        accepts: Mapping[PeerRole, Allowed],
         on_message: Callable[[Connection, Any], None],
         on_open: Callable[[Connection], None] | None = None,
         on_close: Callable[[Connection], None] | None = None,
@@ -80,12 +85,12 @@ class Network:
         on_message: Callable[[Any], None],
         on_open: Callable[[], None] | None = None,
         on_close: Callable[[], None] | None = None,
-        limits: Limits = LINK_LIMITS,
+        limits: ConnectionLimits = LINK_LIMITS,
         backlog_bytes: int = 0,
-    ) -> Link:
+    ) -> PeerLink:
         """While the link is down, up to `backlog_bytes` wait for it. The rest is dropped."""
         self._guard(address.host)
-        link = Link(self, address, peer, Accept(receives, limits), on_message, backlog_bytes)
+        link = PeerLink(self, address, peer, Allowed(receives, limits), on_message, backlog_bytes)
         link.on_open, link.on_close = on_open, on_close
         return link
 
@@ -113,7 +118,7 @@ class Listener:
         self,
         network: Network,
         address: Address,
-        accepts: Mapping[PeerRole, Accept],
+        accepts: Mapping[PeerRole, Allowed],
         on_message: Callable[[Connection, Any], None],
     ) -> None:
         self.address = address
@@ -132,7 +137,7 @@ class Listener:
         for connection in [each for peer in self.connections.values() for each in peer]:
             connection.abort()
 
-    def admit(self, peer: Peer) -> Accept:
+    def admit(self, peer: Peer) -> Allowed:
         if peer.role not in self._accepts or self._closed:
             raise ValueError(f"{peer} may not connect to {self.address}")
         return self._accepts[peer.role]
@@ -158,7 +163,7 @@ class Listener:
             self.on_close(connection)
 
 
-class Link:
+class PeerLink:
     on_open: Callable[[], None] | None
     on_close: Callable[[], None] | None
 
@@ -167,7 +172,7 @@ class Link:
         network: Network,
         address: Address,
         peer: Peer,
-        accept: Accept,
+        accept: Allowed,
         on_message: Callable[[Any], None],
         backlog_bytes: int,
     ) -> None:
@@ -260,7 +265,7 @@ class Link:
         self._connection = connection
         self.trouble = "it has not greeted us"
 
-    def admit(self, peer: Peer) -> Accept:
+    def admit(self, peer: Peer) -> Allowed:
         if peer != self.peer:
             raise ValueError(f"{peer} answered at {self.address}, not {self.peer}")
         return self._accept
@@ -292,7 +297,7 @@ class Link:
 
 
 class _Outgoing(Connection):
-    def __init__(self, link: Link, me: Peer, gate: Gate | None) -> None:
+    def __init__(self, link: PeerLink, me: Peer, gate: Gate | None) -> None:
         super().__init__(link, me, gate)
         self._link = link
 

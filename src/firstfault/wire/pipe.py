@@ -5,7 +5,7 @@ import socket
 from collections.abc import Callable
 from typing import Any
 
-from firstfault.wire.connection import Accept, Connection
+from firstfault.wire.connection import Allowed, Connection
 from firstfault.wire.limits import COORDINATOR_LIMITS
 from firstfault.wire.peers import Peer
 
@@ -17,13 +17,23 @@ class Pipe:
     """It has no name in the file system, so nobody else can reach it."""
 
     def __init__(
-        self, receives: Any, on_message: Callable[[Any], None], on_close: Callable[[], None]
+        self,
+        receives: Any,
+        on_message: Callable[[Any], None],
+        on_close: Callable[[], None],
+        unsent_bytes: int = COORDINATOR_LIMITS.unsent_bytes,
     ) -> None:
-        self._accept = Accept(receives, COORDINATOR_LIMITS)
+        self._accept = Allowed(receives, COORDINATOR_LIMITS._replace(unsent_bytes=unsent_bytes))
         self._on_message, self._on_close = on_message, on_close
         self._settled = asyncio.Event()
         self._connection = Connection(self, _LOCAL, None, LONGEST_START_S)
         self.send = self._connection.send
+        self.hold, self.release = self._connection.hold, self._connection.release
+
+    @property
+    def writable(self) -> bool:
+        """If not, the other end is behind, and what is sent is dropped."""
+        return self._connection.writable
 
     async def open(self, sock: socket.socket) -> None:
         """Returns once the other end has opened too, or is gone."""
@@ -31,7 +41,7 @@ class Pipe:
         await loop.create_unix_connection(lambda: self._connection, sock=sock)
         await self._settled.wait()
 
-    def admit(self, peer: Peer) -> Accept:
+    def admit(self, peer: Peer) -> Allowed:
         return self._accept
 
     def opened(self, connection: Connection) -> None:

@@ -6,5 +6,6 @@ hardware, ports            what trusted records say, and whether the job depends
 reporter, stillness, pace  where the ranks are, and when to say so
 recorder, outbox           events, batches, and their way to a majority
 pulse, probes              heartbeats, and probes of other hosts
-crew, process, last_words  the ranks that the orders put here, and why each one ended
+supervisor, process        the ranks that the orders put here
+last_words                 why each one ended
 """

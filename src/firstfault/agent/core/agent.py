@@ -1,9 +1,9 @@
 """The agent's core: inputs and a time in, effects out.
 
 It composes the parts of this package. `triage` reads lines, `hardware` weighs the host's records,
-`reporter` takes snapshots, `recorder` turns lines and snapshots into batches, `crew` carries out
-the orders, and `pulse` sends heartbeats. The core itself notices its own pauses, and records the
-faults behind exits.
+`reporter` takes snapshots, `recorder` turns lines and snapshots into batches, `supervisor` carries
+out the orders, and `pulse` sends heartbeats. The core itself notices its own pauses, and records
+the faults behind exits.
 """
 
 from collections.abc import Callable, Collection, Iterable, Sequence
@@ -25,8 +25,8 @@ from firstfault.agent.core.contract import (
     Started,
     StartRank,
 )
-from firstfault.agent.core.crew import Crew
 from firstfault.agent.core.hardware import Hardware
+from firstfault.agent.core.knocks import Knocker
 from firstfault.agent.core.pace import Pace
 from firstfault.agent.core.ports import Ports
 from firstfault.agent.core.probes import Prober
@@ -35,6 +35,7 @@ from firstfault.agent.core.pulse import Pulse
 from firstfault.agent.core.recorder import Recorder
 from firstfault.agent.core.reporter import Reporter
 from firstfault.agent.core.stillness import Pauses
+from firstfault.agent.core.supervisor import Supervisor
 from firstfault.agent.core.triage import Triage
 from firstfault.agent.core.vitals import Vitals
 from firstfault.effects import Now
@@ -42,7 +43,8 @@ from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Event, Fault, Lane
 from firstfault.evidence.logs.classify import Reading, classify
 from firstfault.evidence.positions import Outage
-from firstfault.job.spec import Job, Timing
+from firstfault.job.spec import Job
+from firstfault.wire.members import Members
 from firstfault.wire.messages import Ack, Ask, Orders
 
 
@@ -65,18 +67,20 @@ class Agent:
         self._settings = settings
         self._out: list[Effect] = []
         self._pauses = Pauses()
-        self._crew = Crew(settings.host, board)
+        self._supervisor = Supervisor(settings.host, board)
         self._ports = Ports(memory.ports_down_at_s, now.mono_s)
-        self._hardware = Hardware(inventory, self._crew, memory)
+        self._hardware = Hardware(inventory, self._supervisor, memory)
         self._prober = Prober(self._pauses, self._out)
-        self._recorder = Recorder(settings, incarnation, self._prober.relayed, self._out)
+        self._knocker = Knocker(self._out)
+        self.pace = Pace(settings.host)
+        self._recorder = Recorder(settings, incarnation, self._prober.relayed, self.pace, self._out)
         self._reporter = Reporter(
-            self._crew,
+            self._supervisor,
             self._recorder,
             self._prober,
             self._ports,
             self._pauses,
-            Pace(settings.host),
+            self.pace,
             inventory,
             now.mono_s,
         )
@@ -90,24 +94,24 @@ class Agent:
         self._from_first_release = adopted if old is None else old
         # None: the check has not run since the host last had ranks.
         self._passed_check: bool | None = None if settings.checks_health else True
-        self._vitals = Vitals(self._crew, self._pauses)
+        self._vitals = Vitals(self._supervisor, self._pauses)
         self._pulse = Pulse(
-            settings, self._crew, self._recorder, self._vitals, self._prober, self._ports,
-            now.mono_s,
+            settings, self._supervisor, self._recorder, self._vitals, self._prober, self._knocker,
+            self._ports, now.mono_s,
         )  # fmt: skip
         self._pulse.ledger = memory.ledger
         self.wake_at = now.mono_s
         self._set_job(memory.job)
         self._recorder.slot = memory.slot
         self._recorder.inherit(spooled, now)
-        self._out.extend(self._crew.adopt(memory, alive, now.mono_s))
+        self._out.extend(self._supervisor.adopt(memory, alive, now.mono_s))
         if memory.job:
             self._reporter.learn(memory.view, now.mono_s)
 
     @property
     def idle(self) -> bool:
         """No rank process is left on this host."""
-        return all(p.ended or p.missing for p in self._crew.processes.values())
+        return all(p.ended or p.missing for p in self._supervisor.processes.values())
 
     @property
     def ledger(self) -> int:
@@ -125,7 +129,7 @@ class Agent:
 
     def legacy(self, ledger: int) -> Memory:
         """All that holds under another ledger: the ports, and ranks that have yet to be stopped."""
-        held = self._crew.processes.values()
+        held = self._supervisor.processes.values()
         running = (process for process in held if not process.ended and not process.missing)
         return Memory(
             job=self._job,
@@ -143,16 +147,22 @@ class Agent:
         self._enter(now)
         return self._leave(now, look=True)
 
-    def on_message(self, coordinator: str, message: Orders | Ask | Ack, now: Now) -> list[Effect]:
+    def on_message(
+        self, coordinator: str, message: Orders | Ask | Ack | Members, now: Now
+    ) -> list[Effect]:
         self._enter(now)
         if isinstance(message, Ack):
             self._recorder.on_ack(coordinator, message, now)
+        elif isinstance(message, Members):
+            self._recorder.set_members(message)
         elif isinstance(message, Ask):
             for host in (*message.relay, *message.probe):
                 if host != self._settings.host:
                     self._prober.ask(host, host in message.relay, now.mono_s)
             for host in message.check:
                 self._prober.ask(host, False, now.mono_s, is_check=True)
+            for host in message.knock:
+                self._knocker.ask(host, now.mono_s)
             if message.report or message.watch:
                 self._reporter.watch(now.mono_s)
             if message.report:
@@ -190,6 +200,12 @@ class Agent:
             self._reporter.want("probe")
         return self._leave(now)
 
+    def on_answer(self, host: str, now: Now) -> list[Effect]:
+        """The host's kernel has answered a knock."""
+        self._enter(now)
+        self._knocker.on_answer(host, now.mono_s)
+        return self._leave(now)
+
     def on_lines(
         self,
         lines: Sequence[str],
@@ -205,11 +221,11 @@ class Agent:
             epoch = self._recorder.epoch if epoch is None else epoch
             self._triage.read_host(lines, epoch, now, self.idle, monitor)
             return self._leave(now, look=self._hardware.changed or self._ports.changed)
-        process = self._crew.processes.get(source)
+        process = self._supervisor.processes.get(source)
         untroubled = False
         if process and not process.ended:
             # Not stored: the look that finds a move must be the one that reports it.
-            published = self._crew.peek(process)
+            published = self._supervisor.peek(process)
             epoch = published.epoch if epoch is None else epoch
             untroubled = not published.noticed
             if published.view > self._reporter.view:
@@ -229,10 +245,10 @@ class Agent:
     def on_exit(self, rank: int, generation: int, code: int | None, now: Now) -> list[Effect]:
         """`code` is negative for a signal, and None if unknown. Pass on the last lines first."""
         self._enter(now)
-        process = self._crew.processes.get((rank, generation))
+        process = self._supervisor.processes.get((rank, generation))
         if process and not process.ended:
             if process.stopping:
-                self._crew.forget(process)
+                self._supervisor.forget(process)
             else:
                 self._judge(process, code, now)
             self._obey(now)
@@ -243,6 +259,12 @@ class Agent:
     def on_health(self, passed: bool, now: Now) -> list[Effect]:
         self._enter(now)
         self._passed_check = passed
+        return self._leave(now, look=True)
+
+    def on_shutdown(self, now: Now) -> list[Effect]:
+        """Its ranks have been signalled to end, and no others will start."""
+        self._enter(now)
+        self._pulse.leaving = True
         return self._leave(now, look=True)
 
     def flush(self, now: Now) -> list[Effect]:
@@ -261,24 +283,28 @@ class Agent:
         now_s, reporter = now.mono_s, self._reporter
         if self._prober.wake_at <= now_s and self._prober.tick(now_s):
             reporter.want("probe")
+        if self._knocker.wake_at <= now_s:
+            self._knocker.tick(now_s)
         look = look or self._pulse.look_at <= now_s or reporter.look_at <= now_s
         if look:
             reporter.look(now_s)
         reporter.send_if_due(now)
         self._recorder.tick(now_s)
-        if self._crew.changed or self._ports.changed or self._hardware.changed:
+        if self._supervisor.changed or self._ports.changed or self._hardware.changed:
             self._remember(sync=False)  # a sync would hold up a fault's own batch
         if look:
             sound = not self._hardware.broken and not self._ports.down_at_s
             healthy = sound and (self._passed_check or not self.idle)
             failed_check = self._passed_check is False and self.idle
             self._pulse.broken = self._hardware.broken or failed_check
+            self._pulse.untold = reporter.untold
             self._out += self._pulse.beat(self._orders, healthy, self._triage.errors, now_s)
         self.wake_at = min(
             self._pulse.look_at,
             reporter.look_at,
             reporter.report_at,
             self._prober.wake_at,
+            self._knocker.wake_at,
             self._recorder.wake_at,
         )
         effects = self._out.copy()
@@ -286,9 +312,9 @@ class Agent:
         return effects
 
     def _set_job(self, job: Job | None) -> None:
-        timing = job.timing if job else Timing()
+        timing = job.timing if job else self._settings.timing
         self._job, self._pulse.period_s = job, timing.heartbeat_s
-        self._ports.job = job
+        self._ports.job, self._knocker.timing = job, timing
         self._reporter.set_job(job)
         self._vitals.set_job(job or Job(hosts=()))
         self._triage.hosts = job.hosts if job else ()
@@ -307,9 +333,12 @@ class Agent:
                 return False  # the next heartbeat tells the sender that the job is needed
             self._set_job(orders.job.unpack())
         released, is_first = self.is_released_by(orders), self._recorder.slot == 0
-        if any(p.generation < orders.view.generation(p.replica) for p in self._crew.current):
+        if any(p.generation < orders.view.generation(p.replica) for p in self._supervisor.current):
             self._reporter.record_last_positions(self._view.epoch, now)
         self._pulse.ledger = orders.ledger
+        self._supervisor.changed |= (
+            orders.view.regroup != self._view.regroup
+        )  # a successor needs it
         self._orders, self._view, self._recorder.slot = orders, orders.view, orders.slot
         if self._job and (not held or held.view != orders.view or held.begun != orders.begun):
             self._out.append(Announce(self._job, orders.view))
@@ -317,7 +346,7 @@ class Agent:
         if released:
             self._triage.release(orders.released[self._settings.host])
         if is_first:
-            self._crew.changed = True  # so that even a spare's successor knows a slot
+            self._supervisor.changed = True  # so that even a spare's successor knows a slot
             # A new agent reads no backlog, so its records came after any release. Coordinators
             # would take their slot of 0 to say otherwise.
             for event in list(self._recorder.faults) if released else ():
@@ -330,7 +359,7 @@ class Agent:
         if not self._job or not self._orders:
             return
         may_start = self._job.code in ("", self._settings.code)
-        effects, lost = self._crew.obey(self._job, self._orders, may_start, now.mono_s)
+        effects, lost = self._supervisor.obey(self._job, self._orders, may_start, now.mono_s)
         if lost:
             ranks = tuple(process.rank for process in lost)
             text = f"ranks {', '.join(map(str, ranks))} are gone, and no exit was seen"
@@ -343,7 +372,7 @@ class Agent:
             self._remember(sync=any(isinstance(effect, StartRank) for effect in effects))
         self._out.extend(effects)
         deferred = self._hardware.deferred
-        if deferred and self._orders.running and not self._crew.processes:
+        if deferred and self._orders.running and not self._supervisor.processes:
             self._triage.convict(deferred.kind, deferred.line, now)
 
     def _judge(self, process: Process, code: int | None, now: Now) -> None:
@@ -353,7 +382,7 @@ class Agent:
             elastic = False  # like an unchanged script, it has only its status to speak for it
         kill, device = self._triage.recent_kill(now.mono_s), self._hardware.suspect(now.mono_s)
         ending = process.judge(code, kill, device, elastic, self._settings.host)
-        process.ended, self._crew.changed = ending.state, True
+        process.ended, self._supervisor.changed = ending.state, True
         if self._hardware.fatal_epoch == self._recorder.epoch:
             return  # a dead device takes its rank with it. That is one fault, and it is on record
         if record := self._hardware.explaining(ending, now.mono_s):
@@ -378,12 +407,12 @@ class Agent:
         return tuple(replace(event, relayed=()) for event in events)
 
     def _remember(self, sync: bool) -> None:
-        self._crew.changed = self._ports.changed = self._hardware.changed = False
+        self._supervisor.changed = self._ports.changed = self._hardware.changed = False
         memory = Memory(
             slot=self._recorder.slot,
             job=self._job,
             view=self._view,
-            started=self._crew.started(),
+            started=self._supervisor.started(),
             fatal_slot=self._hardware.fatal_slot,
             deferred=self._hardware.deferred,
             ports_down_at_s=self._ports.down_at_s,

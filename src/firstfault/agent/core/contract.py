@@ -9,7 +9,7 @@ from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Event
 from firstfault.evidence.positions import RankState
-from firstfault.job.spec import Job
+from firstfault.job.spec import Job, Timing
 from firstfault.job.view import View
 from firstfault.rank.progress import Progress
 from firstfault.wire.messages import Duty
@@ -25,6 +25,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     code: str = ""  # the digest of what this host would run
     checks_health: bool = False  # an idle host is unhealthy until `on_health` says otherwise
     max_spool_bytes: int = 64 << 20  # of unacknowledged bulk batches, compressed
+    timing: Timing = Timing()  # until it has a job; see `timing_before`
 
 
 # (rank, generation) -> what that process last published, even if it has since died.
@@ -101,6 +102,12 @@ class Datagram(Struct, frozen=True, gc=False):
     message: Ping | Pong
 
 
+class Knock(Struct, frozen=True, gc=False):
+    """Open a TCP connection to this host, and call `on_answer` if it is accepted or refused."""
+
+    to: str
+
+
 class Spool(Struct, frozen=True, gc=False):
     """Keep this batch, and hand it to the agent's successor unless it is acknowledged."""
 
@@ -141,5 +148,6 @@ class StopRank(Struct, frozen=True, gc=False):
 
 # Send and Broadcast are for coordinators, and carry a Batch or a Heartbeat.
 Effect = (
-    Send | Broadcast | Datagram | Spool | Acknowledged | Remember | Announce | StartRank | StopRank
-)
+    Send | Broadcast | Datagram | Knock | Spool | Acknowledged | Remember | Announce | StartRank
+    | StopRank
+)  # fmt: skip

@@ -18,9 +18,9 @@ explain a CUDA error for a minute, and is then forgotten.
 from collections import deque
 
 from firstfault.agent.core.contract import Inventory, Memory, Record
-from firstfault.agent.core.crew import Crew
 from firstfault.agent.core.last_words import Clue
 from firstfault.agent.core.process import Ending
+from firstfault.agent.core.supervisor import Supervisor
 from firstfault.evidence.logs.classify import Reading
 from firstfault.evidence.positions import NotedRecord
 
@@ -36,8 +36,8 @@ _KILLS_NO_RANK = (DRAIN_ADVISED, ADAPTER_FAULT)  # so any other record explains 
 
 
 class Hardware:
-    def __init__(self, inventory: Inventory, crew: Crew, memory: Memory) -> None:
-        self._inventory, self._crew = inventory, crew
+    def __init__(self, inventory: Inventory, supervisor: Supervisor, memory: Memory) -> None:
+        self._inventory, self._supervisor = inventory, supervisor
         self._contained: Clue | None = None
         self._gauges: deque[tuple[str, str]] = deque(maxlen=MAX_GAUGES)
         # Each slot is how many ledger records the agent knew of, so a later release clears it.
@@ -114,8 +114,8 @@ class Hardware:
         return self._names_a_ranks_gpu(reading) or self._process_use(reading) == "used"
 
     def _names_a_ranks_gpu(self, reading: Reading) -> bool:
-        crew = self._crew
-        said = {crew.peek(process).gpu for process in crew.processes.values()}
+        supervisor = self._supervisor
+        said = {supervisor.peek(process).gpu for process in supervisor.processes.values()}
         return _pci_slot(str(reading.fields.get("pci", ""))) in set(map(_pci_slot, said - {""}))
 
     def _process_use(self, reading: Reading) -> str:

@@ -17,7 +17,8 @@ class Meetings:
 
     def moved(self, before: Progress, after: Progress, still_s: float, usual_s: float) -> None:
         self._worked_s += min(still_s, ORDINARY_FACTOR * usual_s)
-        if len(self._met_at_s) > MAX_CHANNELS:
+        # In another view it may have met the same ranks on another channel.
+        if len(self._met_at_s) > MAX_CHANNELS or after.view != before.view:
             self._met_at_s.clear()
         for channel, _ in after.done.items() - before.done.items():
             self._met_at_s[channel] = self._worked_s

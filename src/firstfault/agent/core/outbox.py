@@ -3,6 +3,7 @@
 - Every batch goes to every coordinator, and is resent to those that have not acknowledged it.
 - It is acknowledged once a majority has synced it, not counting a reply from a coordinator's
   life that another reply shows to be over: that life's disk may be gone.
+- Only acks under the list of coordinators that this outbox holds count. A later list starts over.
 - Each lane has its own window, so a backlog of bulk never holds up an urgent batch, and slow
   coordinators slow only the sending. A batch with a fault does not wait for the window at all.
 - Connections rarely lose a batch, so a missing ack most likely means overload. Only the oldest
@@ -17,6 +18,7 @@ from msgspec import Struct
 from firstfault.agent.core.contract import Acknowledged, Effect
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch
+from firstfault.wire.members import Members
 from firstfault.wire.messages import Ack
 
 MAX_IN_FLIGHT = 8
@@ -48,7 +50,7 @@ class Outbox:
     def __init__(
         self, coordinators: tuple[str, ...], resend_s: float, max_bytes: int, out: list[Effect]
     ) -> None:
-        self._coordinators = coordinators
+        self.members = Members(coordinators)
         self._resend_s = resend_s
         self._max_bytes = max_bytes
         self._out = out
@@ -66,14 +68,23 @@ class Outbox:
         return bool(self._flying)
 
     def submit(self, batch: Batch, now_s: float, *, first: bool = False) -> None:
+        if not self.members.names:
+            return  # a stand-in has none
         self._bytes += len(batch.payload) + OVERHEAD_BYTES
         if first or len(self._flying) < MAX_IN_FLIGHT:
             self._launch(batch, now_s, is_fault=first)
         else:
             self._waiting.append(batch)
 
+    def set_members(self, members: Members) -> None:
+        if members.number > self.members.number:
+            self.members = members
+            for flight in self._flying.values():
+                flight.replies = {}
+                self._out.append(Broadcast(members.names, flight.batch))
+
     def on_ack(self, coordinator: str, ack: Ack, now_s: float) -> None:
-        if coordinator not in self._coordinators:
+        if ack.members != self.members.number or coordinator not in self.members.names:
             return
         for first in ack.firsts:
             flight = self._flying.get((ack.incarnation, first))
@@ -86,7 +97,7 @@ class Outbox:
                     name: max(earlier.get(name, 0), ack.lives.get(name, 0))
                     for name in (*earlier, *ack.lives)
                 }
-            if 2 * len(flight.holders()) > len(self._coordinators):
+            if len(flight.holders()) >= self.members.majority:
                 del self._flying[ack.incarnation, first]
                 self._bytes -= len(flight.batch.payload) + OVERHEAD_BYTES
                 self._out.append(Acknowledged(flight.batch))
@@ -115,7 +126,7 @@ class Outbox:
         for flight in flights:
             if flight.resend_at_s <= now_s:
                 holders = flight.holders()
-                missing = tuple(name for name in self._coordinators if name not in holders)
+                missing = tuple(name for name in self.members.names if name not in holders)
                 self._out.append(Broadcast(missing, flight.batch))
                 flight.wait_s = min(2 * flight.wait_s, MAX_BACKOFF * self._resend_s)
                 flight.resend_at_s, flight.resent = now_s + flight.wait_s, True
@@ -125,4 +136,4 @@ class Outbox:
         flight = _Flight(batch, is_fault, wait_s, now_s + wait_s, {})
         self._flying[batch.incarnation, batch.first] = flight
         self._set_alarm()
-        self._out.append(Broadcast(self._coordinators, batch))
+        self._out.append(Broadcast(self.members.names, batch))

@@ -51,6 +51,8 @@ class Process:
         self.missing = False  # gone when the agent started; lost, if the orders still want it
         self.stall = 0  # 1 stalled, 2 overdue, 3 expired
         self.stalled_as: RankState | None = None  # its state when `stall` was last reported
+        self.loaded_s: float | None = None  # as in `Position`
+        self.failed_after_s = 0.0  # likewise
         self.words = LastWords()
         self._stepped = (0, 0.0, 0.0)  # the latest step that was seen, when, and how long it took
 

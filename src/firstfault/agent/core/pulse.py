@@ -2,45 +2,55 @@
 
 from math import inf
 
+from msgspec.structs import replace
+
 from firstfault.agent.core.contract import Effect, Settings
-from firstfault.agent.core.crew import Crew
+from firstfault.agent.core.knocks import Knocker
 from firstfault.agent.core.ports import Ports
 from firstfault.agent.core.probes import MAX_TARGETS, Prober
 from firstfault.agent.core.recorder import Recorder
+from firstfault.agent.core.supervisor import Supervisor
 from firstfault.agent.core.vitals import Vitals
 from firstfault.effects import Broadcast
-from firstfault.job.spec import Timing
-from firstfault.wire.messages import Duty, Heartbeat, Orders, Overheard
+from firstfault.wire.messages import Duty, Heartbeat, Orders, Overheard, Untold
 
 
 class Pulse:
     def __init__(
         self,
         settings: Settings,
-        crew: Crew,
+        supervisor: Supervisor,
         recorder: Recorder,
         vitals: Vitals,
         prober: Prober,
+        knocker: Knocker,
         ports: Ports,
         now_s: float,
     ) -> None:
-        self._settings, self._crew, self._recorder = settings, crew, recorder
-        self._vitals, self._prober, self._ports = vitals, prober, ports
-        self._unreached: frozenset[str] = frozenset()  # as the latest heartbeat said
+        self._settings, self._supervisor, self._recorder = settings, supervisor, recorder
+        self._vitals, self._prober, self._knocker, self._ports = vitals, prober, knocker, ports
+        self._told_unreached = self._unreached  # as the latest heartbeat said
         self._standing: object = None  # what the latest heartbeat said, less its counters
         self._overheard: dict[str, tuple[tuple[Duty, ...], float]] = {}  # since then, and when
+        self._calm: Heartbeat | None = None  # the latest, less its counters, if it was calm
+        self._calm_number = 0
         self.duties: tuple[Duty, ...] = ()
-        self.period_s = Timing().heartbeat_s
+        self.period_s = settings.timing.heartbeat_s
         self.due_at_s = now_s
         self.ledger = 0
-        self.broken = False
+        self.broken = self.leaving = False
+        self.untold: Untold = ""
 
     @property
     def look_at(self) -> float:
         """When there may next be something to send."""
-        if self._prober.silent != self._unreached:
+        if self._unreached != self._told_unreached:
             return -inf
         return min(self.due_at_s, self._vitals.wake_at)
+
+    @property
+    def _unreached(self) -> tuple[frozenset[str], tuple[str, ...]]:
+        return self._prober.silent, self._knocker.unanswered
 
     def overhear(self, host: str, duties: tuple[Duty, ...], now_s: float) -> None:
         """A probe's answer. It is passed on, since that host may be cut off from coordinators."""
@@ -48,19 +58,19 @@ class Pulse:
             self._overheard[host] = duties, now_s
 
     def beat(self, orders: Orders | None, healthy: bool, errors: int, now_s: float) -> list[Effect]:
-        crew, settings = self._crew, self._settings
-        duties = self._vitals.complete(crew.duties(now_s), now_s)
+        supervisor, settings = self._supervisor, self._settings
+        duties = self._vitals.complete(supervisor.duties(now_s), now_s)
         slot, begun = (orders.slot, orders.begun) if orders else (0, 0)
         phases = [(duty.replica, duty.generation, duty.phase) for duty in duties]
-        refusal = max([process.progress.refusal for process in crew.current], default="")
-        standing = (healthy, self.broken, begun, phases, refusal)
-        is_news = standing != self._standing or self._prober.silent != self._unreached
+        refusal = max([process.progress.refusal for process in supervisor.current], default="")
+        standing = (healthy, self.broken, self.leaving, begun, phases, refusal)
+        is_news = standing != self._standing or self._unreached != self._told_unreached
         if now_s < self.due_at_s and not is_news and not self._vitals.has_news:
             return []
-        self._unreached, self.duties = self._prober.silent, duties
+        self._told_unreached, self.duties = self._unreached, duties
         overheard, self._overheard = self._overheard, {}
         self._standing, self.due_at_s = standing, now_s + self.period_s
-        published = [process.progress for process in crew.processes.values()]
+        published = [process.progress for process in supervisor.processes.values()]
         latest = self._recorder.latest
         heartbeat = Heartbeat(
             incarnation=self._recorder.incarnation,
@@ -72,17 +82,37 @@ class Pulse:
             spare=settings.spare,
             code=settings.code,
             checkpoint=max([at.checkpoint for at in published if at.checkpoint], default=None),
-            refused=crew.refused_by_gone + sum([at.refused for at in published]),
+            refused=supervisor.refused_by_gone + sum([at.refused for at in published]),
             errors=errors,
             ledger=self.ledger,
             broken=self.broken,
+            leaving=self.leaving,
             checkpoint_trouble=max([at.checkpoint_trouble for at in published], default=""),
             refusal=refusal,
             checkpoint_folder=max([at.checkpoint_folder for at in published], default=0),
+            untold=self.untold,
             unplugged=bool(self._ports.down_at_s),
             probes=self._prober.results(now_s, with_checks=True),
             overheard=tuple(
                 Overheard(host, theirs, now_s - at_s) for host, (theirs, at_s) in overheard.items()
             ),
+            unanswered=self._knocker.unanswered,
         )
-        return [Broadcast(settings.coordinators, heartbeat)]
+        return [Broadcast(self._recorder.coordinators, self._numbered_if_calm(heartbeat))]
+
+    def _numbered_if_calm(self, beat: Heartbeat) -> Heartbeat:
+        """So that a coordinator can see at a glance that there is nothing new in it."""
+        before, self._calm = self._calm, None
+        of_others = beat.probes or beat.overheard or beat.unanswered
+        all_move = all(
+            duty.moving and duty.phase != "down" and not duty.late for duty in beat.duties
+        )
+        if of_others or beat.unplugged or beat.refusal or not all_move:
+            return beat
+        self._calm = replace(beat, errors=0, duties=tuple(map(_less_counters, beat.duties)))
+        self._calm_number += self._calm != before
+        return replace(beat, calm=self._calm_number)
+
+
+def _less_counters(duty: Duty) -> Duty:
+    return Duty(duty.replica, duty.generation, duty.phase, duty.view, 0, declared=duty.declared)

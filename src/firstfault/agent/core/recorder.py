@@ -1,7 +1,7 @@
 """Numbers and stamps events, and seals them into batches.
 
 - An event with a snapshot is sealed at once, unless held. Any other waits for company, for
-  under 100 ms.
+  under 100 ms. In a large job a bulk batch then waits for its host's turn (see `pace`).
 - A bulk batch stays open, for up to a second, while an earlier one is unacknowledged. Coordinators
   pay per batch, so the busier they are, the fewer they get.
 - A batch holds one epoch's events.
@@ -11,15 +11,19 @@
 
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
+from itertools import groupby
 from math import inf
+from operator import attrgetter
 
 from firstfault.agent.core.contract import Effect, Settings, Spool
 from firstfault.agent.core.outbox import Outbox
+from firstfault.agent.core.pace import Pace
 from firstfault.effects import Now
 from firstfault.evidence.batch import Batch, seal, unseal
 from firstfault.evidence.clock import HybridClock
 from firstfault.evidence.events import Event, Fault, Lane, Role
 from firstfault.evidence.positions import Snapshot
+from firstfault.wire.members import Members
 from firstfault.wire.messages import Ack
 
 MAX_BATCH_AGE_S = 0.09
@@ -40,12 +44,12 @@ class _Stream:
         self.seq = 0
         self.open: list[Event] = []
         self.chars = 0
-        self.opened_at_s = inf
+        self.seal_from_s = inf
 
     @property
     def seal_at_s(self) -> float:
         held = self.open and self.open[0].lane == "bulk" and self.outbox.busy
-        return self.opened_at_s + (MAX_HELD_AGE_S if held else MAX_BATCH_AGE_S)
+        return self.seal_from_s + (MAX_HELD_AGE_S - MAX_BATCH_AGE_S if held else 0.0)
 
 
 class Recorder:
@@ -54,10 +58,11 @@ class Recorder:
         settings: Settings,
         incarnation: int,
         relayed: Callable[[], tuple[Event, ...]],
+        pace: Pace,
         out: list[Effect],
     ) -> None:
         """`relayed` goes with each snapshot, so that a host's latest event is all that matters."""
-        self._relayed = relayed
+        self._relayed, self._pace = relayed, pace
         self._host = settings.host
         self.incarnation = incarnation
         self._out = out
@@ -142,7 +147,7 @@ class Recorder:
         if snapshot:
             self.latest = event
         if hold_s and len(stream.open) == 1:
-            stream.opened_at_s += hold_s - MAX_BATCH_AGE_S
+            stream.seal_from_s = now.mono_s + hold_s
         elif snapshot:
             self._seal(stream, now.mono_s, telling)
 
@@ -154,6 +159,14 @@ class Recorder:
     def skip(self, what: str, count: int, now: Now) -> None:
         self.skipped[what] += count
         self._tell_skipped(now)
+
+    @property
+    def coordinators(self) -> tuple[str, ...]:
+        return self._urgent.outbox.members.names
+
+    def set_members(self, members: Members) -> None:
+        for stream in self._streams.values():
+            stream.outbox.set_members(members)
 
     def on_connected(self, coordinator: str, lane: Lane) -> None:
         self._streams[lane].outbox.on_connected(coordinator)
@@ -175,20 +188,18 @@ class Recorder:
             self.bulk("report", "skipped", f"{count} {what}", -1, self.epoch, now)
 
     def _append(self, stream: _Stream, event: Event, now_s: float) -> None:
-        if stream.open and stream.open[0].epoch != event.epoch:
-            self._seal(stream, now_s)
         if not stream.open:
-            stream.opened_at_s = now_s
+            due_s = now_s + MAX_BATCH_AGE_S
+            stream.seal_from_s = self._pace.bulk_turn_s(due_s) if stream is self._bulk else due_s
         stream.open.append(event)
         stream.chars += len(event.text) + EVENT_OVERHEAD_CHARS
         if stream.chars >= MAX_BATCH_CHARS:
             self._seal(stream, now_s)
 
     def _seal(self, stream: _Stream, now_s: float, telling: bool = False) -> None:
-        if not stream.open:
-            return
-        batch = seal(stream.open, telling)
-        # Sending comes first: no incarnation is reused, so nothing depends on the spool's copy.
-        stream.outbox.submit(batch, now_s, first=stream.open[-1].fault is not None)
-        self._out.append(Spool(batch))
-        stream.open, stream.chars, stream.opened_at_s = [], 0, inf
+        for _, (*events,) in groupby(stream.open, key=attrgetter("epoch")):
+            batch = seal(events, telling)
+            # Sending comes first: no incarnation is reused, so nothing depends on the spool's copy.
+            stream.outbox.submit(batch, now_s, first=events[-1].fault is not None)
+            self._out.append(Spool(batch))
+        stream.open, stream.chars, stream.seal_from_s = [], 0, inf

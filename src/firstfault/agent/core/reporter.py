@@ -2,24 +2,31 @@
 
 A report is wanted by a change: in a rank's stillness, a port, a probe, or the age of the view.
 It goes at once, unless another went within the last 30 ms; then changes share the next one.
-In a large job, a host that is only waiting or moving takes its turn (see `pace`).
 Every snapshot is read afresh and is complete, so it answers all wants before it.
+
+In a large job, stillness is reported only while the host is *followed*: from when a coordinator
+asks until a report has said that nothing is stalled. Until then its heartbeats say that it has a
+stall to tell of. A followed host that is only waiting or moving takes its turn (see `pace`).
 """
 
 from math import inf
 
 from firstfault.agent.core.contract import Inventory
-from firstfault.agent.core.crew import Crew
 from firstfault.agent.core.pace import Pace
 from firstfault.agent.core.ports import Ports
 from firstfault.agent.core.probes import Prober
 from firstfault.agent.core.recorder import Recorder
 from firstfault.agent.core.stillness import COALESCE_S, PAST_S, Pauses, Stillness
+from firstfault.agent.core.supervisor import Supervisor
 from firstfault.effects import Now
 from firstfault.evidence.events import LAST_POSITIONS
 from firstfault.evidence.positions import NotedRecord, Outage, Snapshot
+from firstfault.job import channels
 from firstfault.job.spec import Job, Timing
 from firstfault.job.view import View
+from firstfault.wire.messages import Untold
+
+MAX_PROBED_MEMBERS = 32
 
 _TEXTS = {
     "stall": "ranks hold still, or have ended",
@@ -31,7 +38,7 @@ _TEXTS = {
 class Reporter:
     def __init__(
         self,
-        crew: Crew,
+        supervisor: Supervisor,
         recorder: Recorder,
         prober: Prober,
         ports: Ports,
@@ -41,15 +48,15 @@ class Reporter:
         now_s: float,
     ) -> None:
         self._inventory = inventory
-        self._crew = crew
+        self._supervisor = supervisor
         self._recorder = recorder
         self._prober = prober
         self._ports = ports
-        self._stillness = Stillness(crew, pauses)
+        self._stillness = Stillness(supervisor, pauses)
         self._timing = Timing()
         self.view = 0  # the highest number known here, from orders or from a rank
         self._regroup = -1
-        self._regroup_at_s = now_s
+        self._started_at_s = self._regroup_at_s = now_s
         self._settled_at_s = inf  # when the view is old enough for laggards to stand out
         self._port_was_down = False
         self._port_settles_at_s = inf  # when probes have had time to find that it is back
@@ -59,6 +66,7 @@ class Reporter:
         self._turn_at_s = inf  # for a routine report
         self._asked = False
         self._watched_until_s = -inf
+        self._told: Untold = ""  # the stall that its latest snapshot showed
         self._reported_at_s = -inf
         self._reported_spots: list[object] | None = None
         self._relay_asked_at_s = -inf
@@ -77,18 +85,27 @@ class Reporter:
         soonest_s = self._reported_at_s + COALESCE_S
         return max(soonest_s, self._turn_at_s) if self._turn_at_s < inf else soonest_s
 
+    @property
+    def untold(self) -> Untold:
+        return "" if self.pace.pushes or self._told else self._stall()
+
+    def is_followed(self, now_s: float) -> bool:
+        return self.pace.pushes or bool(self._told) or now_s < self._watched_until_s
+
     def set_job(self, job: Job | None) -> None:
         self._stillness.job = job or Job(hosts=())
         self._timing = self._prober.timing = self._stillness.job.timing
         self.pace.set_job(job)
 
     def learn(self, view: View, now_s: float) -> None:
+        self._stillness.announced = view
         self._learn(view.number, view.regroup, view.epoch, now_s)
 
     def look(self, now_s: float) -> None:
-        if kind := self._stillness.look(now_s):
-            self.want(kind)
-        current = self._crew.current
+        kind, is_followed = self._stillness.look(now_s), self.is_followed(now_s)
+        if is_followed and (kind or self.untold):
+            self.want(kind or "stall")
+        current = self._supervisor.current
         for process in current:
             at = process.progress
             if at.view > self.view:  # ranks gossip views, so they can be ahead of their agent
@@ -98,7 +115,7 @@ class Reporter:
         self._follow_port(now_s)
         if self._settled_at_s <= now_s:
             self._settled_at_s = inf
-            if self._stillness.any_stalled:
+            if is_followed and self._stillness.any_stalled:
                 self.want("stall")
 
     def want(self, kind: str) -> None:
@@ -108,11 +125,13 @@ class Reporter:
     def watch(self, now_s: float) -> None:
         """A coordinator has a use for this host's next reports, so they take no turn."""
         self._watched_until_s = now_s + 2 * self._timing.settle_s
+        if self.untold:
+            self.want("stall")
 
     def want_if_moved(self, now_s: float, older_than_s: float = 0.0) -> None:
         self.look(now_s)
         stale = now_s - self._reported_at_s >= older_than_s
-        if stale and self._stillness.spots() != self._reported_spots:
+        if self.untold or (stale and self._stillness.spots() != self._reported_spots):
             self._asked = True
             self.want("stall" if self._stillness.any_stalled else "moving")
 
@@ -129,6 +148,8 @@ class Reporter:
         Reporting its every move would add to the backlog that may be why coordinators ask.
         """
         self.look(now_s)
+        for host in self._awaited_hosts():  # coordinators cannot ask it to probe, either
+            self._prober.ask(host, False, now_s)
         settle_s, latest = self._timing.settle_s, self._recorder.latest
         if (steps := self._stillness.steps()) != self._steps[0]:
             self._steps = (steps, now_s)
@@ -142,7 +163,7 @@ class Reporter:
 
     def ended(self, outage: Outage, now_s: float) -> None:
         """A disturbance is over. It matters only if it outlasted the stall limit."""
-        if outage.lasted_s >= self._timing.stall_limit_s and self._crew.current:
+        if outage.lasted_s >= self._timing.stall_limit_s and self._supervisor.current:
             self.look(now_s)
             self._stillness.note(outage)
             self.want("moving")
@@ -170,6 +191,18 @@ class Reporter:
         snapshot, text = Snapshot(self.view, age_s, positions), "positions before ranks are stopped"
         self._recorder.bulk("report", LAST_POSITIONS, text, -1, epoch, now, snapshot)
 
+    def _awaited_hosts(self) -> list[str]:
+        """Those that its stalled ranks wait with. In a large group, only where a rank can tell."""
+        job, current, ranks = self._stillness.job, self._supervisor.current, set[int]()
+        for at in (process.progress for process in current if process.stall):
+            for op in (op for op in at.pending[:1] if channels.is_within(op.channel, job.ranks)):
+                members = channels.members(op.channel)
+                ranks.update(members if len(members) <= MAX_PROBED_MEMBERS else at.awaits)
+        places = {rank // job.ranks_per_host for rank in ranks if 0 <= rank < job.ranks}
+        places -= {process.rank // job.ranks_per_host for process in current}
+        view = self._stillness.announced
+        return sorted(filter(None, (view.holder(job, place) for place in places)))
+
     def _follow_port(self, now_s: float) -> None:
         was_down, self._port_was_down = self._port_was_down, self._ports.down_s(now_s) is not None
         if was_down and not self._port_was_down:
@@ -179,25 +212,32 @@ class Reporter:
             self.want("probe")
 
     def _is_routine(self, now: Now) -> bool:
-        """Whether nobody has asked, and waiting cannot end here."""
+        """Whether nobody has asked, and waiting cannot end here, nor was last said to."""
         watched = now.mono_s < self._watched_until_s
         if self._asked or watched or self._ports.down_at_s or self._prober.any_silent:
             return False
-        return all(
+        return "ends" not in (self._told, self._stall())
+
+    def _stall(self) -> Untold:
+        if not self._stillness.any_stalled:
+            return ""
+        only_waits = all(
             not process.stall
             or (
                 process.state in ("running", "failed", "loading")
                 and process.progress.pending
                 and process.progress.view >= self._regroup
             )
-            for process in self._crew.current
+            for process in self._supervisor.current
         )
+        return "waits" if only_waits else "ends"
 
     def _take(self, now: Now) -> Snapshot:
         now_s = now.mono_s
         self._wanted, self._reported_at_s = "", now_s
         self._turn_at_s, self._asked = inf, False
         self._reported_spots = self._stillness.spots()
+        self._told = self._stall()
         return Snapshot(
             view=self.view,
             view_age_s=now_s - self._regroup_at_s,
@@ -208,10 +248,11 @@ class Reporter:
             port_just_back=self._port_settles_at_s < inf,
             noted=self.noted,
             stacks=self._stacks(),
+            watched_s=now_s - self._started_at_s,
         )
 
     def _stacks(self) -> dict[int, tuple[str, ...]]:
-        for process in self._crew.current:
+        for process in self._supervisor.current:
             at = process.progress
             if process.stall and not (process.ended or at.pending or at.state == "finished"):
                 stack = self._inventory.stack(process.rank, process.generation, at.moved_at_s)

@@ -18,6 +18,7 @@ from firstfault.evidence.positions import Pause
 from firstfault.job import channels
 from firstfault.job.spec import STOPPED_FACTOR, Job
 from firstfault.rank.progress import Progress
+from firstfault.recovery.sit_out.limits import widened_s
 
 ROUNDS = 7
 MAX_KINDS = 64  # a script may make groups without end
@@ -36,22 +37,29 @@ class Rhythm:
         self._is_whole = at.state != "running"  # an agent may take a rank over in mid-step
         self._usual_s: dict[str, float] = {}
         self._needed_s: dict[str, float] = {}
-        self._pauses: deque[tuple[float, Pause]] = deque(maxlen=MAX_PAUSES)  # with their ends
+        self._pauses: list[tuple[float, Pause]] = []  # with their ends
 
     def usual_s(self, at: Progress) -> float:
         """Until a round has been seen, a rank may compute for a whole step."""
         if at.state != "running":
             return 0.0
-        if self._rounds:
-            return self._usual_s.get(kind_of(at), 0.0)
         # That step is the site's guess, which must not put off a verdict.
-        return 0.0 if at.pending else min(self._timing.step_s, MAX_GUESS_S)
+        guess_s = min(self._timing.step_s, MAX_GUESS_S)
+        if not self._rounds:
+            return 0.0 if at.pending else guess_s
+        usual_s = self._usual_s.get(kind_of(at), 0.0)
+        # One round may have held a fault's stall, so more than the guess needs a second.
+        return usual_s if len(self._rounds) > 1 else min(usual_s, guess_s)
 
     def needed_s(self, at: Progress) -> float | None:
         """The longest such stillness in its latest rounds, pauses aside. None before a round."""
         if at.state != "running" or not self._rounds:
             return None
         return self._needed_s.get(kind_of(at), 0.0)
+
+    def may_need_s(self, at: Progress) -> float | None:
+        needed_s = self.needed_s(at)
+        return needed_s and widened_s(needed_s, len(self._rounds))
 
     def step(self, at: Progress) -> int:
         """For comparing with twins. An unchanged script may hint its steps on some ranks only."""
@@ -75,19 +83,14 @@ class Rhythm:
             if kind in self._longest_s or len(self._longest_s) < MAX_KINDS:
                 self._longest_s[kind] = max(still_s, self._longest_s.get(kind, 0.0))
             # Anything shorter is within what any rank is allowed, or has been learned already.
-            if still_s > max(usual_s, self._timing.settle_s / STOPPED_FACTOR) * NOTABLE_FACTOR:
-                self._pauses.append(
-                    (
-                        after.moved_at_s,
-                        Pause(
-                            self.step(before),
-                            before.enqueued,
-                            still_s,
-                            bool(kind),
-                            before.between_steps,
-                        ),
-                    )
-                )
+            notable_s = max(usual_s, self._timing.settle_s / STOPPED_FACTOR) * NOTABLE_FACTOR
+            if still_s > min(notable_s, self._timing.stall_limit_s):
+                where = self.step(before), before.enqueued, still_s, bool(kind)
+                # Pauses can be so frequent that they are usual, but no work takes that long.
+                is_learned = self._rounds and usual_s < self._timing.stall_limit_s
+                learned_s = usual_s if is_learned else None
+                pause = Pause(*where, before.between_steps, usual_s=learned_s)
+                self._remember(pause, after.moved_at_s)
         if before.joining or before.state == "ready":  # it ran none of this step's passes
             self._is_whole = False
         if self._longest_s and self._ends_round(before, after):
@@ -99,6 +102,13 @@ class Rhythm:
                 for kind in set[str]().union(*self._rounds)
             }
             self._needed_s = {kind: self._longest_but_pauses_s(kind) for kind in self._usual_s}
+
+    def _remember(self, pause: Pause, end_s: float) -> None:
+        """With no room, it forgets the shortest of those that have expired, or else of all."""
+        self._pauses.append((end_s, pause))
+        if len(self._pauses) > MAX_PAUSES:
+            expired = [each for each in self._pauses if end_s - each[0] >= PAUSE_KEPT_S]
+            self._pauses.remove(min(expired or self._pauses, key=lambda each: each[1].lasted_s))
 
     def _longest_but_pauses_s(self, kind: str) -> float:
         """A late round shows how uneven the work is. A much longer one held a pause."""

@@ -6,8 +6,10 @@ Stillness declared in advance is added to each, and time for which the agent its
 counts. A `ready` rank asks its donor for each step, so it is allowed at least one. The allowance
 for loading does not cover waiting for other ranks, and no allowance outlives a process.
 
-A rank that was waiting for others was not at fault for that time. So if it then fails to follow
-a view that takes effect at once, its stillness counts from when the host learned of that view.
+A rank that was waiting for others was not at fault for that time. A view that takes effect at once
+ends a wait across replicas, so if the rank fails to follow it, its stillness counts from when the
+host learned of that view, unless it was dropped for being stuck there. A wait inside a replica
+lives on, and so does its clock.
 If a wait begins or ends and the rank does not move, its stillness counts from then.
 """
 
@@ -16,12 +18,14 @@ from collections import deque
 from math import inf
 from typing import Literal
 
-from firstfault.agent.core.crew import Crew
 from firstfault.agent.core.meetings import Meetings
 from firstfault.agent.core.process import Process
 from firstfault.agent.core.rhythm import Rhythm
+from firstfault.agent.core.supervisor import Supervisor
 from firstfault.evidence.positions import Outage, Position
 from firstfault.job.spec import Job
+from firstfault.job.topology import Topology
+from firstfault.job.view import View
 from firstfault.rank.progress import Progress
 
 COALESCE_S = 0.03  # ranks that cross a threshold this close together share one report
@@ -50,8 +54,8 @@ class Pauses:
 
 
 class Stillness:
-    def __init__(self, crew: Crew, pauses: Pauses) -> None:
-        self._crew = crew
+    def __init__(self, supervisor: Supervisor, pauses: Pauses) -> None:
+        self._supervisor = supervisor
         self._pauses = pauses
         self._outage_ends_with: tuple[tuple[int, int, int], ...] = ()
         self._turned_at_s: dict[
@@ -59,28 +63,34 @@ class Stillness:
         ] = {}  # by rank: when a wait last began or ended with no move
         self.regroups: deque[tuple[int, float]] = deque(maxlen=MAX_REGROUPS)  # view, learned at
         self.outage: Outage | None = None
-        self.wake_at = inf
+        self.wake_at = self._looked_at_s = inf
         self._rhythms: dict[tuple[int, int], Rhythm] = {}  # by rank and generation
         self._meetings: dict[int, Meetings] = {}  # by rank
         self.job = Job(hosts=())
+        self.announced = View()  # the latest that came with orders
 
     @property
     def any_stalled(self) -> bool:
-        return any(process.stall for process in self._crew.current)
+        return any(process.stall for process in self._supervisor.current)
 
     def look(self, now_s: float) -> Literal["stall", "moving"] | None:
         """Reads every rank, and says which kind of report the changes call for."""
         report: Literal["stall", "moving"] | None = None
         crossings_s = []
         hung_s = 0.0
-        for process in self._crew.current:
+        passed_s, self._looked_at_s = self._pauses.awake_s(self._looked_at_s, now_s), now_s
+        for process in self._supervisor.current:
             before, rhythm = process.progress, self._rhythm(process, now_s)
-            progress = process.progress = before if process.ended else self._crew.peek(process)
+            progress = process.progress = (
+                before if process.ended else self._supervisor.peek(process)
+            )
             if progress.moved_at_s != before.moved_at_s:
                 still_s = self._pauses.awake_s(before.moved_at_s, progress.moved_at_s)
                 usual_s = max(rhythm.usual_s(before), self.job.timing.heartbeat_s)
                 self._meetings[process.rank].moved(before, progress, still_s, usual_s)
                 rhythm.moved(before, progress, still_s)
+            if process.loaded_s is not None and before.state == "loading" and not before.pending:
+                process.loaded_s += passed_s
             is_turn = bool(before.pending) != bool(progress.pending)
             if is_turn and progress.moved_at_s == before.moved_at_s:
                 self._turned_at_s[process.rank] = now_s
@@ -91,6 +101,10 @@ class Stillness:
             state = process.state
             since_s = self._still_since_s(process)
             over_s = self._pauses.awake_s(since_s, now_s) - self._allowed_s(process)
+            if state != "failed":
+                process.failed_after_s = 0.0
+            elif process.stalled_as not in ("failed", None):  # it was seen before it gave up
+                process.failed_after_s = over_s
             limits_s = self._limits_s(rhythm.usual_s(progress), progress.timeout_s)
             stall = bisect_right(limits_s, over_s)
             if stall < len(limits_s):
@@ -118,18 +132,20 @@ class Stillness:
 
     def spots(self) -> list[object]:
         """Differs from an earlier result exactly when some rank has moved or changed state."""
-        return [(p.rank, p.generation, p.state, _spot(p.progress)) for p in self._crew.current]
+        return [
+            (p.rank, p.generation, p.state, _spot(p.progress)) for p in self._supervisor.current
+        ]
 
     def steps(self) -> tuple[tuple[int, int, int], ...]:
-        return tuple((p.rank, p.generation, p.progress.step) for p in self._crew.current)
+        return tuple((p.rank, p.generation, p.progress.step) for p in self._supervisor.current)
 
     def positions(self, now_s: float) -> tuple[Position, ...]:
-        return tuple(self._position(process, now_s) for process in self._crew.current)
+        return tuple(self._position(process, now_s) for process in self._supervisor.current)
 
     def _rhythm(self, process: Process, now_s: float) -> Rhythm:
         key = process.rank, process.generation
         if key not in self._rhythms:
-            live = self._crew.processes
+            live = self._supervisor.processes
             self._rhythms = {each: known for each, known in self._rhythms.items() if each in live}
             self._rhythms[key] = Rhythm(self.job, process.progress, now_s)
             self._meetings[process.rank] = Meetings()
@@ -151,10 +167,20 @@ class Stillness:
     def _still_since_s(self, process: Process) -> float:
         at = process.progress
         behind = self.regroups and at.view < self.regroups[-1][0] and not process.ended
-        if behind and (at.pending or at.state == "failed"):
+        if behind and self._ends_with_its_view(at) and not self._was_dropped_for_it(process):
             learned_s = next(at_s for view, at_s in self.regroups if view > at.view)
             return max(at.moved_at_s, learned_s)
         return max(at.moved_at_s, self._turned_at_s.get(process.rank, -inf))
+
+    def _was_dropped_for_it(self, process: Process) -> bool:
+        """Whether the very next view left its own replica out, so that the wait was its own."""
+        is_next = self.announced.regroup == process.progress.view + 1
+        return is_next and process.state == "running" and process.replica in self.announced.healing
+
+    def _ends_with_its_view(self, at: Progress) -> bool:
+        if not at.pending:
+            return at.state == "failed"
+        return Topology(self.job).spans_replicas(at.pending[0].channel)
 
     def _position(self, process: Process, now_s: float) -> Position:
         at, rhythm = process.progress, self._rhythm(process, now_s)
@@ -165,7 +191,7 @@ class Stillness:
             at.noticed or process.ended == "failed", at.awaits, at.familiar, at.timeout_s,
             0.0 if process.ended else rhythm.usual_s(at), rhythm.pauses(at, now_s),
             at.between_steps, self._meetings[process.rank].apart_s(at, still_s), at.joining,
-            at.warming_up,
+            at.warming_up, process.loaded_s, process.failed_after_s,
         )  # fmt: skip
 
 

@@ -3,8 +3,9 @@
 Urgent: a fatal record that convicts the host or is noted; a port going down or coming up; and
 the first line of each kind in a view, the first symptom with a snapshot. All else is bulk, and
 so are the lines of a fenced rank or an earlier epoch, and the symptoms of an untroubled rank.
-In a large job, first symptoms are spread out. Only those fatal records, three at most, are exempt
-from the limit on urgent lines, so no flood can queue ahead of them.
+In a large job, a symptom is urgent only on a host that is followed (see `reporter`). Only those
+fatal records, three at most, are exempt from the limit on urgent lines, so no flood can queue ahead
+of them.
 
 Only the kernel and the configured monitors are trusted about hardware, ports and kills. A rank's
 lines are recorded, and kept for the judging of its own exit. They change nothing else.
@@ -175,7 +176,8 @@ class Triage:
         if telling and reading.role != "benign":
             if self._view != self._reporter.view:
                 self._view, self._kinds, self._had_symptom = self._reporter.view, set(), False
-            if reading.kind not in self._kinds and self._may_hurry(now):
+            is_wanted = reading.role != "symptom" or self._reporter.is_followed(now.mono_s)
+            if reading.kind not in self._kinds and is_wanted and self._may_hurry(now):
                 self._first_of_its_kind(reading, line, rank, now)
                 return
         self._recorder.bulk(reading.role, reading.kind, line, rank, epoch, now)

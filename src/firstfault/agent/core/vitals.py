@@ -14,15 +14,15 @@ from math import inf
 
 from msgspec.structs import replace
 
-from firstfault.agent.core.crew import Crew
 from firstfault.agent.core.process import Process
 from firstfault.agent.core.rhythm import Rhythm, kind_of
 from firstfault.agent.core.stillness import PAST_S, Pauses
+from firstfault.agent.core.supervisor import Supervisor
 from firstfault.job import channels
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.rank.progress import Progress
-from firstfault.recovery.sit_out_limits import Limits
+from firstfault.recovery.sit_out.limits import Limits
 from firstfault.wire.messages import PAST_STEP, Doing, Duty, Late, Lull
 
 MAX_LULLS = 3  # for each step; the longest are kept
@@ -40,8 +40,8 @@ class _Rank:
 
 
 class Vitals:
-    def __init__(self, crew: Crew, pauses: Pauses) -> None:
-        self._crew, self._pauses = crew, pauses
+    def __init__(self, supervisor: Supervisor, pauses: Pauses) -> None:
+        self._supervisor, self._pauses = supervisor, pauses
         self._ranks: dict[Process, _Rank] = {}
         self._lulls: dict[int, tuple[Lull, ...]] = {}  # by replica
         self.wake_at = inf
@@ -56,7 +56,7 @@ class Vitals:
     def complete(self, duties: tuple[Duty, ...], now_s: float) -> tuple[Duty, ...]:
         """Looks at every rank, and adds what it finds to the duties."""
         self.wake_at, self.has_news = inf, False
-        current = self._crew.current
+        current = self._supervisor.current
         if not self._job.elastic or not current:
             return duties
         known = self._ranks
@@ -83,7 +83,7 @@ class Vitals:
             if not process.ended and (found := self._late(process.rank, rank, doing, now_s)):
                 late.append(found)
         if all(process.progress.joining for process in processes):
-            # They wait for the step's sum from its start, so they are neither behind nor late.
+            # They have skipped what comes between steps, so they may be far ahead of their twins.
             points, late = [], [each for each in late if each.doing != "across"]
         lulls = self._lulls.get(duty.replica, ())
         return replace(
@@ -128,7 +128,7 @@ class Vitals:
         # The allowance for loading does not cover waiting for other ranks.
         allowed_s = 0.0 if at.state == "loading" and doing == "across" else at.allowed_s
         for_s = self._pauses.awake_s(rank.since_s, now_s) - allowed_s
-        needed_s = rank.rhythm.needed_s(at)
+        needed_s = rank.rhythm.may_need_s(at)
         late_s = limits.late_s(needed_s or 0.0)
         if doing != "across":
             stopped_s = limits.suspended_s if at.suspended else limits.stopped_s(needed_s or 0.0)
@@ -139,7 +139,8 @@ class Vitals:
             if rank.crossed < len(limits_s):
                 self.wake_at = min(self.wake_at, now_s + limits_s[rank.crossed] - for_s + PAST_S)
         is_late = at.suspended or for_s >= late_s
-        channel = at.pending[0].channel if doing == "inside" else ""
+        is_told = doing == "inside" or (doing == "across" and kind_of(at) == "form")
+        channel = at.pending[0].channel if is_told else ""
         return Late(number, doing, for_s, needed_s, channel) if is_late else None
 
     def _note(self, replica: int, lull: Lull) -> None:

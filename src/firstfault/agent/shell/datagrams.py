@@ -1,8 +1,9 @@
-"""Probes between hosts, over UDP on the training network.
+"""Probes between hosts on the training network: pings over UDP, and knocks over TCP.
 
 With credentials, each datagram is encrypted and authenticated under the cluster's probe key,
 for one addressee. A pong echoes its ping's token, so an old one cannot be played again. Replies
-go to the configured address of the host named, never to a packet's source.
+go to the configured address of the host named, never to a packet's source. A knock carries no data,
+and goes to the same port number, at which nothing need listen.
 """
 
 import asyncio
@@ -11,9 +12,10 @@ import socket
 import struct
 import time
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from errno import ECONNREFUSED
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -37,9 +39,11 @@ MAX_DATAGRAMS_A_TURN = 64
 MAX_KNOWN_HOSTS = 4096
 MAX_PONG_AGE_S = 30.0
 REFUSAL_WAIT_S = 0.02  # for an ICMP error to come back; a later one is read at the next ping
+KNOCK_WAIT_S = 1.0  # after which TCP would only send it again
 NONCE_BYTES = 12
 
 _RECVERR = {socket.AF_INET: (socket.IPPROTO_IP, 11), socket.AF_INET6: (socket.IPPROTO_IPV6, 25)}
+_STREAM = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
 _log = structlog.get_logger()
 
 
@@ -72,15 +76,16 @@ class ProbeSocket:
         gate: Gate | None,
         on_datagram: Callable[[str, Ping | Pong], None],
         on_refused: Callable[[str], None],
+        on_answer: Callable[[str], None],
     ) -> None:
         self._config, self._host, self._gate = config, host, gate
-        self._on_datagram, self._on_refused = on_datagram, on_refused
+        self._on_datagram, self._on_refused, self._on_answer = on_datagram, on_refused, on_answer
         self._loop = asyncio.get_running_loop()
         folder = config.credentials
         self._cipher = ChaCha20Poly1305(probe_key(folder)) if folder else None
         self._addresses: dict[str, Any] = {}  # None while a name is being looked up
         self._tokens: dict[str, float] = {}  # of each host's latest ping
-        self._lookups: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[None]] = set()
         self._timer: asyncio.TimerHandle | None = None
         self._inbound = _bind(self._address(host))
         # Errors queue on a socket that the event loop does not watch: it treats them as fatal.
@@ -99,12 +104,20 @@ class ProbeSocket:
         elif host in self._addresses:
             self._transmit(host, data)
         else:
-            self._look_up(host, data)
+            self._look_up(host, partial(self._transmit, host, data))
         if ping and self._timer is None:
             self._timer = self._loop.call_later(REFUSAL_WAIT_S, self._read_refusals)
 
+    def knock(self, host: str) -> None:
+        if self._gate and not self._gate(Peer("host", host), True):
+            return
+        if host not in self._addresses:
+            self._look_up(host, partial(self.knock, host))
+        elif address := self._addresses[host]:
+            self._spawn(self._knock(host, address))
+
     def close(self) -> None:
-        for pending in (self._timer, *self._lookups):
+        for pending in (self._timer, *self._tasks):
             if pending:
                 pending.cancel()
         self._loop.remove_reader(self._inbound.fileno())
@@ -120,7 +133,7 @@ class ProbeSocket:
             )
         return address
 
-    def _look_up(self, host: str, data: bytes) -> None:
+    def _look_up(self, host: str, then: Callable[[], None]) -> None:
         async def resolve(address: Address) -> None:
             try:
                 found = await self._loop.getaddrinfo(*address, family=self._outbound.family)
@@ -129,7 +142,7 @@ class ProbeSocket:
                 self._addresses.pop(host, None)
             else:
                 self._addresses[host] = found[0][4][:2]
-                self._transmit(host, data)
+                then()
 
         try:
             address = self._address(host)
@@ -139,12 +152,28 @@ class ProbeSocket:
         _make_room(self._addresses)
         if is_ip_address(address.host):
             self._addresses[host] = tuple(address)
-            self._transmit(host, data)
+            then()
         else:
             self._addresses[host] = None
-            task = self._loop.create_task(resolve(address))
-            self._lookups.add(task)
-            task.add_done_callback(self._lookups.discard)
+            self._spawn(resolve(address))
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        task = self._loop.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _knock(self, host: str, address: Any) -> None:
+        try:
+            with socket.socket(self._outbound.family, _STREAM) as sock:
+                sock.bind((self._inbound.getsockname()[0], 0))
+                async with asyncio.timeout(KNOCK_WAIT_S):
+                    await self._loop.sock_connect(sock, address)
+        except ConnectionRefusedError:
+            pass
+        except OSError:  # it timed out, or there is no route
+            return
+        if self._gate is None or self._gate(Peer("host", host), False):
+            self._on_answer(host)
 
     def _transmit(self, host: str, data: bytes) -> None:
         if self._addresses.get(host) is None:

@@ -16,7 +16,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from firstfault.agent.shell.inotify import Notifier
-from firstfault.rank.seat import EPOCH_PREFIX
+from firstfault.rank.run_folder import EPOCH_PREFIX
 
 CHUNK_BYTES = 64 << 10  # also the longest line; a longer one is passed on in pieces
 # This much of a rank's log is read at once when it ends, which takes about a tenth of a second.

@@ -22,29 +22,30 @@ from msgspec.structs import replace
 from firstfault.agent.core import contract
 from firstfault.agent.core.agent import Agent
 from firstfault.agent.core.contract import Effect, Memory, Ping, Pong
+from firstfault.agent.shell import stand_in
 from firstfault.agent.shell.datagrams import ProbeSocket
 from firstfault.agent.shell.follow import Cursor, Follower, KernelFollower, follow
 from firstfault.agent.shell.health import HealthCheck
 from firstfault.agent.shell.inventory import HostInventory
 from firstfault.agent.shell.launch import Launcher, SeesProcesses
 from firstfault.agent.shell.links import Links
+from firstfault.agent.shell.rank_processes import Key, RankProcesses
 from firstfault.agent.shell.recall import recall
-from firstfault.agent.shell.seats import Key, Seats
-from firstfault.agent.shell.setup import Paths, Seams, settings_for
+from firstfault.agent.shell.setup import Paths, Seams, classifier_for, settings_for
 from firstfault.agent.shell.spawn import boot_id
 from firstfault.agent.shell.spool import Bookmarks, Spool
 from firstfault.config.cluster import Config
 from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Lane
-from firstfault.evidence.logs.classify import Classifier, classify
 from firstfault.evidence.logs.kernel import Numbering
-from firstfault.rank import seat as files
+from firstfault.rank import run_folder as files
+from firstfault.wire.members import Members
 from firstfault.wire.messages import Ack, Ask, Orders
 from firstfault.wire.network import Network
 from firstfault.wire.peers import Peer
 
-BOOKMARK_S = 1.0  # at most this much reading is repeated after a crash
+BOOKMARK_S = 1.0  # this much reading, or one bulk turn's, is repeated after a crash
 MAX_BOOKMARK_AGE_S = 300.0  # an idle host's older records are from before any job of ours
 ACK_POLL_S = 0.02
 # What follows the number in a `skipped` event.
@@ -70,9 +71,11 @@ class HostAgent:
         self.host = host
         self._config, self._paths, self._seams = config, paths, seams or Seams()
         self._settings = settings_for(config, host, spare)
-        self._seats = Seats(host, paths.run, paths.logs, launcher, self._on_lines, self._on_exit)
+        self._rank_processes = RankProcesses(
+            host, paths.run, paths.logs, launcher, self._on_lines, self._on_exit
+        )
         real = isinstance(launcher, SeesProcesses)
-        self._inventory = HostInventory(self._seats.pids) if real else None
+        self._inventory = HostInventory(self._rank_processes.pids) if real else None
         self._health = HealthCheck(config.agent, self._on_health)
         self._logs: dict[str, Follower] = {}
         self._cursors: dict[str, Cursor] = {}
@@ -87,6 +90,7 @@ class HostAgent:
     async def start(self) -> None:
         """Raises OSError, StateError, PatternError or CredentialsError, with the cause."""
         self._loop = asyncio.get_running_loop()
+        stand_in.relieve(self._paths)
         try:
             self._start()
         except BaseException:
@@ -94,9 +98,12 @@ class HostAgent:
             self._cleanup.close()
             raise
 
+    def note_shutdown(self) -> None:
+        self.apply(self._core.on_shutdown)
+
     async def finish(self, timeout_s: float) -> None:
         """For an agent that will have no successor: stores or counts every line, if it can."""
-        if count := self._seats.abandon_stretches():
+        if count := self._rank_processes.abandon_stretches():
             self.apply(partial(self._core.on_skipped, ABANDONED, count))
         deadline_s = time.monotonic() + timeout_s
         self.apply(self._core.flush)
@@ -108,7 +115,9 @@ class HostAgent:
         if self._open:
             self._bookmark()
             self._open = False
-            if self._seats.empty:  # or ranks still use it, or a successor must learn their ends
+            if (
+                self._rank_processes.empty
+            ):  # or ranks still use it, or a successor must learn their ends
                 shutil.rmtree(self._paths.run, ignore_errors=True)
             self._cleanup.close()
 
@@ -137,20 +146,20 @@ class HostAgent:
 
     def _start(self) -> None:
         later = self._cleanup.callback
-        patterns = [path.read_text("utf-8-sig") for path in self._config.agent.patterns]
-        self._classify = Classifier(patterns).classify if patterns else classify
+        self._classify = classifier_for(self._config)
         network = Network(Peer("host", self.host), self._config.credentials, self._seams.gate)
         self._paths.create()
         self._spool = Spool(self._paths.state)
         later(self._spool.close)
         self._probes = ProbeSocket(
-            self._config, self.host, self._seams.gate, self._on_datagram, self._on_refused
-        )
+            self._config, self.host, self._seams.gate, self._on_datagram, self._on_refused,
+            self._on_answer,
+        )  # fmt: skip
         later(self._probes.close)
-        later(self._seats.close)
+        later(self._rank_processes.close)
         later(self._health.set_idle, False)
         later(self._disarm)
-        memory = self._spool.memory() or recall(self._paths.run)
+        memory = self._without_the_unstarted(self._spool.memory() or recall(self._paths.run))
         found = self._adopt(memory)
         self._core = self._new_core(memory, found)
         self._follow_host_logs()
@@ -161,7 +170,7 @@ class HostAgent:
         self._open = True
         if marks := self._spool.bookmarks:
             for rank, generation, stretch in marks.stretches:
-                self._seats.read_later((rank, generation), stretch)
+                self._rank_processes.read_later((rank, generation), stretch)
             for what, count in marks.skipped.items():
                 self.apply(partial(self._core.on_skipped, what, count))
         self._bookmark()
@@ -171,7 +180,7 @@ class HostAgent:
 
     def _new_core(self, memory: Memory, alive: Collection[Key]) -> Agent:
         return Agent(
-            self._settings, secrets.randbits(63), self._seats.progress,
+            self._settings, secrets.randbits(63), self._rank_processes.progress,
             Now(time.monotonic(), self._seams.wall_ns()), memory=memory, alive=alive,
             spooled=list(self._spool.waiting.values()), classify=self._classify,
             inventory=self._inventory,
@@ -187,9 +196,23 @@ class HostAgent:
         )
         for batch in list(self._spool.waiting.values()):
             self._spool.remove(batch)
-        self._seats.disown()
+        self._rank_processes.disown()
+        self._links.start_over()
         self._carry_out([contract.Remember(memory, sync=True)])
         self._core = self._new_core(memory, {(s.rank, s.generation) for s in memory.started})
+
+    def _without_the_unstarted(self, memory: Memory) -> Memory:
+        """So that they are started now, and not taken for ranks that have died."""
+        job, marks = memory.job, self._spool.bookmarks
+        if job is None or marks is None or marks.boot != boot_id():
+            return memory
+        started = (
+            each
+            for each in memory.started
+            if each.ended
+            or not self._rank_processes.never_started((each.rank, each.generation), job)
+        )
+        return replace(memory, started=tuple(started))
 
     def _adopt(self, memory: Memory) -> dict[Key, bool]:
         """The ranks that have left a trace since the boot, and whether each was adopted."""
@@ -202,7 +225,9 @@ class HostAgent:
         found = {}
         for started in memory.started:
             key = (started.rank, started.generation)
-            running = self._seats.adopt(key, memory.job, self._cursors) if memory.job else None
+            running = (
+                self._rank_processes.adopt(key, memory.job, self._cursors) if memory.job else None
+            )
             if running is not None:
                 found[key] = running
         return found
@@ -234,14 +259,14 @@ class HostAgent:
 
     def _keep_run_folder(self) -> None:
         """By default, logind empties /dev/shm of a user's files when that user logs out."""
-        if (self._paths.run / files.AGENT_BELL).exists() and self._seats.announced:
+        if (self._paths.run / files.AGENT_BELL).exists() and self._rank_processes.announced:
             return
         _log.warning("the run folder was removed; putting it back", folder=str(self._paths.run))
         with suppress(FileNotFoundError):  # it is still being removed, so the next look will do
             self._paths.create()
             self._close_bell()
             self._open_bell()
-            self._seats.put_back()
+            self._rank_processes.put_back()
 
     def _on_kernel_lines(self, lines: list[str], epoch: int | None) -> None:
         if missing := self._numbering.missing(lines):
@@ -255,7 +280,7 @@ class HostAgent:
         for log in self._logs.values():
             log.drain()
 
-    def _on_message(self, coordinator: str, message: Orders | Ask | Ack) -> None:
+    def _on_message(self, coordinator: str, message: Orders | Ask | Ack | Members) -> None:
         if isinstance(message, Orders):
             if self._core.ledger not in (0, message.ledger):
                 self._join(message.ledger)
@@ -272,6 +297,9 @@ class HostAgent:
     def _on_refused(self, host: str) -> None:
         self.apply(partial(self._core.on_refused, host))
 
+    def _on_answer(self, host: str) -> None:
+        self.apply(partial(self._core.on_answer, host))
+
     def _on_health(self, passed: bool) -> None:
         self.apply(partial(self._core.on_health, passed))
 
@@ -284,7 +312,7 @@ class HostAgent:
         if not self._open:
             return
         self._drain_host_logs()
-        self._seats.drain(key)
+        self._rank_processes.drain(key)
         self.apply(partial(self._core.on_exit, *key, code))
 
     def _disarm(self) -> None:
@@ -308,9 +336,11 @@ class HostAgent:
     def _bookmark(self) -> None:
         """Spools every line read so far, then notes how far that is."""
         now_s = time.monotonic()
-        self._bookmark_at_s = now_s + BOOKMARK_S
-        cursors = {path: log.cursor for path, log in self._logs.items()} | self._seats.cursors()
-        stretches, marks = self._seats.stretches(), self._spool.bookmarks
+        self._bookmark_at_s = self._core.pace.bulk_turn_s(now_s + BOOKMARK_S)  # since it seals
+        cursors = {
+            path: log.cursor for path, log in self._logs.items()
+        } | self._rank_processes.cursors()
+        stretches, marks = self._rank_processes.stretches(), self._spool.bookmarks
         fresh = marks and 0 <= now_s - marks.at_s < MAX_BOOKMARK_AGE_S / 2
         where = (cursors, self._core.skipped, stretches)
         if marks and fresh and (marks.cursors, marks.skipped, marks.stretches) == where:
@@ -318,7 +348,7 @@ class HostAgent:
         else:
             self.apply(self._core.flush)
             self._spool.add(Bookmarks(boot_id(), now_s, *where))
-            self._seats.trim_logs()
+            self._rank_processes.trim_logs()
         self._keep_run_folder()
         self._check_health()
 
@@ -341,18 +371,22 @@ class HostAgent:
                     self._send((effect.to,), effect.message)
                 case contract.Datagram():
                     self._probes.send(effect.to, effect.message)
+                case contract.Knock():
+                    self._probes.knock(effect.to)
                 case contract.Announce():
                     self._keep_run_folder()
-                    self._seats.announce(effect.job, effect.view)
+                    self._rank_processes.announce(effect.job, effect.view)
                 case contract.Remember():
                     self._spool.remember(effect.memory, effect.sync)
-                    self._seats.keep_only({(s.rank, s.generation) for s in effect.memory.started})
+                    self._rank_processes.keep_only(
+                        {(s.rank, s.generation) for s in effect.memory.started}
+                    )
                     self._check_health()
                 case contract.StartRank():
                     self._keep_run_folder()
-                    self._seats.start((effect.rank, effect.generation))
+                    self._rank_processes.start((effect.rank, effect.generation))
                 case contract.StopRank():
-                    self._seats.stop((effect.rank, effect.generation))
+                    self._rank_processes.stop((effect.rank, effect.generation))
 
     def _send(self, names: Sequence[str], message: Struct) -> None:
         if isinstance(message, Batch):

@@ -21,8 +21,8 @@ from firstfault.agent.shell.spawn import Spawned, exit_status, find, search, spa
 from firstfault.config.cluster import Config
 from firstfault.job.spec import Job
 from firstfault.job.view import View
-from firstfault.rank import seat as files
-from firstfault.rank.seat import Seat
+from firstfault.rank import run_folder as files
+from firstfault.rank.run_folder import Assignment
 from firstfault.rank.watch import with_hook
 
 OnExit = Callable[[int | None], None]  # negative for a signal; None if unknown
@@ -33,13 +33,13 @@ SHUTDOWN_S = 30.0  # torchrun's
 class Launcher(Protocol):
     """`on_exit` is called once, from the event loop, and never before the method has returned."""
 
-    def start(self, seat: Seat, on_exit: OnExit) -> None:
+    def start(self, assignment: Assignment, on_exit: OnExit) -> None:
         """Raises OSError if it cannot."""
 
-    def adopt(self, seat: Seat, on_exit: OnExit) -> bool:
+    def adopt(self, assignment: Assignment, on_exit: OnExit) -> bool:
         """Whether `on_exit` will tell how the process that an earlier agent started here ends."""
 
-    def stop(self, seat: Seat) -> None: ...
+    def stop(self, assignment: Assignment) -> None: ...
 
     def close(self) -> None:
         """The agent is going away. Its ranks are not."""
@@ -49,13 +49,13 @@ class Launcher(Protocol):
 class SeesProcesses(Protocol):
     """A launcher whose ranks are processes of this machine."""
 
-    def pid(self, seat: Seat) -> int | None:
+    def pid(self, assignment: Assignment) -> int | None:
         """Known until the exit has been told."""
 
-    def trace(self, seat: Seat) -> int | None:
+    def trace(self, assignment: Assignment) -> int | None:
         """The run folder was removed. Writes the rank down there again, and gives its pid."""
 
-    def is_stopped(self, seat: Seat) -> bool:
+    def is_stopped(self, assignment: Assignment) -> bool:
         """Whether a signal or a debugger holds the process."""
 
 
@@ -74,58 +74,66 @@ class Subprocesses:
         self._config = config
         self._command = command
         self._environment = {**os.environ, **(environment or {})}
-        self._running: dict[Seat, tuple[Spawned, int]] = {}  # with the descriptor being watched
-        self._pids: dict[Seat, int] = {}
-        self._kills: dict[Seat, asyncio.TimerHandle] = {}  # for ranks that have been signalled
+        self._running: dict[
+            Assignment, tuple[Spawned, int]
+        ] = {}  # with the descriptor being watched
+        self._pids: dict[Assignment, int] = {}
+        self._kills: dict[
+            Assignment, asyncio.TimerHandle
+        ] = {}  # for ranks that have been signalled
         self._shutting_down = False
-        self._untold: list[tuple[Seat, OnExit]] = []  # exits during the shutdown
+        self._untold: list[tuple[Assignment, OnExit]] = []  # exits during the shutdown
 
-    def start(self, seat: Seat, on_exit: OnExit) -> None:
+    def start(self, assignment: Assignment, on_exit: OnExit) -> None:
         if self._shutting_down:
             asyncio.get_running_loop().call_soon(on_exit, -signal.SIGTERM)
             return
-        job, view = _orders(seat)
+        job, view = _orders(assignment)
         port = rendezvous.master_port(self._config.agent.master_port, job, view)
-        environment = self._environment | self._torch_variables(seat, job, view, port)
-        environment |= seat.environment()
-        command = [part.replace("${local_rank}", str(seat.local_rank)) for part in self._command]
-        has_store = seat.rank == 0 and rendezvous.agent_has_store(job)
-        with rendezvous.listen(seat, port) if has_store else nullcontext() as listener:
-            spawned = spawn(seat, command, environment, self._stdin, fenced_whole=job.elastic)
+        environment = self._environment | self._torch_variables(assignment, job, view, port)
+        environment |= assignment.environment()
+        command = [
+            part.replace("${local_rank}", str(assignment.local_rank)) for part in self._command
+        ]
+        has_store = assignment.rank == 0 and rendezvous.agent_has_store(job)
+        with rendezvous.listen(assignment, port) if has_store else nullcontext() as listener:
+            spawned = spawn(assignment, command, environment, self._stdin, fenced_whole=job.elastic)
             if listener:
                 try:
-                    rendezvous.serve(seat, listener, spawned.rank)
+                    rendezvous.serve(assignment, listener, spawned.rank)
                 except OSError:
                     spawned.rank.signal_group(signal.SIGKILL)
                     raise
-        self._watch(seat, spawned, on_exit)
+        self._watch(assignment, spawned, on_exit)
 
-    def adopt(self, seat: Seat, on_exit: OnExit) -> bool:
+    def adopt(self, assignment: Assignment, on_exit: OnExit) -> bool:
         # An agent that died as it started the rank had yet to write the process down.
-        if spawned := find(seat) or search(seat):
-            write_down(seat, spawned)
-            self._watch(seat, spawned, on_exit)
+        if spawned := find(assignment) or search(assignment):
+            write_down(assignment, spawned)
+            self._watch(assignment, spawned, on_exit)
         return spawned is not None
 
-    def stop(self, seat: Seat) -> None:
-        if seat not in self._running:
+    def stop(self, assignment: Assignment) -> None:
+        if assignment not in self._running:
             return
-        if not _may_save(seat):
-            self._signal(seat, signal.SIGKILL)
-        elif seat not in self._kills:
-            self._signal(seat, signal.SIGTERM)
+        if not _may_save(assignment):
+            self._signal(assignment, signal.SIGKILL)
+        elif assignment not in self._kills:
+            self._signal(assignment, signal.SIGTERM)
 
-    def pid(self, seat: Seat) -> int | None:
-        return self._pids.get(seat)
+    def pid(self, assignment: Assignment) -> int | None:
+        return self._pids.get(assignment)
 
-    def trace(self, seat: Seat) -> int | None:
-        spawned = self._running[seat][0] if seat in self._running else search(seat)
+    def trace(self, assignment: Assignment) -> int | None:
+        spawned = (
+            self._running[assignment][0] if assignment in self._running else search(assignment)
+        )
         if spawned:
-            write_down(seat, spawned)
+            write_down(assignment, spawned)
         return spawned.rank.number if spawned else None
 
-    def is_stopped(self, seat: Seat) -> bool:
-        return seat in self._running and self._running[seat][0].rank.is_stopped()
+    def is_stopped(self, assignment: Assignment) -> bool:
+        return assignment in self._running and self._running[assignment][0].rank.is_stopped()
 
     @property
     def running(self) -> bool:
@@ -138,82 +146,91 @@ class Subprocesses:
         together, so that a rank that is slow to save does not make the others look like failures.
         """
         self._shutting_down = True
-        for seat in self._running:
-            if number or seat not in self._kills:
-                self._signal(seat, number or signal.SIGTERM)
+        for assignment in self._running:
+            if number or assignment not in self._kills:
+                self._signal(assignment, number or signal.SIGTERM)
 
     def close(self) -> None:
-        for seat in list(self._running):
-            self._unwatch(seat)
+        for assignment in list(self._running):
+            self._unwatch(assignment)
         self._untold.clear()
         while self._kills:
             self._kills.popitem()[1].cancel()
 
-    def _signal(self, seat: Seat, number: int) -> None:
-        if seat not in self._running:
+    def _signal(self, assignment: Assignment, number: int) -> None:
+        if assignment not in self._running:
             return
-        rank = self._running[seat][0].rank
+        rank = self._running[assignment][0].rank
         rank.signal_group(signal.SIGKILL if rank.is_stopped() else number)  # it could not act
-        if seat not in self._kills:
+        if assignment not in self._kills:
             later = asyncio.get_running_loop().call_later
-            self._kills[seat] = later(self._shutdown_s, self._signal, seat, signal.SIGKILL)
+            self._kills[assignment] = later(
+                self._shutdown_s, self._signal, assignment, signal.SIGKILL
+            )
 
-    def _tell(self, seat: Seat, on_exit: OnExit) -> None:
-        if kill := self._kills.pop(seat, None):
+    def _tell(self, assignment: Assignment, on_exit: OnExit) -> None:
+        if kill := self._kills.pop(assignment, None):
             kill.cancel()
-        self._untold.append((seat, on_exit))
+        self._untold.append((assignment, on_exit))
         while self._untold and not (self._shutting_down and self._running):
-            seat, on_exit = self._untold.pop()
-            on_exit(-signal.SIGTERM if self._shutting_down else exit_status(seat))
-            if seat not in self._running:  # or the next rank has been started in it already
-                self._pids.pop(seat, None)
+            assignment, on_exit = self._untold.pop()
+            on_exit(-signal.SIGTERM if self._shutting_down else exit_status(assignment))
+            if assignment not in self._running:  # or the next rank has been started in it already
+                self._pids.pop(assignment, None)
 
-    def _watch(self, seat: Seat, spawned: Spawned, on_exit: OnExit, waited: bool = False) -> None:
+    def _watch(
+        self, assignment: Assignment, spawned: Spawned, on_exit: OnExit, waited: bool = False
+    ) -> None:
         """Waits for the waiter, and then for the rank, which is left only if that was killed."""
 
         def ended() -> None:
-            self._unwatch(seat)
+            self._unwatch(assignment)
             if waited:
-                self._tell(seat, on_exit)
+                self._tell(assignment, on_exit)
             else:
                 if spawned.child:
                     spawned.child.wait()
-                self._watch(seat, spawned, on_exit, waited=True)
+                self._watch(assignment, spawned, on_exit, waited=True)
 
         loop = asyncio.get_running_loop()
         if (descriptor := (spawned.rank if waited else spawned.waiter).open()) is not None:
-            self._running[seat], self._pids[seat] = (spawned, descriptor), spawned.rank.number
+            self._running[assignment], self._pids[assignment] = (
+                (spawned, descriptor),
+                spawned.rank.number,
+            )
             loop.add_reader(descriptor, ended)
         elif waited:
-            loop.call_soon(self._tell, seat, on_exit)
+            loop.call_soon(self._tell, assignment, on_exit)
         else:
-            self._watch(seat, spawned, on_exit, waited=True)
+            self._watch(assignment, spawned, on_exit, waited=True)
 
-    def _unwatch(self, seat: Seat) -> None:
-        _, descriptor = self._running.pop(seat)
+    def _unwatch(self, assignment: Assignment) -> None:
+        _, descriptor = self._running.pop(assignment)
         asyncio.get_running_loop().remove_reader(descriptor)
         os.close(descriptor)
 
-    def _torch_variables(self, seat: Seat, job: Job, view: View, port: int) -> dict[str, str]:
+    def _torch_variables(
+        self, assignment: Assignment, job: Job, view: View, port: int
+    ) -> dict[str, str]:
         """What torchrun gives its workers, and for an unchanged script, the way to watch it."""
-        given, first = self._environment, seat.rank - seat.local_rank
+        given, first = self._environment, assignment.rank - assignment.local_rank
         holders = (view.holder(job, place) for place in range(len(job.hosts)))
         cap = job.policy.max_restarts
         variables = {
-            "RANK": seat.rank,
-            "LOCAL_RANK": seat.local_rank,
+            "RANK": assignment.rank,
+            "LOCAL_RANK": assignment.local_rank,
             "WORLD_SIZE": job.ranks,
             "LOCAL_WORLD_SIZE": min(job.ranks_per_host, job.ranks - first),
-            "GROUP_RANK": seat.rank // job.ranks_per_host,
+            "GROUP_RANK": assignment.rank // job.ranks_per_host,
             "GROUP_WORLD_SIZE": len(job.hosts),
-            "ROLE_RANK": seat.rank,
+            "ROLE_RANK": assignment.rank,
             "ROLE_WORLD_SIZE": job.ranks,
             "ROLE_NAME": given.get("ROLE_NAME", "default"),
             "MASTER_ADDR": probe_address(self._config, next(filter(None, holders))).host,
             "MASTER_PORT": port,
             "TORCHELASTIC_RUN_ID": given.get("TORCHELASTIC_RUN_ID", job.name),
-            "TORCHELASTIC_ERROR_FILE": Path(seat.log_path).with_suffix(".error.json"),
-            "TORCHELASTIC_RESTART_COUNT": seat.generation - view.first_epoch,
+            "TORCHELASTIC_ERROR_FILE": Path(assignment.log_path).with_suffix(".error.json"),
+            "TORCHELASTIC_RESTART_COUNT": assignment.generation - view.first_epoch,
             "TORCHELASTIC_MAX_RESTARTS": job.policy.max_full_restarts if cap is None else cap,
             "TORCHELASTIC_USE_AGENT_STORE": rendezvous.agent_has_store(job),
             "TORCH_NCCL_ASYNC_ERROR_HANDLING": given.get("TORCH_NCCL_ASYNC_ERROR_HANDLING", 1),
@@ -224,14 +241,14 @@ class Subprocesses:
         return {name: str(value) for name, value in variables.items()}
 
 
-def _orders(seat: Seat) -> tuple[Job, View]:
-    return files.read_job(Path(seat.run_dir)), files.read_view(Path(seat.run_dir))
+def _orders(assignment: Assignment) -> tuple[Job, View]:
+    return files.read_job(Path(assignment.run_dir)), files.read_view(Path(assignment.run_dir))
 
 
-def _may_save(seat: Seat) -> bool:
+def _may_save(assignment: Assignment) -> bool:
     """Whether the next life has to wait for it, since it needs a rank on this host."""
     try:
-        job, view = _orders(seat)
+        job, view = _orders(assignment)
     except OSError:
         return False
-    return not job.elastic and seat.host in view.places(job)
+    return not job.elastic and assignment.host in view.places(job)

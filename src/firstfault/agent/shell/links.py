@@ -1,4 +1,7 @@
-"""An agent's connections: to each coordinator, one for bulk batches and one for all else."""
+"""An agent's connections: to each coordinator, one for bulk batches and one for all else.
+
+It starts from the cluster's file. Any coordinator that it reaches tells it of a later list.
+"""
 
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -9,11 +12,12 @@ from firstfault.config.cluster import Config
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Lane
 from firstfault.wire.frames import frame
+from firstfault.wire.members import Members
 from firstfault.wire.messages import Ack, Ask, Orders
-from firstfault.wire.network import Link, Network
-from firstfault.wire.peers import Peer
+from firstfault.wire.network import Network, PeerLink
+from firstfault.wire.peers import Address, Peer
 
-_RECEIVES: dict[Lane, object] = {"urgent": Orders | Ask | Ack, "bulk": Ack}
+_RECEIVES: dict[Lane, object] = {"urgent": Orders | Ask | Ack | Members, "bulk": Ack}
 
 
 class Links:
@@ -21,29 +25,51 @@ class Links:
         self,
         config: Config,
         network: Network,
-        on_message: Callable[[str, Orders | Ask | Ack], None],
+        on_message: Callable[[str, Orders | Ask | Ack | Members], None],
         on_connected: Callable[[str, Lane], None],
     ) -> None:
-        host = network.me.name
-        self._links: dict[tuple[str, Lane], Link] = {
-            (table.name, lane): network.link(
-                table.urgent_address(host) if lane == "urgent" else table.bulk_address(host),
-                Peer("coordinator", table.name),
-                receives,
-                partial(on_message, table.name),
-                partial(on_connected, table.name, lane),
-            )
-            for table in config.coordinators
-            for lane, receives in _RECEIVES.items()
-        }
+        self._config, self._network = config, network
+        self._on_message, self._on_connected = on_message, on_connected
+        self._links: dict[tuple[str, Lane], PeerLink] = {}
+        self._link_to(Members(config.names))
+
+    def start_over(self) -> None:
+        """Goes back to the file, since a new ledger numbers its lists afresh."""
+        if self._members.number:
+            self.close()
+            self._link_to(Members(self._config.names))
 
     def send(self, coordinators: Sequence[str], message: Struct) -> None:
         """A link that is down or backed up drops it, and the core sends it again."""
         lane = message.lane if isinstance(message, Batch) else "urgent"
         data = frame(message)
         for name in coordinators:
-            self._links[name, lane].send(data)
+            if link := self._links.get((name, lane)):
+                link.send(data)
 
     def close(self) -> None:
-        for link in self._links.values():
-            link.close()
+        while self._links:
+            self._links.popitem()[1].close()
+
+    def _link_to(self, members: Members) -> None:
+        self._members, host = members, self._network.me.name
+        wanted: dict[tuple[str, Lane], Address] = {}
+        for name, location in members.locate(self._config.locations).items():
+            wanted[name, "urgent"] = location.urgent_address(host)
+            wanted[name, "bulk"] = location.bulk_address(host)
+        for key in [key for key, link in self._links.items() if link.address != wanted.get(key)]:
+            self._links.pop(key).close()
+        for (name, lane), address in wanted.items():
+            if (name, lane) not in self._links:
+                self._links[name, lane] = self._network.link(
+                    address,
+                    Peer("coordinator", name),
+                    _RECEIVES[lane],
+                    partial(self._deliver, name),
+                    partial(self._on_connected, name, lane),
+                )
+
+    def _deliver(self, coordinator: str, message: Orders | Ask | Ack | Members) -> None:
+        if isinstance(message, Members) and message.number > self._members.number:
+            self._link_to(message)
+        self._on_message(coordinator, message)

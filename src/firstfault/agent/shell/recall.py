@@ -5,8 +5,8 @@ from pathlib import Path
 
 from firstfault.agent.core.contract import Memory, Started
 from firstfault.agent.shell.spawn import find
-from firstfault.rank import seat as files
-from firstfault.rank.seat import Seat
+from firstfault.rank import run_folder as files
+from firstfault.rank.run_folder import Assignment
 
 _PID_FILE = re.compile(r"rank-(\d+)-g(\d+)\.pid")
 
@@ -25,9 +25,9 @@ def recall(run_dir: Path) -> Memory:
 
 
 def _runs(run_dir: Path, started: Started) -> bool:
-    seat = Seat(
+    assignment = Assignment(
         host="", rank=started.rank, local_rank=0, generation=started.generation,
         run_dir=str(run_dir), log_path="",
     )  # fmt: skip
-    spawned = find(seat)
+    spawned = find(assignment)
     return spawned is not None and spawned.rank.exists()

@@ -17,9 +17,10 @@ from pathlib import Path
 
 from firstfault.agent.shell import store_server
 from firstfault.agent.shell.spawn import Pid
+from firstfault.files import replace_file
 from firstfault.job.spec import Job
 from firstfault.job.view import View
-from firstfault.rank.seat import AGENT_BELL, Seat, replace_file
+from firstfault.rank.run_folder import AGENT_BELL, Assignment
 from firstfault.store.disk import open_private
 
 MASTER_PORTS = 8
@@ -37,9 +38,9 @@ def agent_has_store(job: Job) -> bool:
     return not job.elastic and _has_torch()
 
 
-def listen(seat: Seat, port: int) -> socket.socket:
+def listen(assignment: Assignment, port: int) -> socket.socket:
     """Ends this host's last store, and binds the next one's port. Raises OSError if it is taken."""
-    _end_last(seat)
+    _end_last(assignment)
     both = socket.has_dualstack_ipv6()
     family = socket.AF_INET6 if both else socket.AF_INET
     try:
@@ -47,19 +48,19 @@ def listen(seat: Seat, port: int) -> socket.socket:
     except OSError as error:
         cause = os.strerror(error.errno or 0)
         raise OSError(
-            f"the ranks cannot meet on port {port} of {seat.host} ({cause}); "
+            f"the ranks cannot meet on port {port} of {assignment.host} ({cause}); "
             "choose another with --master-port or agent.master_port"
         ) from None
 
 
-def serve(seat: Seat, listener: socket.socket, rank: Pid) -> None:
+def serve(assignment: Assignment, listener: socket.socket, rank: Pid) -> None:
     """Starts the store beside the process of rank 0."""
     if (ended := rank.open()) is None:
         ended = os.open(os.devnull, os.O_RDONLY)  # readable, as that of an ended process is
     descriptors = (listener.fileno(), ended)
-    paths = (seat.path("pid"), Path(seat.run_dir, AGENT_BELL))
+    paths = (assignment.path("pid"), Path(assignment.run_dir, AGENT_BELL))
     try:
-        with open_private(Path(seat.log_path).with_name("store.log"), "wb") as log:
+        with open_private(Path(assignment.log_path).with_name("store.log"), "wb") as log:
             server = subprocess.Popen(
                 [sys.executable, "-P", store_server.__file__, *map(str, (*descriptors, *paths))],
                 stdin=subprocess.DEVNULL,
@@ -75,12 +76,12 @@ def serve(seat: Seat, listener: socket.socket, rank: Pid) -> None:
     finally:
         os.close(ended)
     with suppress(OSError):
-        replace_file(_record(seat), "{} {}".format(*Pid.of(server.pid)).encode())
+        replace_file(_record(assignment), "{} {}".format(*Pid.of(server.pid)).encode())
 
 
-def _end_last(seat: Seat) -> None:
+def _end_last(assignment: Assignment) -> None:
     try:
-        number, born = _record(seat).read_text().split()
+        number, born = _record(assignment).read_text().split()
     except (OSError, ValueError):
         return
     server = Pid(int(number), born)
@@ -92,8 +93,8 @@ def _end_last(seat: Seat) -> None:
         os.close(ended)
 
 
-def _record(seat: Seat) -> Path:
-    return Path(seat.run_dir, "store")
+def _record(assignment: Assignment) -> Path:
+    return Path(assignment.run_dir, "store")
 
 
 @cache

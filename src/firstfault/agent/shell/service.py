@@ -2,13 +2,16 @@
 
 import asyncio
 import signal
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
+from subprocess import Popen
 from typing import Any
 
 import structlog
 import uvloop
 
+from firstfault.agent.shell import stand_in
 from firstfault.agent.shell.host import HostAgent
 from firstfault.agent.shell.launch import Subprocesses
 from firstfault.agent.shell.setup import Paths, host_name
@@ -32,10 +35,12 @@ def serve(config_path: Path, host: str | None, spare: bool, command: Sequence[st
         )
     warm()
     launcher = Subprocesses(config, command, {CONFIG_VARIABLE: str(config_path.absolute())})
-    uvloop.run(_run(HostAgent(config, name, Paths.of(config, name), launcher, spare=spare)))
+    paths = Paths.of(config, name)
+    agent = HostAgent(config, name, paths, launcher, spare=spare)
+    uvloop.run(_run(agent, partial(stand_in.post, config_path, name, paths)))
 
 
-async def _run(agent: HostAgent) -> None:
+async def _run(agent: HostAgent, post_stand_in: Callable[[], Popen[bytes]]) -> None:
     loop, stop, errors = asyncio.get_running_loop(), asyncio.Event(), []
 
     def on_error(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -51,7 +56,8 @@ async def _run(agent: HostAgent) -> None:
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)
     await agent.start()
-    _log.info("agent started", host=agent.host)
+    waiting = post_stand_in()
+    _log.info("agent started", host=agent.host, stand_in=waiting.pid)
     try:
         await stop.wait()
     finally:

@@ -16,7 +16,9 @@ from firstfault.agent.core.contract import Effect, Settings
 from firstfault.agent.shell.spool import StateError
 from firstfault.config.cluster import Config
 from firstfault.evidence.batch import Batch
+from firstfault.evidence.logs.classify import Classifier, Reading, classify
 from firstfault.job.hostlist import is_host_name
+from firstfault.job.spec import timing_before
 from firstfault.store.disk import PRIVATE_FOLDER, SHARED_FOLDER, make_folder
 from firstfault.wire.connection import Gate
 
@@ -73,8 +75,14 @@ def settings_for(config: Config, host: str, spare: bool) -> Settings:
         spare=spare,
         code=hashlib.sha256(table.code_file.read_bytes()).hexdigest() if table.code_file else "",
         checks_health=bool(table.health_check),
+        timing=timing_before(config.job_spec()),
         max_spool_bytes=table.spool_mib << 20,
     )
+
+
+def classifier_for(config: Config) -> Callable[[str], Reading]:
+    patterns = [path.read_text("utf-8-sig") for path in config.agent.patterns]
+    return Classifier(patterns).classify if patterns else classify
 
 
 def host_name(config: Config, given: str | None) -> str:

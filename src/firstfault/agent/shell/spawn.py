@@ -19,7 +19,8 @@ from typing import NamedTuple
 import psutil
 
 from firstfault.agent.shell import waiter
-from firstfault.rank.seat import VARIABLE, Seat, replace_file
+from firstfault.files import replace_file
+from firstfault.rank.run_folder import VARIABLE, Assignment
 from firstfault.store.disk import open_private
 
 # Some builds of Python, such as conda-forge's, have no `os.pidfd_open`. The system call has this
@@ -72,7 +73,7 @@ class Spawned(NamedTuple):
 
 
 def spawn(
-    seat: Seat,
+    assignment: Assignment,
     command: Sequence[str],
     environment: Mapping[str, str],
     stdin: int | None,
@@ -82,10 +83,10 @@ def spawn(
 
     With `fenced_whole`, a rank that fails takes its process group with it.
     """
-    seat.path("exit").unlink(missing_ok=True)
+    assignment.path("exit").unlink(missing_ok=True)
     reading, writing = os.pipe()
     with open(reading, "rb") as pipe:
-        with open(writing, "wb"), open_private(Path(seat.log_path), "ab") as log:
+        with open(writing, "wb"), open_private(Path(assignment.log_path), "ab") as log:
             child = subprocess.Popen(
                 command,
                 env=environment,
@@ -93,38 +94,38 @@ def spawn(
                 stdout=log,
                 stderr=log,
                 start_new_session=True,
-                preexec_fn=partial(_split, writing, str(seat.path("exit")), fenced_whole),
+                preexec_fn=partial(_split, writing, str(assignment.path("exit")), fenced_whole),
             )
         if not (told := pipe.read()):
-            raise OSError(f"rank {seat.rank}'s waiter ended with status {child.wait()}")
+            raise OSError(f"rank {assignment.rank}'s waiter ended with status {child.wait()}")
     spawned = Spawned(Pid.of(int(told)), Pid.of(child.pid), child)
-    write_down(seat, spawned)
+    write_down(assignment, spawned)
     return spawned
 
 
-def write_down(seat: Seat, spawned: Spawned) -> None:
+def write_down(assignment: Assignment, spawned: Spawned) -> None:
     with suppress(OSError):  # it runs all the same, though a successor must search for it
         replace_file(
-            seat.path("pid"), "{} {} {} {}".format(*spawned.rank, *spawned.waiter).encode()
+            assignment.path("pid"), "{} {} {} {}".format(*spawned.rank, *spawned.waiter).encode()
         )
 
 
-def find(seat: Seat) -> Spawned | None:
-    """What an earlier agent started in this seat, whether or not it still runs."""
+def find(assignment: Assignment) -> Spawned | None:
+    """What an earlier agent started in this assignment, whether or not it still runs."""
     try:
-        rank, rank_born, parent, parent_born = seat.path("pid").read_text().split()
+        rank, rank_born, parent, parent_born = assignment.path("pid").read_text().split()
         return Spawned(Pid(int(rank), rank_born), Pid(int(parent), parent_born))
     except (OSError, ValueError):
         return None
 
 
-def search(seat: Seat) -> Spawned | None:
+def search(assignment: Assignment) -> Spawned | None:
     """The same, by the variables of this user's processes, for when the run folder was removed."""
     for process in psutil.process_iter():
         with suppress(psutil.Error, OSError):
             if os.getsid(process.pid) != process.pid or process.uids().real != os.getuid():
                 continue
-            if process.environ().get(VARIABLE) == seat.environment()[VARIABLE]:
+            if process.environ().get(VARIABLE) == assignment.environment()[VARIABLE]:
                 parent = psutil.Process(process.ppid())
                 if waiter.__file__ in parent.cmdline():
                     return Spawned(Pid.of(process.pid), Pid.of(parent.pid))
@@ -151,10 +152,10 @@ def open_files(pid: int) -> Iterator[tuple[Path, str]]:
                 yield Path(entry.path), os.readlink(entry.path)
 
 
-def exit_status(seat: Seat) -> int | None:
+def exit_status(assignment: Assignment) -> int | None:
     """Negative for a signal. None if the waiter was killed first."""
     try:
-        return int(seat.path("exit").read_bytes())
+        return int(assignment.path("exit").read_bytes())
     except (OSError, ValueError):
         return None
 

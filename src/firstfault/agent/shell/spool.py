@@ -18,7 +18,7 @@ from msgspec import Struct
 from firstfault.agent.core.contract import MEMORY_FORMAT, Memory
 from firstfault.agent.shell.follow import Cursor
 from firstfault.evidence.batch import Batch
-from firstfault.rank.seat import replace_file
+from firstfault.files import replace_file
 from firstfault.store.logfile import LogFile
 
 MAX_DEAD_BYTES = 4 << 20  # of acknowledged batches, beyond as much again as is still waiting
@@ -48,6 +48,21 @@ _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Batch | _Done | Bookmarks).decode
 
 
+def read_memory(folder: Path) -> Memory | None:
+    """None also if a power loss has torn it: the orders then show what was lost."""
+    path = folder / "memory"
+    try:
+        memory = msgspec.msgpack.decode(path.read_bytes(), type=Memory)
+    except FileNotFoundError:
+        return None
+    except msgspec.DecodeError as error:
+        _log.warning("the agent's memory is damaged", path=str(path), error=str(error))
+        return None
+    if memory.format != MEMORY_FORMAT:
+        raise StateError(f"{path} has format {memory.format}; this release reads {MEMORY_FORMAT}")
+    return memory
+
+
 class Spool:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
@@ -67,20 +82,7 @@ class Spool:
             self._apply(record)
 
     def memory(self) -> Memory | None:
-        """None also if a power loss has torn it: the orders then show what was lost."""
-        path = self._folder / "memory"
-        try:
-            memory = msgspec.msgpack.decode(path.read_bytes(), type=Memory)
-        except FileNotFoundError:
-            return None
-        except msgspec.DecodeError as error:
-            _log.warning("the agent's memory is damaged", path=str(path), error=str(error))
-            return None
-        if memory.format != MEMORY_FORMAT:
-            raise StateError(
-                f"{path} has format {memory.format}; this release reads {MEMORY_FORMAT}"
-            )
-        return memory
+        return read_memory(self._folder)
 
     def remember(self, memory: Memory, sync: bool) -> None:
         with self._best_effort():

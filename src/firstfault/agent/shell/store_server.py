@@ -2,7 +2,7 @@
 
 It runs as a script, beside rank 0, on a socket that the agent has bound. It outlives an agent that
 is restarted, as the ranks do, and nobody has to end it: it stays while rank 0 runs, and then for as
-long as an agent still holds that rank's seat.
+long as an agent still holds that rank's assignment.
 """
 
 import os
@@ -15,7 +15,7 @@ from pathlib import Path
 CHECK_S = 0.5
 
 
-def serve(listener: int, rank: int, seat_file: Path, agent_bell: Path) -> None:
+def serve(listener: int, rank: int, run_folder: Path, agent_bell: Path) -> None:
     """`rank` is a descriptor that is readable once rank 0 has ended."""
     from torch.distributed import TCPStore
 
@@ -27,7 +27,7 @@ def serve(listener: int, rank: int, seat_file: Path, agent_bell: Path) -> None:
     ended = select.poll()
     ended.register(rank)
     ended.poll()
-    while seat_file.exists() and _has_reader(agent_bell):
+    while run_folder.exists() and _has_reader(agent_bell):
         time.sleep(CHECK_S)
     del store
 

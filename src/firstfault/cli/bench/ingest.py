@@ -13,7 +13,7 @@ import click
 from firstfault.config.cluster import DEFAULT_GATEWAYS, MAX_GATEWAYS
 from firstfault.sim.bench import ingest as ingest_bench
 from firstfault.sim.bench.spread import spread_ms
-from firstfault.sim.bench.traffic import Traffic
+from firstfault.sim.bench.traffic import STORM_EVENTS, STORM_HOSTS, Traffic
 from firstfault.sim.sample import storm_lines
 
 HOSTS_PER_DRIVER = 1500  # at ten connections each, well inside the usual limit on open files
@@ -21,15 +21,16 @@ HOSTS_PER_DRIVER = 1500  # at ten connections each, well inside the usual limit 
 _DELAYS = {
     "root": "the storm's root acknowledged",
     "probe": "other fatal records acknowledged",
-    "report": "first symptom acknowledged",
+    "report": "position report acknowledged",
     "bulk": "bulk batch acknowledged",
+    "first orders": "fatal record to plan at one host",
     "orders": "fatal record to plan at every host",
     "query": "operator query",
 }
 
 
 @click.command()
-@click.option("--hosts", type=click.IntRange(16, 32_768), default=3072, show_default=True)
+@click.option("--hosts", type=click.IntRange(16, 125_000), default=3072, show_default=True)
 @click.option("--coordinators", type=click.Choice(["1", "3", "5"]), default="5", show_default=True)
 @click.option(
     "--gateways", type=click.IntRange(1, MAX_GATEWAYS), default=DEFAULT_GATEWAYS, show_default=True
@@ -47,6 +48,19 @@ _DELAYS = {
     type=click.IntRange(0, 15),
     default=0,
     help="Send this many 15 s storms, each after a GPU's death, instead of a steady rate.",
+)
+@click.option(
+    "--storm-events",
+    type=click.IntRange(0),
+    default=STORM_EVENTS,
+    show_default=True,
+    help=f"In each storm, for every {STORM_HOSTS:,} hosts.",
+)
+@click.option(
+    "--calm",
+    type=click.IntRange(0, 100),
+    default=0,
+    help="First run this many 10 s steps with no trouble, and measure a coordinator's cores.",
 )
 @click.option(
     "--lose",
@@ -70,6 +84,8 @@ def ingest(
     rate: int,
     seconds: int,
     storms: int,
+    storm_events: int,
+    calm: int,
     lose: ingest_bench.Loss,
     drivers: int | None,
     seed: int | None,
@@ -79,7 +95,7 @@ def ingest(
     seed = secrets.randbits(32) if seed is None else seed
     cores = len(os.sched_getaffinity(0))
     drivers = drivers or 1 + max(min(cores * 5 // 8, hosts // 150), hosts // HOSTS_PER_DRIVER + 1)
-    traffic = Traffic(seed, hosts, storms, rate, seconds, storm_lines(seed))
+    traffic = Traffic(seed, hosts, storms, rate, seconds, storm_lines(seed), calm, storm_events)
     connections = 2 * int(coordinators) * (hosts + len(traffic.job.spares))
     click.echo(
         f"{hosts:,} hosts as {connections:,} TLS connections from {drivers} processes; "
@@ -101,6 +117,10 @@ def ingest(
     click.echo(f"every coordinator holds all {result.offered:,} events, once each")
 
 
+def _parts(cores: dict[str, float]) -> str:
+    return f"{sum(cores.values()):.2f}: " + ", ".join(f"{k} {v:.2f}" for k, v in cores.items())
+
+
 def _show(result: ingest_bench.Result) -> None:
     per_s = result.acknowledged / result.elapsed_s if result.elapsed_s else 0.0
     rows = {
@@ -113,7 +133,8 @@ def _show(result: ingest_bench.Result) -> None:
         },
         "drivers behind, at worst": f"{1000 * result.driver_behind_s:.0f} ms",
         "gaps filled, after the load": f"{result.refill_s:.1f} s",
-        "cores, one coordinator": ", ".join(f"{k} {v:.2f}" for k, v in result.cores.items()),
+        "cores, one coordinator": _parts(result.cores),
+        **({"the same, while calm": _parts(result.calm_cores)} if result.calm_cores else {}),
         "memory, largest coordinator": f"{sum(result.memory_mib.values()):.0f} MiB: "
         + ", ".join(f"{k} {v:.0f}" for k, v in result.memory_mib.items()),
         "disk, each coordinator": f"{result.disk_mib:.0f} MiB",

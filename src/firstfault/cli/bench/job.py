@@ -51,7 +51,12 @@ from firstfault.sim.virtual import run as virtual
     "--lose",
     type=click.Choice(get_args(bench.Loss)),
     default="none",
-    help="Kill or freeze the largest minority of coordinators for 5 s, at each fault.",
+    help="Kill or freeze the largest minority of coordinators for 5 s, at each fault or at some.",
+)
+@click.option(
+    "--every",
+    type=click.IntRange(1, 1000),
+    help="Steps between faults. [default: each waits for the last one's recovery]",
 )
 @click.option("--seed", type=int, help="Fresh by default.")
 @click.option("--packs", type=click.IntRange(0, 4096), help="As for `sim run`.")
@@ -71,6 +76,7 @@ def job(
     kinds: tuple[str, ...],
     each: int,
     lose: bench.Loss,
+    every: int | None,
     seed: int | None,
     packs: int | None,
     in_virtual_time: bool,
@@ -89,7 +95,7 @@ def job(
         if like and (trace := load(like).timing.trace):
             base["timing"]["trace"] = str(trace.absolute())  # the drawn scenario lives elsewhere
         seed = secrets.randbits(32) if seed is None else seed
-        tables = bench.with_faults(base, kinds, each, lose, seed)
+        tables = bench.with_faults(base, kinds, each, lose, seed, every or 0)
         scenario = validate(tables, Scenario)
         if write:
             write.write_text(dump_toml(tables))
@@ -115,10 +121,14 @@ def _show(scenario: Scenario, observed: history.History, keep_in: Path | None = 
         f"{shape.coordinators} coordinators; {timing.step_s:g} s steps; "
         f"{timing.collective_timeout_s:g} s time-out; {scenario.storm.events:,} events a storm"
     )
+    charges = bench.charges(scenario, observed)
     for kind, rows in sorted(bench.samples(scenario, observed, result).items()):
         click.echo(kind)
         for label, values in rows.items():
-            mean = f", mean {1000 * fmean(values):.1f} ms" if label == bench.LOST_TIME else ""
-            click.echo(f"  {label:<24}{spread_ms(values)}{mean}")
-        click.echo(f"  {'replica-steps dropped':<24}{bench.dropped(scenario, result, kind):,}")
+            click.echo(f"  {label:<24}{spread_ms(values)}")
+        if own := [charge for name, charge in charges.items() if scenario.fault(name).kind == kind]:
+            lost_s, dropped = zip(*own, strict=True)
+            mean = f"mean {1000 * fmean(lost_s):.1f} ms"
+            click.echo(f"  {'lost time':<24}{spread_ms(lost_s)}, {mean}")
+            click.echo(f"  {'replica-steps dropped':<24}{sum(dropped):,}")
     conclude(result)

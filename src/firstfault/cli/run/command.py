@@ -212,12 +212,13 @@ def _tables(flags: Flags, options: Options, hosts: int, port: int | None) -> dic
     tp, pp = (options.tp or 1, options.pp or 1) if shaped else (ranks, 1)
     if ranks % (tp * pp):
         raise click.UsageError(f"--tp times --pp is {tp * pp}, which does not divide {ranks} ranks")
+    replicas = ranks // (tp * pp)
     alone = [socket.gethostname().partition(".")[0]]
     job = {
         "name": flags.rdzv_id or "job",
         "tp": tp,
         "pp": pp,
-        "dp": ranks // (tp * pp),
+        "dp": replicas,
         "ranks_per_host": per_host,
         "hosts": [f"node{index}" for index in range(hosts)] if hosts > 1 else alone,
         "spares": [f"spare{index}" for index in range(options.spares)],
@@ -231,7 +232,7 @@ def _tables(flags: Flags, options: Options, hosts: int, port: int | None) -> dic
     start_s, timeout_s = NO_TIMER_S, NO_TIMER_S
     if options.elastic:
         start_s, timeout_s = ELASTIC_START_S, CAUTIOUS_TIMING.collective_timeout_s
-    policy: dict[str, Any] = {**_restarts(flags, options), "sit_out": options.sit_out}
+    policy: dict[str, Any] = {**_restarts(flags, options, replicas), "sit_out": options.sit_out}
     policy["join_timeout_s"] = NO_TIMER_S  # the job never begins short of a node; the run gives up
     if options.startup_timeout and not options.elastic:
         policy["startup_timeout_s"] = options.startup_timeout
@@ -245,10 +246,12 @@ def _tables(flags: Flags, options: Options, hosts: int, port: int | None) -> dic
     }
 
 
-def _restarts(flags: Flags, options: Options) -> dict[str, int]:
+def _restarts(flags: Flags, options: Options, replicas: int) -> dict[str, int]:
     """For an unchanged script the flag means what it does to torchrun: so many in all, or none."""
     if options.elastic:
-        return {} if flags.max_restarts is None else {"max_full_restarts": flags.max_restarts}
+        cap = {} if flags.max_restarts is None else {"max_full_restarts": flags.max_restarts}
+        # Setting a host aside would end a lone replica's job. The cap ends one that gets nowhere.
+        return cap if options.spares or replicas > 1 else cap | {"max_strikes": MAX_RANKS}
     allowed = flags.max_restarts or 0
     if options.spares:
         return {"max_restarts": allowed}

@@ -42,6 +42,11 @@ class LocalHost:
         await agent.start()
         self._agent = agent
 
+    def shut_down(self, number: int | None) -> None:
+        if self._agent:
+            self._agent.note_shutdown()
+        self.launcher.shut_down(number)
+
     async def finish(self, timeout_s: float) -> None:
         if self._agent:
             await self._agent.finish(timeout_s)

@@ -111,7 +111,7 @@ class Session:
 
     def _shut_down(self, number: int | None = None) -> None:
         for host in self._hosts:
-            host.launcher.shut_down(number)
+            host.shut_down(number)
 
     def _on_error(self, _: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         error = context.get("exception")

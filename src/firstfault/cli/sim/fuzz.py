@@ -18,7 +18,7 @@ from firstfault.cli.options import FOLDER
 from firstfault.config.writing import dump_toml
 from firstfault.sim.fuzz import modes, report
 from firstfault.sim.fuzz.pace import Tables
-from firstfault.sim.fuzz.trial import Result, shrink, trial
+from firstfault.sim.fuzz.trial import TrialResult, shrink, trial
 
 MAX_RUNS = 200_000
 PLAIN_PROGRESS_RUNS = 500  # between progress lines, where there is no terminal for a bar
@@ -38,7 +38,7 @@ TABLE_WIDTH = 170
 @click.option("--jobs", type=click.IntRange(1, 4096), help="Processes.  [default: every core]")
 @click.option(
     "--out", type=FOLDER,
-    help="Save each failing seed here, as a small scenario file.",
+    help="Save each failing seed here as it is found, as a scenario file.",
 )  # fmt: skip
 def fuzz(mode: str, runs: int, seed: int, jobs: int | None, out: Path | None) -> None:
     """Run drawn scenarios in virtual time, and check every promise in each.
@@ -54,7 +54,7 @@ def fuzz(mode: str, runs: int, seed: int, jobs: int | None, out: Path | None) ->
     others = set(active_children())
     pool = ProcessPoolExecutor(workers, None, signal.signal, (signal.SIGINT, signal.SIG_IGN))
     try:
-        results = _with_progress(mode, [pool.submit(trial, mode, seed + n) for n in range(runs)])
+        results = _gather(mode, [pool.submit(trial, mode, seed + n) for n in range(runs)], out)
         failures = [result for result in results if result.violations]
         chosen = failures[: MAX_LISTED if out else 1]
         shrunk = [task.result() for task in [pool.submit(shrink, mode, each) for each in chosen]]
@@ -66,8 +66,8 @@ def fuzz(mode: str, runs: int, seed: int, jobs: int | None, out: Path | None) ->
             worker.terminate()
         pool.shutdown()
     _list(failures)
-    for tables, result in shrunk if out else ():
-        Path(out or "", f"{tables['name']}.toml").write_text(_scenario_file(tables, result))
+    for tables, result in shrunk:
+        _save(out, tables, result)
     if shrunk:
         click.echo(f"\n{_scenario_file(*shrunk[0])}")
     if any(result.incidents for result in results):
@@ -78,21 +78,24 @@ def fuzz(mode: str, runs: int, seed: int, jobs: int | None, out: Path | None) ->
     sys.exit(1 if failures else 0)
 
 
-def _with_progress(mode: str, trials: list[Future[Result]]) -> list[Result]:
+def _gather(mode: str, trials: list[Future[TrialResult]], out: Path | None) -> list[TrialResult]:
+    """A batch can take hours, so each failure is saved as it comes, and made smaller at the end."""
     columns = (*Progress.get_default_columns(), MofNCompleteColumn())
     results, failed, runs = [], 0, len(trials)
     with Progress(*columns, console=Console(stderr=True), transient=True) as progress:
         task = progress.add_task(mode, total=runs)
         for done in as_completed(trials):
             results.append(result := done.result())
-            failed += bool(result.violations)
+            if result.violations:
+                failed += 1
+                _save(out, modes.draw(mode, result.seed).tables, result)
             progress.update(task, advance=1, description=f"{mode}: {failed} failed")
             if not progress.console.is_terminal and len(results) % PLAIN_PROGRESS_RUNS == 0:
                 click.echo(f"{len(results):,} of {runs:,} runs, {failed:,} failed", err=True)
     return sorted(results, key=lambda result: result.seed)
 
 
-def _list(failures: list[Result]) -> None:
+def _list(failures: list[TrialResult]) -> None:
     for result in failures[:MAX_LISTED]:
         last_line = result.violations[0].strip().splitlines()[-1]
         click.echo(f"seed {result.seed} ({result.label}): {last_line}")
@@ -100,12 +103,17 @@ def _list(failures: list[Result]) -> None:
         click.echo(f"and {len(failures) - MAX_LISTED:,} more")
 
 
-def _scenario_file(tables: Tables, result: Result) -> str:
+def _save(out: Path | None, tables: Tables, result: TrialResult) -> None:
+    if out:
+        (out / f"{tables['name']}.toml").write_text(_scenario_file(tables, result))
+
+
+def _scenario_file(tables: Tables, result: TrialResult) -> str:
     remarks = "".join(f"# {line}\n" for text in result.violations for line in text.splitlines())
     return remarks + dump_toml(tables)
 
 
-def _print_accuracy(results: list[Result]) -> None:
+def _print_accuracy(results: list[TrialResult]) -> None:
     table = Table(box=box.MARKDOWN)
     for index, heading in enumerate(report.COLUMNS):
         table.add_column(heading, justify="right" if index else "left")

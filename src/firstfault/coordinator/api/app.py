@@ -1,6 +1,7 @@
 """The HTTP routes. Each is a line or two: the work is in the service and the reports."""
 
 import asyncio
+from functools import partial
 from importlib.metadata import version
 from pathlib import Path
 from typing import Annotated, Literal
@@ -22,7 +23,9 @@ from firstfault.coordinator.local import NoQuorum, Refused
 PAGE = Path(__file__).with_name("page")
 MAX_WAIT_S = 60
 
-Verb = Literal["start", "stop", "pause", "resume", "evict", "release", "spares", "restart"]
+Verb = Literal[
+    "start", "stop", "pause", "resume", "evict", "release", "spares", "remove-spares", "restart"
+]
 
 _STATUS_CODES: dict[type[Exception], int] = {
     ValueError: 400,
@@ -43,19 +46,25 @@ def create_app(service: Service, tokens: dict[str, str] | None) -> FastAPI:
         add_routes(app, service, schemas)
     schemas.install(app)
     for error in _STATUS_CODES:
-        app.add_exception_handler(error, _problem)
+        app.add_exception_handler(error, partial(_problem, service))
     app.add_api_route("/", lambda: FileResponse(PAGE / "index.html"), include_in_schema=False)
     app.mount("/page", StaticFiles(directory=PAGE))
     app.add_middleware(Guard, tokens=tokens)
     return app
 
 
-async def _problem(_: Request, error: Exception) -> Response:
+async def _problem(service: Service, request: Request, error: Exception) -> Response:
     detail = str(error)
     if isinstance(error, RequestValidationError):
         detail = "; ".join(f"{item['loc'][-1]}: {item['msg']}" for item in error.errors())
     code = next(_STATUS_CODES[kind] for kind in type(error).__mro__ if kind in _STATUS_CODES)
-    return JSONResponse({"detail": detail}, code)
+    quorum = service.reports.quorum
+    if not isinstance(error, NotFound) or (quorum and quorum.has_quorum and quorum.caught_up):
+        return JSONResponse({"detail": detail}, code)
+    # The others may know of it. A read is marked as stale, and a post is to be sent elsewhere.
+    detail += ", as far as this coordinator knows; it is not part of a quorum"
+    code = code if request.method == "GET" else _STATUS_CODES[NoQuorum]
+    return JSONResponse({"detail": detail}, code, {models.STALE_HEADER: "1"})
 
 
 def _job_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
@@ -74,10 +83,10 @@ def _job_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
         return reply(reports.hosts(hosts), current=current)
 
     @app.get("/v1/hosts/{host}", **schemas.route(models.Why))
-    async def why(host: str) -> Response:
-        """Why a host was or was not blamed."""
+    async def why(host: str, incident: int | None = None) -> Response:
+        """Why a host was or was not blamed, and its errors in the latest incidents or in one."""
         current = await service.confirm()
-        return reply(await service.why(host), current=current)
+        return reply(await service.why(host, incident), current=current)
 
     @app.get("/v1/history", **schemas.route(list[models.HistoryRow]))
     async def history(
@@ -151,6 +160,11 @@ def _write_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
         """Records an operator's action in the ledger, and answers once it is committed."""
         return reply(await service.act(verb, await body(request, models.Action)))
 
+    @app.post("/v1/coordinators", **schemas.route(models.Done, takes=models.Change))
+    async def change_coordinators(request: Request) -> Response:
+        """Adds, moves or retires one coordinator, and answers once that is committed."""
+        return reply(await service.change_coordinators(await body(request, models.Change)))
+
     @app.post("/v1/recover", **schemas.route(models.Status, takes=models.Action))
     async def recover(request: Request) -> Response:
         """Resumes deciding without the coordinators that are lost. `status` gives the risk."""
@@ -170,6 +184,8 @@ def _machine_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
     ) -> Response:
         """Chosen ledger values from slot `since` on, waiting up to `wait_s` for the first."""
         values = await service.local.entries(since, wait_s)
+        if values:  # they may be only the last few of a volume
+            values += await service.local.entries(since + len(values))
         return Response(msgspec.msgpack.encode(values), media_type="application/msgpack")
 
     @app.get("/metrics", **schemas.route("text/plain"))

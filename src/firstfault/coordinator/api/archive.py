@@ -1,12 +1,15 @@
 """A coordinator's data directory, read as the API would answer. Nothing in it is changed."""
 
+from collections.abc import Iterator
 from pathlib import Path
 
 from firstfault.coordinator.api import models
 from firstfault.coordinator.api.errors import Rejected
 from firstfault.coordinator.api.reports import Reports, bundle_in
-from firstfault.coordinator.server import LEDGER_FILE, LEDGER_KIND
-from firstfault.ledger.memory import Memory
+from firstfault.coordinator.ledger_files import API, LEDGER_FILE, LEDGER_KIND, Volumes
+from firstfault.ledger.chosen import Trimming
+from firstfault.ledger.memory import MemberMemory
+from firstfault.recovery import pickles
 from firstfault.store.logfile import read_records
 from firstfault.store.reader import EvidenceReader
 
@@ -19,17 +22,28 @@ class Archive(Reports):
     def __init__(self, data_dir: Path) -> None:
         super().__init__(EvidenceReader(data_dir))
         try:
-            self._values = Memory((), read_records(data_dir / LEDGER_FILE, LEDGER_KIND)).chosen
-            for value in self._values:
+            # The log first, so that a running coordinator cannot trim what was not read.
+            log = read_records(data_dir / LEDGER_FILE, LEDGER_KIND)
+            self._volumes = Volumes(data_dir)
+            self._chosen = MemberMemory((), log, trimming=Trimming(self._volumes.end())).chosen
+            saved = self._volumes.snapshot(API)
+            if saved and saved.ends_with(next(self._values(saved.slot - 1), b"")):
+                self.history = pickles.load(saved.data)
+            for value in self._values(self.history.state.slot):
                 self.history.apply(value)
         except (OSError, ValueError) as error:
             raise Rejected(f"cannot read {data_dir} as a data directory: {error}") from error
 
+    def _values(self, first: int) -> Iterator[bytes]:
+        chosen = self._chosen
+        yield from self._volumes.values(first, chosen.first)
+        yield from (chosen[slot] for slot in range(max(first, chosen.first), len(chosen)))
+
     def bundle(self, number: int) -> bytes:
-        return bundle_in(self._values[self.find(number).slot])
+        return bundle_in(next(self._values(self.find(number).slot)))
 
     def incident(self, number: int) -> models.IncidentDetail:
         return self.detail(number, self.storm(number))
 
-    def why(self, host: str) -> models.Why:
-        return self.explain_host(host, self.logged(host))
+    def why(self, host: str, incident: int | None = None) -> models.Why:
+        return self.explain_host(host, self.logged(host, incident), incident)

@@ -22,6 +22,7 @@ from firstfault.coordinator.api import models
 from firstfault.coordinator.api.errors import Rejected, Unreachable
 from firstfault.coordinator.api.transport import Answer, exchange
 from firstfault.recovery import records
+from firstfault.wire.members import Location
 from firstfault.wire.peers import Address, parse_address
 from firstfault.wire.tls import authority_path
 
@@ -63,8 +64,9 @@ class Client:
     def hosts(self, listed: str = "") -> list[models.HostRow]:
         return self._get("/v1/hosts", list[models.HostRow], hosts=listed)
 
-    def why(self, host: str) -> models.Why:
-        return self._get(f"/v1/hosts/{quote(host, safe='')}", models.Why)
+    def why(self, host: str, incident: int | None = None) -> models.Why:
+        query = {"incident": incident} if incident else {}
+        return self._get(f"/v1/hosts/{quote(host, safe='')}", models.Why, **query)
 
     def report(self, last_s: float | None = None) -> models.Report:
         return self._get("/v1/report", models.Report, **({"last_s": last_s} if last_s else {}))
@@ -85,6 +87,17 @@ class Client:
         """`fields` are those of models.Action."""
         action = models.Action(**{"request_id": uuid.uuid4().hex, **fields})
         return self._post(f"/v1/actions/{verb}", action, models.Done)
+
+    def change_coordinators(
+        self, verb: Any, name: str, location: Location | None, actor: str
+    ) -> models.Done:
+        change = models.Change(
+            verb=verb, name=name, location=location, actor=actor, request_id=uuid.uuid4().hex
+        )
+        return self._post("/v1/coordinators", change, models.Done)
+
+    def check_health(self) -> None:
+        self._read("/healthz", {})
 
     def recover(self, actor: str) -> models.Status:
         return self._post("/v1/recover", models.Action(actor=actor), models.Status)

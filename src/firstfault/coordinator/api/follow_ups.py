@@ -36,20 +36,18 @@ async def follow_up(service: Service) -> None:
     while True:
         await asyncio.sleep(POLL_S)
         history, now_s = service.reports.history, time.monotonic()
-        for incident in reversed(history.state.incidents):
-            age_s, number = (time.time_ns() - incident.wall_ns) / 1e9, incident.number
+        calm = {number: each for number, each in calm.items() if number in history.to_follow_up}
+        for number in sorted(history.to_follow_up, reverse=True):
+            age_s = (time.time_ns() - history.briefs.peek(number - 1).wall_ns) / 1e9
             if age_s > HORIZON_S:
                 break
-            if number in history.follow_ups:
-                calm.pop(number, None)
-                continue
             storm = await asyncio.to_thread(service.reports.storm, number)
             errors = sum(n for kind, n in storm.items() if kind.partition("/")[0] in ERROR_ROLES)
             if number not in calm or calm[number][0] != errors:
                 calm[number] = errors, now_s
             if now_s - calm[number][1] >= CALM_S or age_s > LONGEST_STORM_S:
                 with suppress(NoQuorum, Refused):
-                    await _record(service, incident)
+                    await _record(service, history.state.incidents[number - 1])
 
 
 async def _record(service: Service, incident: Incident) -> None:
@@ -83,6 +81,8 @@ def compose(incident: Incident, data: bytes, earliest: str, reader: EvidenceRead
             (explained if is_symptom or host in verdict.hosts else rest)[kind] += count
     totals = {host: kinds.total() for host, kinds in by_host.items()}
     loudest = max(sorted(totals), key=totals.__getitem__, default="")
+    if list(totals.values()).count(totals.get(loudest, 0)) > 1:  # a tie singles out nobody
+        loudest = ""
     cleared = [
         Cleared(earliest, "earliest", "its error has the earliest timestamp"),
         Cleared(loudest, "loudest", f"it logged the most errors ({totals.get(loudest, 0):,})"),
@@ -106,7 +106,7 @@ def compose(incident: Incident, data: bytes, earliest: str, reader: EvidenceRead
 def _alibi(kinds: Counter[str]) -> str:
     own = sum(n for kind, n in kinds.items() if kind.partition("/")[0] not in SYMPTOM_ROLES)
     if own:
-        return f"no verdict holds its {words.count(own, 'error')} of its own against it"
+        return f"its own {words.count(own, 'error')} did not single it out"
     return "all that it logged came of trouble elsewhere"
 
 

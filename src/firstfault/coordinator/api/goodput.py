@@ -1,42 +1,50 @@
 """What faults have cost: one incident's figure, and the report over a period."""
 
+import math
 from collections import defaultdict
-from collections.abc import Iterable
 
+from msgspec.structs import replace
+
+from firstfault.coordinator.api import advice, words
 from firstfault.coordinator.api.history import History
 from firstfault.coordinator.api.models import Cost, Disturbance, Offender, Report, Share
 from firstfault.coordinator.decider.live import Live
 from firstfault.recovery.costs import Charge
 
 MAX_DISTURBANCES = 200
+_FREE = Charge("", 0, set(), settled=True)
 
 
 class Figures:
     """The ledger's charges, with the open ones brought up to this moment."""
 
     def __init__(self, history: History, live: Live | None, now_ns: int) -> None:
-        self._costs = costs = history.costs
+        self._history, costs = history, history.costs
         so_far = costs.so_far(live.pace if live else None, now_ns)
         self._current = dict(zip(map(id, costs.open), so_far, strict=True))
 
     def of_incident(self, number: int) -> Cost:
-        charge = self._costs.by_incident.get(number)
-        return _cost(self._current.get(id(charge), charge)) if charge else Cost(0.0, 0, True)
+        index = self._history.courses.peek(number - 1).charge
+        charge = None if index is None else self._history.charges.peek(index)
+        return _cost(self._current.get(id(charge), charge) if charge else _FREE)
 
     def since(self, wall_ns: int) -> list[Charge]:
-        charges = (self._current.get(id(charge), charge) for charge in self._costs.charges)
+        charges = (self._current.get(id(charge), charge) for charge in self._history.charges)
         return [charge for charge in charges if charge.cause and charge.wall_ns >= wall_ns]
 
 
 def _cost(charge: Charge) -> Cost:
-    return Cost(
+    cost = Cost(
         # Steps vary, so a loss of nothing can be measured as a small gain.
         lost_s=round(max(0.0, charge.lost_s), 3) if charge.measured else None,
         replica_steps_dropped=charge.dropped,
         settled=charge.settled,
         shared=charge.shared,
         counts_redone=charge.counts_redone,
+        margin_s=round(charge.margin_s, 3),
     )
+    brief = "" if cost.lost_s is None else words.lost(cost.lost_s, cost.margin_s)
+    return replace(cost, brief=brief, text=words.cost_line(cost))
 
 
 def report(history: History, live: Live | None, now_ns: int, last_s: float | None) -> Report:
@@ -52,14 +60,15 @@ def report(history: History, live: Live | None, now_ns: int, last_s: float | Non
     for charge in charges:
         by_cause[charge.cause].append(charge)
     numbered = {charge.incident: charge for charge in charges}
-    for incident in history.state.incidents:
-        if incident.wall_ns >= since_ns and not incident.cleared_by:
-            for host in incident.verdict.hosts:
+    for incident in history.briefs:
+        if incident.wall_ns >= since_ns and not incident.is_cleared:
+            for host in incident.hosts:
                 by_host[host].append(incident.number)
     offenders = []
     for host, numbers in by_host.items():
         share = _share(host, [numbered[number] for number in numbers if number in numbered])
-        offenders.append(Offender(host, tuple(numbers), share.lost_s, share.replica_steps_dropped))
+        figures = share.lost_s, share.replica_steps_dropped, share.brief
+        offenders.append(Offender(host, tuple(numbers), *figures))
     offenders.sort(key=lambda o: (-len(o.incidents), -o.lost_s, -o.replica_steps_dropped, o.host))
     causes = (_share(cause, some) for cause, some in by_cause.items())
     return Report(
@@ -68,6 +77,8 @@ def report(history: History, live: Live | None, now_ns: int, last_s: float | Non
         trained_s=round(trained_s, 3),
         goodput=round(max(0.0, 1 - wasted_s / trained_s), 6) if trained_s else 1.0,
         lost_s=total.lost_s,
+        margin_s=_margin_s(charges),
+        brief=total.brief,
         replica_steps_dropped=total.replica_steps_dropped,
         unmeasured=sum(not charge.measured for charge in charges),
         causes=tuple(sorted(causes, key=lambda share: (-share.lost_s, share.cause))),
@@ -82,7 +93,12 @@ def report(history: History, live: Live | None, now_ns: int, last_s: float | Non
     )
 
 
-def _share(cause: str, charges: Iterable[Charge]) -> Share:
-    costs = list(map(_cost, charges))
-    lost_s = round(sum((cost.lost_s or 0.0 for cost in costs), 0.0), 3)
-    return Share(cause, len(costs), lost_s, sum(cost.replica_steps_dropped for cost in costs))
+def _share(cause: str, charges: list[Charge]) -> Share:
+    lost_s = sum((round(max(0.0, each.lost_s), 3) for each in charges if each.measured), 0.0)
+    dropped, label = sum(each.dropped for each in charges), advice.CAUSES.get(cause, cause)
+    brief = words.lost(round(lost_s, 3), _margin_s(charges))
+    return Share(cause, len(charges), round(lost_s, 3), dropped, label, brief)
+
+
+def _margin_s(charges: list[Charge]) -> float:
+    return round(math.hypot(*(charge.margin_s for charge in charges)), 3)

@@ -10,6 +10,7 @@ away what a web page elsewhere can make a browser send: a request to another hos
 rebinding), one with a foreign Origin, and a POST that is not JSON.
 """
 
+import asyncio
 import hmac
 from urllib.parse import urlsplit
 
@@ -34,8 +35,12 @@ class Guard:
         self._tokens = tokens
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        has_begun = False
+
         async def send_with_headers(message: Message) -> None:
+            nonlocal has_begun
             if message["type"] == "http.response.start":
+                has_begun = True
                 MutableHeaders(scope=message).update(_HEADERS)
             await send(message)
 
@@ -44,7 +49,11 @@ class Guard:
             code, detail = refusal
             challenge = {"WWW-Authenticate": "Bearer"} if code == 401 else None
             app = JSONResponse({"detail": detail}, code, challenge)
-        await app(scope, receive, send_with_headers)
+        try:
+            await app(scope, receive, send_with_headers)
+        except asyncio.CancelledError:  # the process is ending, and uvicorn would log it as a crash
+            if not has_begun:
+                await JSONResponse({"detail": "it is shutting down"}, 503)(scope, receive, send)
 
     def _refusal(self, scope: Scope) -> tuple[int, str] | None:
         headers, path = Headers(scope=scope), scope["path"]

@@ -1,6 +1,7 @@
 """A reader's copy of the ledger: the job's state, and each entry in words.
 
-Bundles are not kept, so a year of incidents stays small. They are read again when asked for.
+Bundles are not kept, and are read again when asked for. Whatever there is one of for each entry
+or incident is packed once it is old. A read that goes through every incident uses their briefs.
 """
 
 from collections import Counter
@@ -15,9 +16,13 @@ from firstfault.job import hostlist
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.recovery import records
-from firstfault.recovery.costs import Costs
+from firstfault.recovery.costs import Charge, Costs
+from firstfault.recovery.packed import PackedList, PageStore
 from firstfault.recovery.records import Aside, Entry
 from firstfault.recovery.state import JobState
+
+ROWS_IN_A_PAGE = 1024
+BRIEFS_IN_A_PAGE = 256  # and likewise of other small items that are read all together
 
 
 class Course(Struct):
@@ -26,10 +31,13 @@ class Course(Struct):
     topology: Topology
     view: View  # in which it arose
     sat_out_wall_ns: int | None = None  # when the others went on without its replica, if earlier
+    sat_out_because: str = ""
     planned_wall_ns: int | None = None
     admitted_wall_ns: int | None = None
     restarted: tuple[str, ...] = ()  # hosts that held its plan's replicas before the plan
     swaps: tuple[Swap, ...] = ()
+    follow_up: records.FollowUp | None = None  # without its bundle
+    charge: int | None = None  # its index among the charges
 
     @property
     def arose_in(self) -> int:
@@ -42,6 +50,17 @@ class Course(Struct):
         return {replica for place in held for replica in self.topology.replicas_at(place)}
 
 
+class Brief(Struct, frozen=True, gc=False):
+    """As much of an incident as totals need."""
+
+    number: int
+    wall_ns: int
+    outcome: str
+    hosts: tuple[str, ...]
+    closed: str
+    is_cleared: bool
+
+
 class Run(Struct):
     """One job, from its first step to its end."""
 
@@ -50,7 +69,7 @@ class Run(Struct):
     to_ns: int | None = None
 
 
-class SetAside(Struct, frozen=True):
+class Quarantine(Struct, frozen=True):
     slot: int
     wall_ns: int
     host: str
@@ -62,41 +81,54 @@ class History:
         self.state = JobState()
         self.costs = Costs(self.state)
         self.runs: list[Run] = []
-        self.follow_ups: dict[int, records.FollowUp] = {}  # by incident, without their bundles
-        self.rows: list[HistoryRow] = []
-        self.plans: dict[int, records.Plan] = {}  # by slot
-        self.courses: list[Course] = []  # one for each of state.incidents
-        self.quarantines: list[SetAside] = []
+        self.rows: PackedList[HistoryRow] = PackedList(ROWS_IN_A_PAGE)
+        self.plans: dict[int, records.Plan] = {}  # that operators asked for, by slot
+        self.scopes: Counter[str] = Counter()  # of all plans
+        self.courses: PackedList[Course] = PackedList()  # one for each of state.incidents
+        self.briefs: PackedList[Brief] = PackedList(BRIEFS_IN_A_PAGE)  # likewise
+        self.outcomes: Counter[str] = Counter()  # of all verdicts
+        self.closed: Counter[str] = Counter()  # likewise, by how each last closed
+        self.charges: PackedList[Charge] = PackedList(BRIEFS_IN_A_PAGE)
+        self.to_follow_up: set[int] = set()  # the incidents that have had none
+        self.quarantines: PackedList[Quarantine] = PackedList(BRIEFS_IN_A_PAGE)
         self.hook_outcomes: Counter[str] = Counter()
         self.hosts: dict[str, None] = {}  # of this job and every earlier one
         self._sat_out_wall_ns: dict[int, int] = {}  # by replica
+
+    def keep_pages_in(self, store: PageStore) -> None:
+        for value in (*vars(self).values(), *vars(self.state).values()):
+            if isinstance(value, PackedList):
+                value.keep_pages_in(store)
 
     def apply(self, value: bytes) -> None:
         entry, state = records.decode(value), self.state
         record, slot, aside = entry.record, state.slot, dict(state.aside)
         if isinstance(record, records.Ruling):
-            self.courses.append(Course(state.topology, state.view, self._sat_out(record)))
+            self.courses.append(Course(state.topology, state.view, *self._sat_out(record)))
+            self.to_follow_up.add(len(self.courses))
         if plan := records.plan_of(record):
-            self.plans[slot] = plan
+            self.plans.update({slot: plan} if entry.request_id else {})
+            self.scopes[plan.scope] += 1
             self._note_plan(plan, entry.wall_ns)
+        unsettled = list(state.unsettled)
         state.apply(entry)
-        self.costs.apply(entry)
+        self._brief(record, unsettled)
+        self._charge(entry)
         self._note_run(entry)
         if isinstance(record, records.Admit):
             self._note_admission(entry.wall_ns)
         elif isinstance(record, records.SitOut):
             self._sat_out_wall_ns.update(dict.fromkeys(record.replicas, entry.wall_ns))
         elif isinstance(record, records.FollowUp):
-            self.follow_ups[record.incident] = replace(record, bundle=b"")
+            self.courses[record.incident - 1].follow_up = replace(record, bundle=b"")
+            self.to_follow_up.discard(record.incident)
         elif isinstance(record, records.Note) and record.topic == "hook":
             self.hook_outcomes[record.text.partition(" ")[0]] += 1
         elif isinstance(record, records.Begin | records.AddSpares):
             self.hosts.update(state.known)
-        self.quarantines += [
-            SetAside(slot, entry.wall_ns, host, now)
-            for host, now in state.aside.items()
-            if now.standing == "quarantined" and _standing(aside.get(host)) != "quarantined"
-        ]
+        for host, now in state.aside.items():
+            if now.standing == "quarantined" and _standing(aside.get(host)) != "quarantined":
+                self.quarantines.append(Quarantine(slot, entry.wall_ns, host, now))
         routine = isinstance(record, records.Checkpointed) or (
             isinstance(record, records.Note) and record.topic == "pace"
         )
@@ -106,13 +138,45 @@ class History:
                 slot, entry.wall_ns, kind, self._describe(entry), entry.by, entry.actor, routine
             )
         )
+        for packed in (self.rows, self.courses, self.briefs, self.quarantines):
+            packed.pack()
+        self.charges.pack(lambda charge: not charge.settled)
 
-    def _sat_out(self, ruling: records.Ruling) -> int | None:
+    def _charge(self, entry: Entry) -> None:
+        """The costs keep only the charges that are open, and this keeps them all."""
+        costs, known = self.costs, len(self.costs.charges)
+        costs.apply(entry)
+        for charge in costs.charges[known:]:
+            if charge.incident:
+                self.courses[charge.incident - 1].charge = len(self.charges)
+            self.charges.append(charge)
+        costs.forget_settled()
+
+    def _brief(self, record: records.Record, unsettled: list[int]) -> None:
+        """Of each incident that the record may have changed."""
+        incidents = self.state.incidents
+        closed = (n for each in records.closings_of(record) for n in (each.incident, *each.clears))
+        for number in (*range(len(self.briefs) + 1, len(incidents) + 1), *unsettled, *closed):
+            each = incidents[number - 1]
+            brief = Brief(
+                number, each.wall_ns, each.verdict.outcome, each.verdict.hosts,
+                each.closing.how if each.closing else "", bool(each.cleared_by),
+            )  # fmt: skip
+            if number > len(self.briefs):
+                self.briefs.append(brief)
+                self.outcomes[brief.outcome] += 1
+            else:
+                self.closed[self.briefs[number - 1].closed] -= 1
+                self.briefs[number - 1] = brief
+            self.closed[brief.closed] += 1
+
+    def _sat_out(self, ruling: records.Ruling) -> tuple[int | None, str]:
         state = self.state
         replicas = state.replicas_on(ruling.verdict.hosts)
         if replicas and replicas.issubset(state.sitting):
-            return max(self._sat_out_wall_ns[replica] for replica in replicas)
-        return None
+            last = max(sorted(replicas), key=self._sat_out_wall_ns.__getitem__)
+            return self._sat_out_wall_ns[last], state.sitting[last].reason
+        return None, ""
 
     def _note_plan(self, plan: records.Plan, wall_ns: int) -> None:
         state = self.state
@@ -123,6 +187,13 @@ class History:
         for number in plan.incidents:
             course = self.courses[number - 1]
             course.planned_wall_ns, course.restarted, course.swaps = wall_ns, holders, swaps
+        refilled = (each for each in state.unsettled.values() if each.status == "parked")
+        for incident in refilled if plan.trigger == "refill" else ():
+            course = self.courses[incident.number - 1]
+            course.swaps = tuple(
+                swap if swap.came else replace(swap, came=plan.moves.get(swap.place, ""))
+                for swap in course.swaps
+            )
 
     def _note_run(self, entry: Entry) -> None:
         state, last = self.state, self.runs[-1] if self.runs else None
@@ -177,6 +248,8 @@ def _record_text(record: records.Record, incidents: int) -> str:
             return f"{words.replicas(replicas)} sitting out: {reason}"
         case records.Regroup(reason):
             return f"every rank redoes the step: {reason}"
+        case records.Rescue(replica, step):
+            return f"replica {replica} saves step {step}, as the replicas that trained on are lost"
         case records.Admit(replicas):
             return f"{words.replicas(replicas)} admitted"
         case records.Healed(replicas):
@@ -185,6 +258,8 @@ def _record_text(record: records.Record, incidents: int) -> str:
             return f"checkpoint of step {checkpoint.step} complete"
         case records.AddSpares(hosts):
             return f"{hostlist.brief(hosts)} added to the spare pool"
+        case records.RemoveSpares(hosts):
+            return f"{hostlist.brief(hosts)} removed from the spare pool"
         case records.Release(hosts):
             return f"{hostlist.brief(hosts)} released"
         case records.Evict(hosts, reason):
@@ -200,6 +275,11 @@ def _record_text(record: records.Record, incidents: int) -> str:
             return f"the job ended ({reason}){saved}{record.failure and ': '}{record.failure}"
         case records.FollowUp():
             return f"incident {record.incident}: {words.storm_line(record)}"
+        case records.Coordinators(verb, name, location, members):
+            done = {"add": "added at", "move": "moved to", "retire": "retired"}[verb]
+            where = f" {location.peer_address}" if location else ""
+            names = ", ".join(members.names if members else ())
+            return f"coordinator {name} {done}{where}; now {names}"
         case records.Note(topic, text):
             return f"{topic}: {text}"
 

@@ -30,6 +30,7 @@ from firstfault.recovery.records import Note
 
 OUTCOMES = ("delivered", "failed", "capped")
 RETRY_AFTER_S = (1.0, 2.0, 5.0, 15.0, 60.0, 120.0, 300.0)
+MAX_ASKED_WAIT_S = 3600.0
 POLL_S = 0.25
 MAX_RUNNING = 4  # of each kind, so that a dead webhook holds up no drain
 _HOUR_NS = 3600 * 10**9
@@ -46,7 +47,11 @@ class Owed(Struct, frozen=True):
 
 
 class _Failed(Exception):
-    pass
+    def __init__(self, cause: str, retry_after: str = "") -> None:
+        """`retry_after` is the HTTP header, which is honoured if it gives seconds."""
+        super().__init__(cause)
+        asked_s = float(retry_after) if retry_after.isascii() and retry_after.isdigit() else 0.0
+        self.wait_s = min(asked_s, MAX_ASKED_WAIT_S)
 
 
 def owed(history: History, hooks: HooksTable, wall_ns: int) -> list[Owed]:
@@ -58,14 +63,16 @@ def owed(history: History, hooks: HooksTable, wall_ns: int) -> list[Owed]:
 
 def _webhooks(history: History, since_ns: int) -> Iterator[Owed]:
     job = history.state.job.name
-    for incident in history.state.incidents:
-        if incident.wall_ns >= since_ns:
-            row = incidents.row(incident)
+    for brief in history.briefs:
+        if brief.wall_ns < since_ns:
+            continue
+        name = f"incident-{brief.number}-{brief.wall_ns:x}"
+        if f"hook/{name}" not in history.state.requests:
+            row = incidents.row(history.state.incidents[brief.number - 1])
             named = f"{row.outcome} {hostlist.brief(row.hosts)}".strip()
             text = f"{job}, incident {row.number}, {named}: {row.summary}\nAction: {row.action}"
             # Slack reads these three as markup, with which a log line could page a channel.
             text = text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;")
-            name = f"incident-{row.number}-{row.wall_ns:x}"
             yield Owed(name, "webhook", {"text": text, "id": name, "job": job, "incident": row})
 
 
@@ -94,10 +101,12 @@ class Hooks:
 
     async def run(self) -> None:
         running: dict[str, asyncio.Task[None]] = {}
+        slot, due = -1, dict[str, Owed]()
         async with asyncio.TaskGroup() as tasks:
             while self._table.webhook or self._table.drain:
                 await asyncio.sleep(POLL_S)
-                due = self._due()
+                if slot != self._service.state.slot:  # it goes through every incident
+                    slot, due = self._service.state.slot, self._due()
                 for name in running.keys() - due.keys():  # settled elsewhere, or released
                     running.pop(name).cancel()
                 for name in due.keys() - running.keys():
@@ -127,9 +136,9 @@ class Hooks:
             await asyncio.sleep(POLL_S)
 
     async def _deliver(self, hook: Owed) -> str:
-        cause = ""
+        cause, asked_s = "", 0.0
         for delay_s in (0.0, *RETRY_AFTER_S):
-            await asyncio.sleep(delay_s)
+            await asyncio.sleep(max(delay_s, asked_s))
             await self._wait_for_turn()
             try:
                 async with self._slots[hook.kind], asyncio.timeout(self._table.timeout_s):
@@ -139,6 +148,7 @@ class Hooks:
                 # An HTTP error's own text may quote the URL, which is a secret.
                 cause = str(error) if isinstance(error, _Failed | OSError) else ""
                 cause = cause or type(error).__name__
+                asked_s = error.wait_s if isinstance(error, _Failed) else 0.0
                 _log.warning("hook failed", id=hook.id, cause=cause)
         return f"failed {hook.id}: {cause}"
 
@@ -150,7 +160,8 @@ class Hooks:
             client.stream("POST", self._table.webhook, content=content, headers=headers) as answer,
         ):
             if not answer.is_success:
-                raise _Failed(f"the webhook answered {answer.status_code}")
+                retry_after = answer.headers.get("Retry-After", "")
+                raise _Failed(f"the webhook answered {answer.status_code}", retry_after)
 
     async def _drain(self, hook: Owed) -> None:
         with tempfile.TemporaryFile() as payload:  # unlike a pipe, the program need not read it

@@ -19,6 +19,7 @@ from firstfault.coordinator.decider.live import Live
 from firstfault.job import hostlist
 from firstfault.recovery.state import Incident, JobState
 
+INCIDENTS_SEARCHED = 64  # for any mention of a host; earlier ones count only if they named it
 MAX_MENTIONS = 50
 ASIDE = {
     "quarantined": "quarantined",
@@ -43,7 +44,8 @@ def activity(state: JobState, live: Live | None) -> dict[str, str]:
 
 def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[HostRow]:
     state, doing, strikes = history.state, activity(history.state, live), history.state.strikes
-    busy, parked = "training" if live and live.moving else "waiting", set(state.view.parked)
+    busy = {True: "training", False: "waiting", None: "unheard"}[live.moving if live else None]
+    parked = set(state.view.parked)
     for host in names:
         place, aside = state.places.get(host), state.aside.get(host)
         reasons, noted = state.standings.reasons.get(host, ()), state.standings.noted.get(host)
@@ -70,9 +72,16 @@ def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[
 def why(history: History, live: Live | None, host: str, logged: tuple[Logged, ...]) -> Why:
     row = next(rows(history, live, [host]))
     mentions: list[Mention] = []
-    for incident in reversed(history.state.incidents):
-        verdict = incidents.completed(incident.verdict, history.follow_ups.get(incident.number))
-        mentions += _mentions(host, incident, verdict, history.courses[incident.number - 1])
+    for brief in reversed(history.briefs):
+        number = brief.number
+        if number <= len(history.briefs) - INCIDENTS_SEARCHED and host not in brief.hosts:
+            continue
+        incident, course = (
+            history.state.incidents.peek(number - 1),
+            history.courses.peek(number - 1),
+        )
+        verdict = incidents.completed(incident.verdict, course.follow_up)
+        mentions += _mentions(host, incident, verdict, course)
         if len(mentions) >= MAX_MENTIONS:
             break
     if not mentions and not logged and history.state.incidents:

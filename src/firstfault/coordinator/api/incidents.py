@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from firstfault.attribution.verdict import Verdict
-from firstfault.coordinator.api import words
+from firstfault.coordinator.api import advice, words
 from firstfault.coordinator.api.goodput import Figures
 from firstfault.coordinator.api.history import Course, History
 from firstfault.coordinator.api.models import IncidentDetail, IncidentRow, Milestone
@@ -49,7 +49,7 @@ def _action(incident: Incident) -> str:
     if incident.status == "held":
         return f"no plan yet: {incident.held}"
     if incident.status == "dismissed":
-        return "no plan: the job moved again in time"
+        return "no plan: the job moved again by itself"
     return f"no plan was made: {incident.held}" if incident.held else "no plan was needed"
 
 
@@ -70,6 +70,7 @@ def detail(
 ) -> IncidentDetail:
     incident, course = history.state.incidents[number - 1], history.courses[number - 1]
     spent_s = incident.spent_s | (live.spent_s.get(number, {}) if live else {})
+    is_moot = incident.cleared_by or (incident.closing and incident.closing.how == "resumed")
     sat_out_ns = course.sat_out_wall_ns
     return IncidentDetail(
         incident=row(incident, figures),
@@ -77,13 +78,18 @@ def detail(
         plan=incident.plan,
         would_plan=incident.would_plan,
         swaps=course.swaps,
-        follow_up=(follow_up := history.follow_ups.get(number)),
+        follow_up=(follow_up := course.follow_up),
         completed=completed(incident.verdict, follow_up),
         logged=words.storm_line(follow_up) if follow_up else "",
         milestones=_milestones(incident, course),
         replacing=_replacing(history, live, incident),
         spent_s={stage: spent_s[stage] for stage in STAGES if stage in spent_s},
         sat_out_s=None if sat_out_ns is None else max(0, incident.wall_ns - sat_out_ns) / 1e9,
+        sat_out_because=course.sat_out_because,
+        advice=()
+        if is_moot
+        else advice.for_hosts(incident.verdict, course.topology.job.ranks_per_host),
+        arose_in=course.arose_in,
         storm=storm,
     )
 

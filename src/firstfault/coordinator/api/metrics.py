@@ -82,13 +82,11 @@ def _gauges(reports: Reports) -> Iterator[Metric]:
 
 def _counters(reports: Reports, event_counts: Mapping[str, int]) -> Iterator[Metric]:
     history = reports.history
-    outcomes = Counter[str](incident.verdict.outcome for incident in history.state.incidents)
+    outcomes, closed = history.outcomes, history.closed
     yield _family("verdicts_total", "Committed verdicts.", "outcome", get_args(Outcome), outcomes)
-    closed = Counter[str](each.closing.how for each in history.state.incidents if each.closing)
     ways = ("resumed", "replaced", "confirmed", "ended")
     yield _family("verdicts_closed", "Verdicts, by how they last closed.", "how", ways, closed)
-    scopes = Counter[str](plan.scope for plan in history.state.plans)
-    yield _family("plans_total", "Committed plans.", "scope", ("partial", "full"), scopes)
+    yield _family("plans_total", "Committed plans.", "scope", ("partial", "full"), history.scopes)
     yield _family("hooks_total", "Finished hooks.", "outcome", OUTCOMES, history.hook_outcomes)
     roles = Counter[str]()
     for kind, count in event_counts.items():

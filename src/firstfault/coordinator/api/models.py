@@ -5,13 +5,12 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct
 
 from firstfault.attribution.verdict import Outcome, Verdict
-from firstfault.coordinator.decider.live import Suspect
 from firstfault.evidence.events import Lane
 from firstfault.ledger.status import Quorum
-from firstfault.recovery.laggards import SlowHost
-from firstfault.recovery.pace import StepTime
+from firstfault.recovery.observed import SlowHost, StepTime, Suspect
 from firstfault.recovery.records import FollowUp, Plan
 from firstfault.recovery.standing import Kind
+from firstfault.wire.members import Location
 
 MAX_POSTED_EVENTS = 1000
 MAX_PAGE_EVENTS = 5000
@@ -23,8 +22,8 @@ Standing = Literal[
 ]
 # later: its error was stored after the verdict, which therefore says nothing of it.
 Relation = Literal["root", "candidate", "chain", "waits", "unrelated", "later"]
-# quiet: no rank moves, as the script declared or usually does. unheard: no host is heard.
-# held: no rank can make progress, and no plan is allowed.
+# quiet: no rank moves, as the script declared or usually does. unheard: too little is heard to
+# tell. held: no rank can make progress, and no plan is allowed.
 Condition = Literal[
     "waiting",
     "starting",
@@ -47,6 +46,9 @@ class Cost(Struct, frozen=True):
     settled: bool  # otherwise it is the cost so far
     shared: bool = False  # it is an equal share of what overlapping disturbances cost
     counts_redone: bool = True  # not for a script with no steps, whose redone work is unseen
+    margin_s: float = 0.0  # by which `lost_s` may be off, going by how much the usual steps vary
+    brief: str = ""  # those two in words
+    text: str = ""  # all of it in words
 
 
 class IncidentRow(Struct, frozen=True):
@@ -157,7 +159,10 @@ class IncidentDetail(Struct, frozen=True, kw_only=True):
     milestones: tuple[Milestone, ...]
     replacing: dict[str, str]  # each host that is still healing -> its phase
     spent_s: dict[str, float]  # from the fault to the survivors' regrouping, stage by stage
+    advice: tuple[str, ...] = ()  # what to do about its hosts
+    arose_in: int = 0  # the epoch that its events are stamped with
     sat_out_s: float | None  # how long the others had trained on without it, at the verdict
+    sat_out_because: str = ""
     storm: dict[str, int]  # stored events of the epoch in which it arose, by "role/kind"
 
 
@@ -183,6 +188,7 @@ class Why(Struct, frozen=True):
     answer: str
     mentions: tuple[Mention, ...]  # newest first
     logged: tuple[Logged, ...] = ()  # in the latest incidents, newest first
+    unsearched: int = 0  # older incidents, in which its errors were not looked for
 
 
 class Share(Struct, frozen=True):
@@ -190,6 +196,8 @@ class Share(Struct, frozen=True):
     times: int
     lost_s: float
     replica_steps_dropped: int
+    label: str = ""  # the cause in words
+    brief: str = ""  # `lost_s` and its margin in words, as in `Cost`
 
 
 class Offender(Struct, frozen=True):
@@ -197,6 +205,7 @@ class Offender(Struct, frozen=True):
     incidents: tuple[int, ...]
     lost_s: float  # of those incidents in all, even where they named other hosts too
     replica_steps_dropped: int
+    brief: str = ""  # as in `Cost`
 
 
 class Disturbance(Struct, frozen=True):
@@ -212,6 +221,8 @@ class Report(Struct, frozen=True, kw_only=True):
     trained_s: float  # from each job's first step to its end, within the period
     goodput: float  # the share of that which was neither lost nor missed by a replica
     lost_s: float
+    margin_s: float = 0.0  # as in `Cost`
+    brief: str = ""  # likewise
     replica_steps_dropped: int
     unmeasured: int  # disturbances that an earlier release recorded, which count as nothing
     causes: tuple[Share, ...]  # worst first
@@ -303,6 +314,16 @@ class Action(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     job: dict[str, Any] | None = None
     now: bool = False  # for `stop`: with no new checkpoint
     fresh: bool = False  # for `start`: from step 0 instead of the latest checkpoint
+
+
+class Change(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Adds, moves or retires one coordinator."""
+
+    verb: Literal["add", "move", "retire"]
+    name: Annotated[str, Meta(max_length=253)]
+    location: Location | None = None  # to add or move it; it should be running there already
+    request_id: Annotated[str, Meta(max_length=200)] = ""
+    actor: Annotated[str, Meta(max_length=200)] = ""
 
 
 class Done(Struct, frozen=True):

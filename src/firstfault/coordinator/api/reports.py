@@ -46,7 +46,7 @@ class Reports:
         self.stores: tuple[calls.StoreStatus, ...] = ()
         self.seen_at_s = -math.inf  # on the monotonic clock
 
-    def see(self, seen: calls.Status, now_s: float) -> None:
+    def see(self, seen: calls.CoordinatorStatus, now_s: float) -> None:
         self.live, self.quorum, self.stores = seen.live, seen.quorum, seen.stores
         self.seen_at_s = now_s
         # The ledger covers for it first. A restart is safe only once the bulk lane does too.
@@ -98,7 +98,7 @@ class Reports:
     def storm(self, number: int) -> dict[str, int]:
         """Reads the disk."""
         counts = self.reader.counts(self.history.courses[self.find(number).number - 1].arose_in)
-        return {kind: count for kind, count in counts.items() if not kind.startswith("metric/")}
+        return {k: count for k, count in counts.items() if not k.startswith(("metric/", "report/"))}
 
     def detail(self, number: int, storm: dict[str, int]) -> IncidentDetail:
         return incidents.detail(self.history, self.live, self._figures(), number, storm)
@@ -108,12 +108,15 @@ class Reports:
         names = self.known(hostlist.expand(listed)) if listed else {**state.known, **state.aside}
         return list(hosts.rows(self.history, self.live, names))
 
-    def logged(self, host: str) -> tuple[Logged, ...]:
+    def logged(self, host: str, incident: int | None) -> tuple[Logged, ...]:
         """Reads the disk."""
-        return tuple(host_errors.logged(self.history, self.reader, self._named(host)))
+        epochs = host_errors.epochs(self.history, incident and self.find(incident).number)
+        return tuple(host_errors.logged(self.history, self.reader, self._named(host), epochs))
 
-    def explain_host(self, host: str, logged: tuple[Logged, ...]) -> Why:
-        return hosts.why(self.history, self.live, self._named(host), logged)
+    def explain_host(self, host: str, logged: tuple[Logged, ...], incident: int | None) -> Why:
+        found = hosts.why(self.history, self.live, self._named(host), logged)
+        searched = sum(map(len, host_errors.epochs(self.history, None).values()))
+        return replace(found, unsearched=0 if incident else len(self.history.courses) - searched)
 
     def _named(self, typed: str) -> str:
         """Host names are the same in any case, as in DNS."""

@@ -11,6 +11,7 @@ from firstfault.config.cluster import Config
 from firstfault.coordinator.api.app import create_app
 from firstfault.coordinator.api.follow_ups import follow_up
 from firstfault.coordinator.api.hooks import Hooks
+from firstfault.coordinator.api.indexing import keep_indexed
 from firstfault.coordinator.api.reports import Reports
 from firstfault.coordinator.api.service import Service
 from firstfault.coordinator.api.tokens import read_tokens
@@ -45,7 +46,7 @@ async def serve(config: Config, name: str, local: LocalClient) -> None:
         secure["ssl_certfile"] = tls.certificate_path(config.credentials, Peer("coordinator", name))
     elif not is_loopback(host):
         raise ValueError(f"the API may not listen on {host} without credentials")
-    service = Service(name, local, Reports(EvidenceReader(me.data)))
+    service = Service(name, local, Reports(EvidenceReader(me.data)), me.data)
     settings = uvicorn.Config(
         create_app(service, tokens),
         host,
@@ -64,5 +65,5 @@ async def serve(config: Config, name: str, local: LocalClient) -> None:
         tasks.create_task(service.keep_up())
         tasks.create_task(follow_up(service))
         tasks.create_task(Hooks(service, config.hooks).run())
-        tasks.create_task(service.indexer.run(lambda: bool(server.server_state.tasks)))
+        tasks.create_task(keep_indexed(service.reports.reader))
         tasks.create_task(server.serve())

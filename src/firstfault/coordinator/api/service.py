@@ -10,18 +10,21 @@ import time
 import uuid
 from collections import deque
 from contextlib import suppress
+from functools import partial
+from pathlib import Path
 from typing import Any
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from firstfault.attribution import bundle
+from firstfault.config.cluster import CoordinatorTable
 from firstfault.config.job import JobFile
 from firstfault.config.loading import validate
 from firstfault.coordinator.api import posting
 from firstfault.coordinator.api.errors import Misdirected
-from firstfault.coordinator.api.indexing import Indexer
 from firstfault.coordinator.api.models import (
     Action,
+    Change,
     Done,
     EventPage,
     EventQuery,
@@ -32,12 +35,16 @@ from firstfault.coordinator.api.models import (
     Why,
 )
 from firstfault.coordinator.api.ordering import Search
+from firstfault.coordinator.api.page_file import PageFile
 from firstfault.coordinator.api.reports import Reports, bundle_in
-from firstfault.coordinator.local import LocalClient, NoQuorum
+from firstfault.coordinator.api.snapshots import HistorySnapshots
+from firstfault.coordinator.ledger_files import Volumes
+from firstfault.coordinator.local import LocalClient, NoQuorum, Refused
 from firstfault.job import hostlist
 from firstfault.job.spec import Job
 from firstfault.recovery import records
 from firstfault.recovery.state import JobState
+from firstfault.wire.peers import is_loopback
 
 LIVE_FOR_S = 0.1
 READ_PATIENCE_S = 0.12  # past this a read is answered anyway, and marked as possibly stale
@@ -46,16 +53,21 @@ LOOK_EVERY_S = 2.0
 COUNT_EVERY_S = 0.5
 FOLLOW_WAIT_S = 20.0
 KEPT_RULINGS = 4
+LONG_PAGE = 256  # values
 
 
 class Service:
-    def __init__(self, name: str, local: LocalClient, reports: Reports) -> None:
+    def __init__(self, name: str, local: LocalClient, reports: Reports, data: Path) -> None:
         self._name = name
         self.local = local
         self.reports = reports
-        self.indexer = Indexer(reports.reader)
         self._looking: asyncio.Task[bool] | None = None
         self._rulings: deque[tuple[int, bytes]] = deque(maxlen=KEPT_RULINGS)  # slot, value
+        self._snapshots = HistorySnapshots(Volumes(data), local)
+        self._pages = PageFile(data)
+        reports.history.keep_pages_in(self._pages)
+        self._is_behind = True  # by enough that a snapshot may be further
+        self._leaping = asyncio.Lock()
         self._searching = asyncio.Lock()
         self._searches: deque[tuple[int, Search]] = deque(maxlen=KEPT_RULINGS)
 
@@ -65,8 +77,12 @@ class Service:
 
     async def follow(self) -> None:
         while True:
-            with suppress(NoQuorum):  # the deciding process was frozen
-                await self._fold(FOLLOW_WAIT_S)
+            try:
+                await self._fold(0.0 if self._is_behind else FOLLOW_WAIT_S)
+            except NoQuorum:  # the deciding process was frozen, or a volume cannot be read
+                await asyncio.sleep(LOOK_EVERY_S)
+            if not self._is_behind:
+                await self._snapshots.save(self.reports.history)
 
     async def keep_up(self) -> None:
         """Keeps a recent view, and counts events, so that no query pays for a storm."""
@@ -74,15 +90,21 @@ class Service:
             if time.monotonic() - self.reports.seen_at_s > LOOK_EVERY_S:
                 with suppress(NoQuorum):
                     await self.look()
-            counts = await asyncio.to_thread(self.reports.reader.counts_by_epoch)
-            self.indexer.see(counts, time.monotonic())
+            await asyncio.to_thread(self.reports.reader.counts)
             await asyncio.sleep(COUNT_EVERY_S)
 
     async def _fold(self, wait_s: float = 0.0) -> bool:
+        async with self._leaping:
+            found = self._is_behind and await self._snapshots.further_than(self.state.slot)
+            if found and found.state.slot > self.state.slot:
+                found.keep_pages_in(self._pages)
+                self.reports.history = found
         since = self.state.slot
         values = await self.local.entries(since, wait_s)
+        self._is_behind = len(values) >= LONG_PAGE
         for value in values[self.state.slot - since :]:  # another caller may have got there first
             self.reports.history.apply(value)
+            self._snapshots.note(value)
             if (last := self.reports.history.rows[-1]).kind == "ruling":
                 self._rulings.append((last.slot, value))
         return bool(values)
@@ -95,12 +117,16 @@ class Service:
         """Brings the reports up to what this coordinator knows, or returns False if it is slow."""
         if time.monotonic() - self.reports.seen_at_s < LIVE_FOR_S:
             return True
-        if self._looking is None or self._looking.done():
-            self._looking = asyncio.create_task(self._look())
-        await asyncio.wait([self._looking], timeout=READ_PATIENCE_S if self.reports.live else None)
+        looking = self._shared_look()
+        await asyncio.wait([looking], timeout=READ_PATIENCE_S if self.reports.live else None)
         if self.reports.live is None:
             raise NoQuorum("This coordinator's deciding process does not answer.")
-        return self._looking.done() and self._looking.result()
+        return looking.done() and looking.result()
+
+    def _shared_look(self) -> asyncio.Task[bool]:
+        if self._looking is None or self._looking.done():
+            self._looking = asyncio.create_task(self._look())
+        return self._looking
 
     async def _look(self) -> bool:
         try:
@@ -112,22 +138,31 @@ class Service:
         return True
 
     async def confirm(self) -> bool:
-        """Looks, and returns whether the reports hold all that any client has been told."""
+        """Looks, and returns whether the reports hold all that any client has been told.
+
+        The live view and the quorum are then as of the same slot as the ledger's state.
+        """
         began_s = time.monotonic()
         if await self.look() and self.reports.quorum and self.reports.quorum.has_quorum:
             with suppress(NoQuorum, TimeoutError):
                 async with asyncio.timeout(READ_PATIENCE_S - (time.monotonic() - began_s)):
                     await self._reach(await self.local.barrier(READ_PATIENCE_S))
+                    while self.reports.live and self.reports.live.slot < self.state.slot:
+                        if not await asyncio.shield(self._shared_look()):
+                            return False
                 return True
         return False
 
     async def events(self, query: EventQuery) -> EventPage:
-        """The search does not wait for a busy deciding process, which only `missing` needs."""
+        """Only a search's last page waits for a busy deciding process, to say what is `missing`."""
         giver, _, place = query.cursor.rpartition(":")
         if giver not in ("", self._name):  # it is a position on another disk
             raise Misdirected(f"this cursor is from coordinator {giver[:80]}, and works only there")
-        search = asyncio.to_thread(self.reports.events, replace(query, cursor=place))
-        _, page = await asyncio.gather(self.look(), search)
+        if time.monotonic() - self.reports.seen_at_s >= LIVE_FOR_S:
+            self._shared_look()
+        page = await asyncio.to_thread(self.reports.events, replace(query, cursor=place))
+        if not page.more:
+            await self.look()
         missing = max(page.missing, self.reports.missing)
         return replace(page, cursor=f"{self._name}:{page.cursor}", missing=missing)
 
@@ -139,8 +174,9 @@ class Service:
     async def detail(self, number: int) -> IncidentDetail:
         return self.reports.detail(number, await asyncio.to_thread(self.reports.storm, number))
 
-    async def why(self, host: str) -> Why:
-        return self.reports.explain_host(host, await asyncio.to_thread(self.reports.logged, host))
+    async def why(self, host: str, incident: int | None) -> Why:
+        logged = await asyncio.to_thread(self.reports.logged, host, incident)
+        return self.reports.explain_host(host, logged, incident)
 
     async def ordering(self, number: int) -> Ordering:
         incident = self.reports.find(number)
@@ -165,10 +201,27 @@ class Service:
             slot = await self._submit(request, request_id, actor)
         return Done(self.reports.history.rows[slot], self.reports.history.plans.get(slot))
 
+    async def change_coordinators(self, change: Change) -> Done:
+        location = None if change.verb == "retire" else change.location
+        if location:
+            table = {"name": change.name, "data": "data", **asdict(location)}
+            validate(table, CoordinatorTable, "the coordinator")
+            if not (self.local.is_secure or is_loopback(location.host)):
+                raise ValueError(f"{location.host} is not a loopback address, so needs credentials")
+        request = records.Coordinators(change.verb, change.name, location)
+        request_id = f"coordinators/{change.request_id or uuid.uuid4().hex}"
+        slot = await self._submit(request, request_id, change.actor or "api")
+        return Done(self.reports.history.rows[slot])
+
     async def _submit(self, request: records.Request, request_id: str, actor: str) -> int:
         slot = self.state.requests.get(request_id)
         if slot is None:
-            slot = await self.local.request(request, request_id, actor, REQUEST_TIMEOUT_S)
+            ask = partial(self.local.request, request, request_id, actor, REQUEST_TIMEOUT_S)
+            try:
+                slot = await ask()
+            except Refused:  # it stands only if this coordinator was not behind
+                await self._reach(await self.local.barrier(REQUEST_TIMEOUT_S))
+                slot = await ask()
         await self._reach(slot + 1)
         await self._look()  # so that the caller's next read shows what it did
         return slot
@@ -194,7 +247,7 @@ class Service:
 
 def _request(verb: str, action: Action, state: JobState) -> records.Request:
     hosts = tuple(dict.fromkeys(hostlist.expand(action.hosts)))
-    if bool(hosts) != (verb in ("evict", "release", "spares")):
+    if bool(hosts) != (verb in ("evict", "release", "spares", "remove-spares")):
         raise ValueError(f"`{verb}` {'takes no' if hosts else 'needs'} hosts")
     if verb == "restart" and not action.reason.strip():
         raise ValueError("a full restart needs a reason")
@@ -211,6 +264,7 @@ def _request(verb: str, action: Action, state: JobState) -> records.Request:
         "evict": records.Evict(hosts, action.reason),
         "release": records.Release(hosts),
         "spares": records.AddSpares(hosts),
+        "remove-spares": records.RemoveSpares(hosts),
         "restart": records.FullRestart(action.reason),
     }
     return requests[verb]

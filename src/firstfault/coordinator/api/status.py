@@ -82,13 +82,16 @@ def _condition(state: JobState, live: Live | None) -> Condition:
         return "ended" if state.begun else "waiting"
     if live and _unheard_s(state, live):
         return "unheard"
+    moving = _is_moving(state, live)
     blocked = live and live.blocked and state.held() and not state.paused
-    if live and blocked and not (live.moving and state.job.elastic):
+    if blocked and (moving is False or not state.job.elastic):
         return "held"
     if state.view.stopping:
         return "stopping"
     starting = state.unproven.issuperset(state.view.members(state.job))
-    if not (live.moving or (starting and not live.stalled) if live else not state.held()):
+    if moving is None and not starting:
+        return "unheard"
+    if moving is False and not (starting and live and not live.stalled):
         return "stalled"
     if starting:
         return "starting"
@@ -97,14 +100,31 @@ def _condition(state: JobState, live: Live | None) -> Condition:
     return "degraded" if state.view.healing or state.view.parked or _joining(state) else "training"
 
 
+def _is_moving(state: JobState, live: Live | None) -> bool | None:
+    """A data directory has only the ledger to go by."""
+    if live is None:
+        return not state.held()
+    return live.moving if state.view.members(state.job) else False
+
+
 def _joining(state: JobState) -> list[int]:
     """Replicas that were admitted, and have yet to take a step with the others."""
     return sorted(set(state.view.members(state.job)) - state.holders_of_state())
 
 
 def _unheard_s(state: JobState, live: Live) -> float:
-    """For how long no host of the job has been heard; 0 if one is."""
-    return min((live.unheard_s.get(host, 0.0) for host in state.places), default=0.0)
+    """For how long no host that trains has been heard; 0 if one is. Nobody knows what they do.
+
+    A joiner does not count, since those that hold the state can train on without it.
+    """
+    training = state.holders_of_state() or set(state.view.members(state.job))
+    silences_s = []
+    for host in state.places:
+        if not training.isdisjoint(state.replicas_on([host])):
+            if host not in live.unheard_s:
+                return 0.0
+            silences_s.append(live.unheard_s[host])
+    return min(silences_s, default=0.0)
 
 
 def _headline(state: JobState, live: Live | None, condition: Condition, training: int) -> str:
@@ -119,14 +139,21 @@ def _headline(state: JobState, live: Live | None, condition: Condition, training
             quiet = words.seconds(live.quiet_s if live else 0.0)
             return f"No rank has moved for {quiet}, in a pause that is declared or usual."
         case "unheard":
-            return "No host of the job is heard."
+            if not live or _unheard_s(state, live):
+                return "No training host of the job is heard."
+            if unheard := [
+                h for h in live.unheard_s if any(map(view.trains, state.replicas_on([h])))
+            ]:
+                return f"The job may be waiting on {hostlist.brief(unheard)}, which is not heard."
+            return "This coordinator has yet to hear enough to tell whether the job moves."
         case "held":
             return "The job is held, and cannot go on."
         case "stopping":
             return "The job is saving a checkpoint, and will then stop."
         case "starting":
             start = f" from step {view.restore.step:,}" if view.restore else ""
-            return f"The job is starting{start}."
+            again = " again" if state.restarts else ""
+            return f"The job is starting{again}{start}."
         case "stalled":
             if live and not live.stalled and not live.suspects and not state.held():
                 return "No rank is seen to move."
@@ -155,9 +182,8 @@ def _attention(
 ) -> list[str]:
     found = []
     if quorum and not quorum.has_quorum:
-        found.append(quorum.waiting_for)
-        if quorum.needs_recover:
-            found.append(f"The risk of `firstfault recover`: {quorum.risk}")
+        risk = f" The risk of `firstfault recover`: {quorum.risk}" if quorum.needs_recover else ""
+        found.append(quorum.waiting_for + risk)
     for trouble in dict.fromkeys(store.trouble for store in stores if store.trouble):
         found.append(f"This coordinator cannot store evidence: {trouble}.")
     found += _job_attention(state, live) if state.running else []
@@ -178,14 +204,15 @@ def _job_attention(state: JobState, live: Live | None) -> Iterator[str]:
         yield f"Incident {held[-1].number} has no plan: {live.blocked}."
     elif stuck := [each for each in held if any(map(has_record, each.verdict.findings))]:
         yield from (f"Incident {each.number} has no plan: {each.held}." for each in stuck)
-    elif live and not live.moving and any(not each.verdict.hosts for each in held):
+    elif live and live.moving is False and any(not each.verdict.hosts for each in held):
         yield (
             "No rank moves, and no host stands out. Unless the job is saving or evaluating, "
-            "check what its hosts share, such as storage."
+            "check what its hosts share, such as storage. If that is sound, run "
+            "`firstfault restart --full --reason TEXT`."
         )
     if live and (unheard_s := _unheard_s(state, live)) >= UNHEARD_ALARM_S:
         yield (
-            f"No host of the job has been heard for {words.seconds(unheard_s)}. "
+            f"No training host of the job has been heard for {words.seconds(unheard_s)}. "
             "Check its hosts, its agents and the management network."
         )
     elif live and (unheard := _unheard_replacements(state, live)):
@@ -193,13 +220,17 @@ def _job_attention(state: JobState, live: Live | None) -> Iterator[str]:
             f"The agent on {hostlist.brief(unheard)} is not heard, so its replica cannot rejoin. "
             "Start it, or run `firstfault evict`."
         )
-    for incident in state.incidents:
-        lags = any(each.trouble in ("slow", "flaky") for each in incident.verdict.findings)
-        if lags and not incident.closing and state.replicas_on(incident.verdict.hosts):
+    for incident in state.laggards():
+        if not incident.closing and state.replicas_on(incident.verdict.hosts):
             yield (
                 f"Incident {incident.number}: {incident.verdict.summary}. It is still in the job: "
                 "run `firstfault spares add`, or `firstfault evict`."
             )
+    if state.full_restarts > 1 and not held and not (live and live.step > _restored_step(state)):
+        yield (
+            f"The job has restarted {state.full_restarts} times in a row with no progress. "
+            "Check its code, data and storage; `firstfault explain` shows the last cause."
+        )
     if live and live.checkpoint_trouble:
         yield f"Checkpoints are failing: {live.checkpoint_trouble}."
     for incident in state.incidents[-1:] if not held else ():
@@ -219,6 +250,16 @@ def _job_attention(state: JobState, live: Live | None) -> Iterator[str]:
         )
 
 
+def _long_unheard(state: JobState, live: Live) -> list[str]:
+    return [
+        h for h, for_s in live.unheard_s.items() if for_s >= UNHEARD_ALARM_S and h in state.places
+    ]
+
+
+def _restored_step(state: JobState) -> int:
+    return state.view.restore.step if state.view.restore else 0
+
+
 def _unheard_replacements(state: JobState, live: Live) -> list[str]:
     restarting = set(state.view.healing) - state.sitting.keys()
     long_s = state.job.timing.stall_limit_s + UNHEARD_ALARM_S  # a dead host has its verdict by then
@@ -230,7 +271,16 @@ def _notes(
     state: JobState, live: Live | None, quorum: Quorum | None, stores: Sequence[StoreStatus]
 ) -> list[str]:
     found = []
-    if live and live.waiting_for and not state.paused and not live.blocked:
+    if live and live.moving and (lost := _long_unheard(state, live)):
+        found.append(
+            f"The agent on {hostlist.brief(lost)} is not heard. If its host is up, start it again."
+        )
+    if (
+        live
+        and live.waiting_for
+        and (not quorum or quorum.has_quorum)
+        and not (state.paused or live.blocked)
+    ):
         found.append(f"{live.waiting_for[0].upper()}{live.waiting_for[1:].rstrip('.')}.")
     slow = live.slow if live else ()
     for each in slow[:MAX_SLOW_HOSTS]:
@@ -244,8 +294,11 @@ def _notes(
         if member.state != "voting":
             cause = member.trouble or member.state.replace("_", " ")
             found.append(f"Coordinator {member.name} is not voting: {cause}.")
-    if quorum and quorum.excused:
-        found.append(f"The others cover for {quorum.excused}, so one at a time can restart.")
+    if quorum and quorum.has_quorum and quorum.excused:
+        found.append(
+            f"The others cover for {quorum.excused}. If one of them goes down too, decisions wait, "
+            "but only until that one is back."
+        )
     if quorum and (names := unrepaired(quorum, stores)):
         found.append(
             f"Do not take down another coordinator: {', '.join(names)} may still lack"
@@ -261,5 +314,7 @@ def _notes(
             "no new place, and is drained after the job. `firstfault why` shows the record."
         )
     if absent := [host for host, why in state.aside.items() if why.returns]:
-        found.append(f"Out of the pool until healthy and reachable: {hostlist.brief(absent)}.")
+        found.append(
+            f"Out of the pool until a healthy agent is heard there: {hostlist.brief(absent)}."
+        )
     return found

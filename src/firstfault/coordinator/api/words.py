@@ -1,10 +1,17 @@
 """Counts, ranges and plans in words, shared by the API and the command line."""
 
-from collections.abc import Iterable, Sequence
+from __future__ import annotations
 
-from firstfault.coordinator.api.models import Cost
+from collections.abc import Iterable, Sequence
+from typing import TYPE_CHECKING
+
 from firstfault.job import hostlist
-from firstfault.recovery.records import Closing, FollowUp, Plan
+
+if TYPE_CHECKING:  # `classify` and `analyze` use this file, and need none of the coordinator
+    from firstfault.coordinator.api.models import Cost
+    from firstfault.recovery.records import Closing, FollowUp, Plan
+
+ROUGH_SHARE = 0.1  # a margin is shown if it is more than this share of its figure
 
 
 def count(number: int, noun: str) -> str:
@@ -28,10 +35,18 @@ def replicas(values: Sequence[int]) -> str:
     return f"replica{'' if len(values) == 1 else 's'} {numbers(values)}"
 
 
+def lost(lost_s: float, margin_s: float) -> str:
+    """A loss that the steps' own variation could hide is given as a bound."""
+    if lost_s < margin_s:
+        return f"under {seconds(lost_s + margin_s)}"
+    is_rough = margin_s > lost_s * ROUGH_SHARE
+    return f"{seconds(lost_s)} ± {seconds(margin_s)}" if is_rough else seconds(lost_s)
+
+
 def cost_line(cost: Cost) -> str:
     if cost.lost_s is None:
         return "not measured by the release that recorded it"
-    parts = [f"{seconds(cost.lost_s)} lost"]
+    parts = [f"{lost(cost.lost_s, cost.margin_s)} lost"]
     if cost.replica_steps_dropped:
         parts.append(f"{count(cost.replica_steps_dropped, 'replica-step')} dropped")
     text = " and ".join(parts) + ("" if cost.settled else " so far")
@@ -47,7 +62,7 @@ def storm_line(follow_up: FollowUp) -> str:
         return (
             f"{logged}, all of them symptoms or the root's own"
             if explained
-            else "no error was logged"
+            else "no error had been logged in its epoch when they were counted"
         )
     kinds = ", ".join(list(follow_up.unexplained)[:3])
     return f"{logged}: {explained:,} symptoms or the root's own, and {rest:,} others ({kinds})"

@@ -1,7 +1,8 @@
 """Decides what to record next, from heartbeats and urgent evidence. It is pure.
 
-`docket` (the evidence that could still matter) and `service` (whose agent alone is silent) feed
-`core`, which runs the rules of `firstfault.attribution` and has `firstfault.recovery` draft the
-next record. `inquiry` asks for what is missing. `orders` tells the agents once a record is chosen.
-`stopwatch` and `live` are for operators.
+`core` takes every input, and says when to think, within the `rests` that leave time for other work.
+`investigation` puts `open_evidence` (what could still matter) and `silences` (which hosts are
+unheard) before the rules of `firstfault.attribution`, and asks for what is missing through
+`inquiry` and `pull`. `drafting` has `firstfault.recovery` draft the next record. `orders` tells the
+agents once a record is chosen. `stopwatch`, `bookkeeper` and `live` are for operators.
 """

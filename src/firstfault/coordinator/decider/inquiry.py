@@ -6,7 +6,7 @@ from itertools import islice
 from zlib import crc32
 
 from firstfault.attribution.case import Case
-from firstfault.coordinator.decider.docket import Docket
+from firstfault.coordinator.decider.open_evidence import OpenEvidence
 from firstfault.effects import Send
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Ask
@@ -21,16 +21,22 @@ MIN_WATCHED_JOB = 128  # hosts; in a smaller job no report waits for long
 
 
 class Inquiry:
-    def __init__(self, state: JobState, docket: Docket) -> None:
-        self._state, self._docket = state, docket
+    def __init__(self, state: JobState, open_evidence: OpenEvidence) -> None:
+        self._state, self._open_evidence = state, open_evidence
         self._asked: dict[str, tuple[Ask, float]] = {}
 
     def ask(
-        self, case: Case | None, unseen: list[str], returning: list[str], now_s: float
+        self,
+        case: Case | None,
+        unseen: list[str],
+        returning: list[str],
+        pulled: list[str],
+        now_s: float,
     ) -> list[Send]:
         """`unseen` hosts run ranks, and their own reports are not getting here.
 
-        `returning` hosts were away, and need only answer a probe to be back in the pool.
+        `returning` hosts were away, and need only answer a probe to be back in the pool. `pulled`
+        hosts have a stall to tell of.
         """
         relay = self._assign(unseen[:MAX_TARGETS], (), now_s)
         tested = [*returning, *self._replacements()][:MAX_TARGETS]
@@ -38,12 +44,12 @@ class Inquiry:
         probe = self._assign(tested, case.want_witnesses if case else (), now_s)
         refresh: Collection[str] = ()
         report: Collection[str] = ()
-        watch: Collection[str] = ()
+        watch = set(pulled)
         if case:
             refresh = case.want_ages if len(case.want_ages) <= FEW_HOSTS else ()
             for prober, targets in case.want_probe.items():
                 probe.setdefault(prober, set()).update(targets)
-            report, watch = case.want_report, self._worth_watching(case)
+            report, watch = case.want_report, watch | self._worth_watching(case)
         settle_s = self._state.job.timing.settle_s
         report_every_s = REPORT_EVERY_S if len(report) <= FEW_HOSTS else settle_s
         sends, asked = [], {}
@@ -97,12 +103,12 @@ class Inquiry:
         """Witnesses are spread over the job. Every coordinator picks the same ones."""
         if not targets:
             return {}
-        state, docket, hosts = self._state, self._docket, list(self._state.known)
+        state, open_evidence, hosts = self._state, self._open_evidence, list(self._state.known)
 
         @cache
         def is_fit(host: str) -> bool:
-            unfit = host in involved or host in state.aside or docket.has_port_down(host)
-            return not unfit and docket.is_current(host, now_s)
+            unfit = host in involved or host in state.aside or open_evidence.has_port_down(host)
+            return not unfit and open_evidence.is_current(host, now_s)
 
         assigned: dict[str, set[str]] = {}
         stride = len(hosts) // WITNESSES

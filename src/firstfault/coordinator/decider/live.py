@@ -2,17 +2,9 @@
 
 from msgspec import Struct
 
-from firstfault.recovery.laggards import SlowHost
-from firstfault.recovery.pace import StepTime
-from firstfault.recovery.planner import Hold
+from firstfault.recovery.observed import SlowHost, StepTime, Suspect
 from firstfault.recovery.records import Pace
-
-
-class Suspect(Struct, frozen=True):
-    """Where waiting ends at the moment. Nobody is blamed yet."""
-
-    hosts: tuple[str, ...]
-    because: str
+from firstfault.recovery.retries import Hold
 
 
 class Live(Struct, frozen=True, kw_only=True):
@@ -22,7 +14,7 @@ class Live(Struct, frozen=True, kw_only=True):
     suspects: tuple[Suspect, ...]
     stalled: tuple[str, ...]  # hosts with a rank that holds still
     unheard_s: dict[str, float]  # hosts whose heartbeats are overdue here
-    moving: bool  # a rank of the view moves, or is within its usual or declared stillness
+    moving: bool | None  # None if this coordinator has not heard enough to tell
     quiet_s: float = 0.0  # since one really did, once that is well over a step
     blocked: Hold | None = None  # why a plan that is due cannot be made
     checkpoint_trouble: str = ""

@@ -17,7 +17,8 @@ from firstfault.recovery.records import Record
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import GROWING, Heartbeat, Orders, PackedJob
 
-IN_FLIGHT_S = 0.1  # a heartbeat this soon after an announcement may have crossed it
+# A heartbeat this soon after an announcement may have crossed it, or the fan-out may be under way.
+IN_FLIGHT_S, IN_FLIGHT_S_PER_HOST = 0.1, 2e-5
 AMENDED_RECORDS = 3  # so an agent that missed two in a row can still use the next
 
 _V = TypeVar("_V")
@@ -29,6 +30,7 @@ _NOT_FOR_AGENTS = (
     | records.Resume
     | records.Note
     | records.FollowUp
+    | records.Coordinators
     | records.SetAside
 )
 
@@ -38,11 +40,17 @@ class Dispatcher:
         """Coordinators start at different points of the host list, so all are reached sooner."""
         self.hlc = 0
         self._state, self._start_share = state, start_share
-        self._changed_at_slot = 0
+        self.changed_at_slot = 0  # the latest record that agents must hear of
         self._recent: deque[tuple[int, View]] = deque(maxlen=AMENDED_RECORDS + 1)  # by slot
         self._amendment: Orders | None = None  # of the present slot
-        self._announced_at_s = 0.0
+        self._delivered_by_s = 0.0
         self._packed: dict[int, PackedJob] = {}  # by the slot at which the job began
+
+    def start_afresh(self) -> None:
+        """The state has come from a snapshot, so there are no recent orders to amend."""
+        self.changed_at_slot = self._state.slot
+        self._recent.clear()
+        self._recent.append((self._state.slot, self._state.view))
 
     def announce(self, record: Record, hosts: list[str], now_s: float) -> list[Send | Broadcast]:
         if isinstance(record, _NOT_FOR_AGENTS):
@@ -50,7 +58,8 @@ class Dispatcher:
         if isinstance(record, records.Checkpointed):
             return self._tell_the_writer(hosts)
         state = self._state
-        self._changed_at_slot, self._announced_at_s = state.slot, now_s
+        self.changed_at_slot = state.slot
+        self._delivered_by_s = now_s + max(IN_FLIGHT_S, IN_FLIGHT_S_PER_HOST * len(hosts))
         before = self._recent[-1][1] if self._recent else state.view
         if before.lineage != state.view.lineage or isinstance(record, records.Begin):
             self._recent.clear()
@@ -67,8 +76,8 @@ class Dispatcher:
     def catch_up(self, host: str, beat: Heartbeat, now_s: float) -> list[Send | Broadcast]:
         state = self._state
         lacks_job = beat.begun < state.begun or beat.ledger not in (0, state.ledger)
-        behind = lacks_job or beat.slot < self._changed_at_slot
-        if not behind or not state.begun or now_s - self._announced_at_s < IN_FLIGHT_S:
+        behind = lacks_job or beat.slot < self.changed_at_slot
+        if not behind or not state.begun or now_s < self._delivered_by_s:
             return []
         if lacks_job or beat.slot < self._recent[0][0]:
             return [Send(host, self._orders(with_job=lacks_job))]

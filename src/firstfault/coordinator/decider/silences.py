@@ -5,40 +5,55 @@ went on with that host's ranks. Once that is known, it holds until the agent is 
 the job is restarted meanwhile. So does the host's last report, until something shows otherwise.
 """
 
+from math import inf
+
 from msgspec.structs import replace
 
 from firstfault.attribution.bundle import Silence
 from firstfault.attribution.facts import is_held
-from firstfault.coordinator.decider.docket import Docket
+from firstfault.coordinator.decider.open_evidence import OpenEvidence
+from firstfault.job.spec import OVERDUE_FACTOR
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.state import JobState
 
 
 class Silences:
-    def __init__(self, state: JobState, roster: Roster, docket: Docket) -> None:
-        self._state, self._roster, self._docket = state, roster, docket
+    def __init__(self, state: JobState, roster: Roster, open_evidence: OpenEvidence) -> None:
+        self._state, self._roster, self._open_evidence = state, roster, open_evidence
         self._served: set[str] = set()
+        self._was_away: set[str] = set()  # it answered no probe for a part of this silence
+        self._stopped_at_s = -inf
 
     def forget(self, host: str) -> None:
         self._served.discard(host)
+        self._was_away.discard(host)
 
     def describe(self, unheard_s: dict[str, float], now_s: float) -> tuple[Silence, ...]:
         state, job, motion = self._state, self._state.job, self._roster.motion
         silences = self._roster.silences(unheard_s, now_s)
+        # After a long stop, ranks run on for a moment without a dead peer. With no steps to count,
+        # only an unbroken stretch shows that they did not.
+        stop_s = max(job.timing.stall_limit_s / 2, OVERDUE_FACTOR * job.timing.step_s)
+        if not job.elastic and now_s - motion.moved_at_s > stop_s:
+            self._stopped_at_s = now_s
         for silence in silences:
             replicas = state.replicas_on([silence.host])
             needed = any(state.view.trains(r) and r not in state.unproven for r in replicas)
+            since_s = max(now_s - silence.for_s, self._stopped_at_s)
             if not silence.for_s:  # it responds to probes, so any silence starts afresh
-                self.forget(silence.host)
-            elif needed and motion.went_on_after(now_s - silence.for_s, job.timing, job.elastic):
+                self._served.discard(silence.host)
+            elif needed and motion.went_on_after(since_s, job.timing, job.elastic):
                 self._served.add(silence.host)
-        dropped = {host for each in state.sitting.values() for host in each.hosts}
+            if silence.for_s > 2 * job.timing.settle_s:
+                self._was_away.add(silence.host)
+        dropped = {host for each in state.sitting.values() for host in each.hosts} - self._was_away
         marked = (
             replace(
                 each,
                 served=each.host in self._served,
                 unheard_s=unheard_s[each.host],
                 dropped=each.host in dropped,
+                never_heard=each.host not in self._roster.beats,
             )
             for each in silences
         )
@@ -46,19 +61,25 @@ class Silences:
 
     def _with_last_report(self, silence: Silence, now_s: float) -> Silence:
         state, timing = self._state, self._roster.timing
-        if not (last := self._docket.last_report(silence.host, now_s)):
+        if not (last := self._open_evidence.last_report(silence.host, now_s)):
             return silence
         report, ago_s = last
         never_answered = silence.for_s >= silence.unheard_s - timing.settle_s
         if report.port_down_s is not None and never_answered:
             silence = replace(silence, unplugged_s=report.port_down_s + ago_s)
         replica_of, view = state.topology.replica, state.view
-        idle = [
+        current = tuple(
             each
             for each in report.positions
-            if each.state == "running" and is_held(each, timing)
-            if not each.pending or each.view < view.regroup <= report.view  # it was left behind
             if each.generation == view.generation(replica_of(each.rank))
+        )
+        if silence.served or not silence.for_s:
+            silence = replace(silence, last=current)
+        idle = [
+            each
+            for each in current
+            if each.state == "running" and is_held(each, timing)
+            if not each.pending or each.view < view.regroup <= report.view  # it did not follow
         ]
         if not idle:
             return silence

@@ -34,7 +34,8 @@ class Stopwatch:
         hosts = verdict.hosts or self._arrivals
         arrivals = [self._arrivals[host] for host in hosts if host in self._arrivals]
         at_s, transit_s = max(arrivals, default=(now_s, 0.0))
-        notice_s = max([*still, *down], default=0.0)
+        windows_s = [each.proof.window_s for each in verdict.findings if each.proof]
+        notice_s = max([0.0, *still, *down, *windows_s]) or facts.bundle.stalled_s
         return {"notice": notice_s, "acknowledge": transit_s, "decide": now_s - at_s}
 
     def on_plan(

@@ -4,12 +4,19 @@ The first pattern that matches decides, a site's own before the built-in ones, a
 none matches is benign. A line's *shape* is its words without their digits. It selects the few
 patterns worth trying, and a storm has few shapes, so that selection is cached. So is the one
 for each set of keywords, since hexadecimal addresses make new shapes without end.
+
+Most lines differ from an earlier one only in their digits. They have its *form*, and are read from
+the places where its fields lay, with no pattern tried. So is a line that differs in its addresses
+too, if the patterns take no notice of those.
 """
 
 import re
 import string
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from functools import cache, lru_cache
+from operator import itemgetter
+from typing import TypeVar
 
 from msgspec import Struct
 
@@ -20,6 +27,7 @@ from firstfault.evidence.logs.prefixes import message_start, strip_colour
 
 MAX_LINE_CHARS = 4096  # of a longer line, only the two ends are read
 MAX_CACHED_SELECTIONS = 1024
+MAX_CACHED_FORMS = 2048
 MAX_SIGNATURE_CHARS = 200
 MAX_DIGITS = 18  # a longer number fits no integer on the wire, and stays text
 
@@ -27,6 +35,7 @@ MAX_DIGITS = 18  # a longer number fits no integer on the wire, and stays text
 KILLS = frozenset(("oom_kill", "segfault"))
 
 Fields = dict[str, int | str | list[int]]
+_T = TypeVar("_T")
 
 _NUMBERS = frozenset(
     {"missing_ranks"}
@@ -53,6 +62,10 @@ _SIGNALS = {
     for name in names
 }
 _DIGITS = string.digits.encode()
+_TO_ZEROS = bytes.maketrans(_DIGITS, b"0" * len(_DIGITS))
+_HEX_TO_ZEROS = bytes.maketrans(b"abcdef", b"000000")
+_ADDRESS = re.compile(r"(?<![^\W_x])(?=\d*[a-f])[\da-f]{8,}(?![^\W_])", re.ASCII)
+_ANY_DIGIT = re.compile(r"[0-9]")
 _TO_WORDS = bytes(byte | 32 if chr(byte) in string.ascii_letters else 32 for byte in range(256))
 _OWN_FAULTS = ("hardware", "software")
 _MIXED_KINDS = ("exception", "cuda_error")  # each holds many different errors
@@ -70,10 +83,37 @@ class Reading(Struct, frozen=True, gc=False):
     fields: Fields
 
 
+@dataclass(slots=True, eq=False)
+class Form:
+    """Lines that differ only in their digits, which mean the same and have their fields alike."""
+
+    example: Reading
+    numbers: list[tuple[str, slice]]  # the fields that vary, and where they lie
+    texts: list[tuple[str, slice]]
+
+    def read(self, line: str) -> Reading:
+        example = self.example
+        fields = example.fields.copy()
+        for name, at in self.numbers:
+            fields[name] = int(line[at])
+        for name, at in self.texts:
+            fields[name] = line[at]
+        return Reading(example.role, example.kind, fields)
+
+
 # A pattern, laid out for the loop that runs on every line: how to find it; each group's name,
-# number and whether it stays text; the pattern if it decides the meaning; its constant fields.
+# number and whether it stays text; the pattern; its constant fields.
 _Groups = tuple[tuple[str, int, bool], ...]
-_Step = tuple[Callable[[str], re.Match[str] | None], _Groups, Pattern | None, dict[str, int | str]]
+_Step = tuple[Callable[[str], re.Match[str] | None], _Groups, Pattern, dict[str, int | str]]
+
+
+@dataclass(slots=True)
+class _Addressed:
+    """Lines that differ only in their digits and their long hexadecimal words."""
+
+    between: Callable[[bytes], object]  # takes what lies between those words
+    expected: object
+    form: Form | None
 
 
 class Classifier:
@@ -94,17 +134,83 @@ class Classifier:
         keys = {key for pattern in (*self._lines, *self._fields) for key in pattern.keys}
         self._words = frozenset(key for key in keys if " " not in key)
         self._phrases = sorted(keys - self._words)
+        self._forms: dict[bytes, Form | None] = {}
+        self._addressed: dict[bytes, _Addressed | None] = {}
+        self._seen_once: set[bytes] = set()
         self._for_shape = lru_cache(MAX_CACHED_SELECTIONS)(self._select_by_shape)
         self._for_keys = lru_cache(MAX_CACHED_SELECTIONS)(self._select_by_keys)
 
     def classify(self, line: str) -> Reading:
-        if len(line) > MAX_LINE_CHARS:
-            line = f"{line[: MAX_LINE_CHARS // 2]} {line[-MAX_LINE_CHARS // 2 :]}"
         if "\x1b" in line:
-            line = strip_colour(line)
-        shape = line.encode("ascii", "replace").translate(_TO_WORDS, _DIGITS)
+            line = strip_colour(_ends(line))
+        form = self.form(line) if len(line) <= MAX_LINE_CHARS else None
+        return self.match(line) if form is None else form.read(line)
+
+    def form(self, line: str) -> Form | None:
+        """Takes a short line with no colours. A form is learned from its second line."""
+        key = line.encode("utf-8", "replace").translate(_TO_ZEROS)
+        if form := self._forms.get(key):
+            return form
+        alike = self._addressed.get(outline := key.translate(_HEX_TO_ZEROS))
+        if alike and alike.between(key) == alike.expected:
+            return alike.form
+        if key in self._forms:
+            return None
+        if key in self._seen_once:
+            form = _keep(self._forms, key, self._learn(line))
+        elif outline in self._seen_once and outline not in self._addressed:
+            _keep(self._addressed, outline, self._learn_addressed(line, key))
+        else:
+            if len(self._seen_once) >= 2 * MAX_CACHED_FORMS:
+                self._seen_once.clear()
+            self._seen_once.update((key, outline))
+        return form
+
+    def _learn_addressed(self, line: str, key: bytes) -> _Addressed | None:
+        """It has a form if it is read alike with addresses of digits alone, and of letters."""
+        edges = [at for found in _ADDRESS.finditer(key.decode("latin-1")) for at in found.span()]
+        if not edges:
+            return None
+        digits, letters = (_with_addresses_of(each, line) for each in "0f")
+        form = self._learn(digits)
+        if form and not (
+            all(letters[at].isdecimal() for _, at in form.numbers)
+            and all(form.read(each) == self.match(each) for each in (line, letters))
+        ):
+            form = None
+        between = itemgetter(*map(slice, (0, *edges[1::2]), (*edges[::2], None)))
+        return _Addressed(between, between(key), form)
+
+    def _learn(self, line: str) -> Form | None:
+        """None if other digits could give the line another meaning."""
+        spans: dict[str, slice] = {}
+        for find, groups, pattern, constants in self._for_shape(_shape(line)):
+            if not pattern.is_blind:
+                return None
+            if (found := find(line)) is None:
+                continue
+            spans = {name: span for name, span in spans.items() if name not in constants}
+            taken = ((name, found.span(group)) for name, group, _ in groups)
+            spans |= {name: slice(*span) for name, span in taken if span[0] >= 0}
+            if pattern.means:
+                if pattern.by or pattern.meaning[0] in _OWN_FAULTS:
+                    return None
+                break
+        varying = [(name, at) for name, at in spans.items() if _ANY_DIGIT.search(line[at])]
+        numbers = [(name, at) for name, at in varying if name in _NUMBERS]
+        example = self.match(line)
+        if not all(isinstance(example.fields[name], int) for name, _ in numbers):
+            return None
+        if not all(line[at].isdecimal() for _, at in numbers):
+            return None
+        return Form(example, numbers, [each for each in varying if each not in numbers])
+
+    def match(self, line: str) -> Reading:
+        """Tries the patterns on a line with no colours."""
+        if len(line) > MAX_LINE_CHARS:
+            line = _ends(line)
         fields: Fields = {}
-        for find, groups, pattern, constants in self._for_shape(shape):
+        for find, groups, pattern, constants in self._for_shape(_shape(line)):
             if (found := find(line)) is None:
                 continue
             if constants:
@@ -118,7 +224,7 @@ class Classifier:
                     fields[name] = int(text)
                 else:
                     fields.update(_converted(name, text))
-            if pattern is not None:
+            if pattern.means:
                 role, kind = pattern.meaning
                 if pattern.by and isinstance(value := fields.get(pattern.by), int):
                     role, kind = self._tables.get((pattern.by, value), pattern.meaning)
@@ -135,11 +241,30 @@ class Classifier:
 
     def _select_by_keys(self, keys: frozenset[str]) -> list[_Step]:
         return [
-            (pattern.find, _groups(pattern), pattern if decides else None, pattern.fields)
-            for decides, listed in ((False, self._fields), (True, self._lines))
-            for pattern in listed
+            (pattern.find, _groups(pattern), pattern, pattern.fields)
+            for pattern in (*self._fields, *self._lines)
             if not keys.isdisjoint(pattern.keys)
         ]
+
+
+def _keep(kept: dict[bytes, _T], key: bytes, value: _T) -> _T:
+    if len(kept) >= MAX_CACHED_FORMS:
+        kept.clear()
+    kept[key] = value
+    return value
+
+
+def _with_addresses_of(character: str, line: str) -> str:
+    return _ADDRESS.sub(lambda found: character * len(found[0]), line)
+
+
+def _ends(line: str) -> str:
+    half = MAX_LINE_CHARS // 2
+    return line if len(line) <= MAX_LINE_CHARS else f"{line[:half]} {line[-half:]}"
+
+
+def _shape(line: str) -> bytes:
+    return line.encode("ascii", "replace").translate(_TO_WORDS, _DIGITS)
 
 
 def _groups(pattern: Pattern) -> _Groups:

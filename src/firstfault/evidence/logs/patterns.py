@@ -23,12 +23,14 @@ BUILT_IN = (
     *("context", "gpu", "kernel", "nccl", "torch"),
     *("frameworks", "launchers", "python", "labels"),
 )
-LABEL_FIELDS = ("host", "rank", "local_rank", "task", "pid")
+LABEL_FIELDS = ("host", "rank", "local_rank", "task", "pid", "path")
 
 LineRole = Literal["hardware", "software", "link", "symptom", "benign"]
 Meaning = tuple[LineRole, str]
 
 _WORD = re.compile(r"\*?[a-z]+(?:_[a-z]+)*")
+_ABOUT_ANY_DIGIT = re.compile(r"(?<!\\)\{\d*,?\d*\}|(?<=[\[a-zA-Z])0-9")  # a count, or a class
+_TELLS_DIGITS_APART = re.compile(r"\d|\(\?P=|\\[xuUN]")
 _KIND = re.compile(r"[a-z][a-z0-9_]{0,39}")
 
 
@@ -64,6 +66,10 @@ class Pattern(Struct, forbid_unknown_fields=True, dict=True):
         return [f"{word[1:]} " if word.startswith("*") else word for word in words]
 
     @cached_property
+    def is_blind(self) -> bool:
+        return is_blind_to_digits(self.regex)
+
+    @cached_property
     def meaning(self) -> Meaning:
         return parse_meaning(self.means)
 
@@ -78,6 +84,11 @@ class PatternFile(Struct, forbid_unknown_fields=True):
     field: list[Pattern] = []
     label: list[Label] = []
     table: dict[str, dict[str, list[int]]] = {}  # field -> "role/kind" -> values
+
+
+def is_blind_to_digits(regex: str) -> bool:
+    """Whether it treats all digits alike: it spells out none, and has no back-reference."""
+    return _TELLS_DIGITS_APART.search(_ABOUT_ANY_DIGIT.sub("", regex)) is None
 
 
 def parse_meaning(text: str) -> Meaning:
@@ -139,3 +150,5 @@ def _check(pattern: Pattern, *, needs_meaning: bool) -> None:
         raise PatternError(f"`by` names {pattern.by!r}, which the regex does not capture")
     if needs_meaning:
         parse_meaning(pattern.means)
+    else:
+        pattern.means = ""  # a field's entry decides nothing

@@ -19,6 +19,9 @@ _PREFIXES = re.compile(
       | \([^()]{0,120}\bpid=[^()]{0,80}\)           # Ray
       | [a-z_.-]*\d[a-z\d_.-]*(?::|\ +\||\ \d+:)(?=\ )  # srun -l, pdsh, docker compose, PALS
       | [a-z][a-z\d-]*-(?:worker|master|node|launcher)(?:-[a-z\d]+)+\ [a-z][a-z\d-]*(?=\ )  # stern
+      | [a-z_.-]*\d[a-z\d_.-]*(?=\t)                # parallel --tag
+      | [a-z_]{1,40}/\d+(?=\ )                      # TorchX
+      | [\w./-]{1,200}+(?:(?<=\.log|\.txt|\.out|\.err)|(?<=dmesg)|(?<=stderr)):(?:\d+:)?  # grep
       | \{"log":"                                   # docker's json-file driver
     )*+
     """,

@@ -20,13 +20,17 @@ _MONTHS = ("Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct",
 _DAYS_BEFORE = (0, *accumulate((31, 29, 31, 30, 31, 30, 31, 31, 30, 31, 30)))
 _LEAP_DAY_S = _DAYS_BEFORE[2] * DAY_S  # where 29 February begins, since days count from 1
 _WALL = re.compile(
-    rf"""(?: \d{{4}}[-/](?P<month>\d\d)[-/](?P<day>\d\d)[T _]
+    rf"""(?: \d{{4}}[-/]?(?P<month>\d\d)[-/]?(?P<day>\d\d)[T _]
            | \b(?P<name>{"|".join(_MONTHS)})\ +(?P<named_day>\d\d?)\ 
            | \b[IWEF](?P<glog_month>\d\d?)(?P<glog_day>\d\d)\  )
          (?P<hour>\d\d):(?P<minute>\d\d):(?P<second>\d\d)(?:[.,](?P<fraction>\d{{1,9}}))?
          (?:(?P<sign>[+-])(?P<zone_hour>\d\d):?(?P<zone_minute>\d\d))?""",
     re.VERBOSE | re.ASCII,
 )
+# A search is much faster if it begins with a fixed character, so this one finds the place first.
+_CLOCK, _BEFORE_THE_MINUTE = re.compile(r":\d\d:\d\d", re.ASCII), len("2026-05-04T09")
+# `dmesg -T` dates a record itself. A stamp before that says only when it was collected.
+_DMESG = re.compile(r"\[[A-Z][a-z]{2} [A-Z][a-z]{2} [ \d]\d \d\d:")
 _UPTIME = re.compile(r"\[ *(\d{1,9}\.\d{6})\]|^\d+,\d+,(\d{1,15}),", re.ASCII)
 
 
@@ -47,9 +51,13 @@ class Stamp(Struct, frozen=True, array_like=True, gc=False):
 
 
 def wall(line: str) -> Stamp | None:
-    found = _WALL.search(line, 0, MAX_PREFIX_CHARS)
+    if (clock := _CLOCK.search(line, 0, MAX_PREFIX_CHARS)) is None:
+        return None
+    found = _WALL.search(line, max(0, clock.start() - _BEFORE_THE_MINUTE), MAX_PREFIX_CHARS)
     if found is None:
         return None
+    if relayed := _DMESG.search(line, found.end(), MAX_PREFIX_CHARS):
+        found = _WALL.search(line, relayed.start()) or found
     name = found["name"]
     month = _MONTHS.index(name) + 1 if name else int(found["month"] or found["glog_month"])
     if not 1 <= month <= 12:

@@ -2,6 +2,7 @@
 
 1. Sitting out must not hide a fault. So each twin that it was blocked on must answer, or have been
    replaced. A twin that trains must answer too, which also tells a new process where the job is.
+   If it was admitted in vain, so must its donors, or it would be admitted in vain at every step.
 2. It passes each view to that twin. Members pass views only to each other, so if none of them can
    hear a coordinator, they would otherwise wait for ever for a replica that has left.
 """
@@ -15,10 +16,11 @@ from firstfault.job.channels import pair_channel
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.rank.driver.effects import Post
+from firstfault.rank.driver.group import donors_of
 from firstfault.rank.driver.messages import Check, Checked, News
 from firstfault.rank.driver.tree import Exchange
 from firstfault.rank.fence import outdated
-from firstfault.rank.routes import Address, Routes, address, twin_for
+from firstfault.rank.routes import Address, Routes, address, members_of, twin_for
 
 
 class Absence:
@@ -64,11 +66,13 @@ class Absence:
             self.heard = answer
 
     def connect_ahead(self) -> None:
-        """Opens the connections that it will vote over, so that the job need not wait for them."""
+        """Opens the connections that it will copy and vote over, so that nobody waits for them."""
         if not self._connected_ahead:
             self._connected_ahead, own = True, self._topology.replica(self._rank)
             view = replace(self._view, healing=tuple(r for r in self._view.healing if r != own))
             peers = Routes(self._topology, view, self._rank).neighbours()
+            donors = donors_of(self._topology, self._rank, members_of(self._topology, self._view))
+            peers = tuple(sorted({*peers, *(address(self._topology, view, r) for r in donors)}))
             self._exchange.effects.append(Post(peers, self._check))
 
     def pending(self) -> tuple[Op, ...]:

@@ -11,8 +11,9 @@ and then waits in `offer` or `leave`. Nothing interrupts it. All else happens in
    settles the step in flight, while the new group across replicas forms.
 4. Any other view rides on the vote, so that all enter it at the same step boundary.
 5. A replica that is out of the view runs on to its next offer, and is then *ready*. Once admitted,
-   it copies the state while the others compute, takes their sum, and counts from the step after.
-   If it has missed no step, it has nothing to copy and its gradient counts at once.
+   it copies the weights and runs the step beside the others, while the rest of the state arrives.
+   If it has missed no step, it has nothing to copy, and the gradient that it offers counts.
+6. A copy begins only at a step boundary. A member that a regroup finds with no state waits for one.
 
     starting ──► regrouping ──► stepping          (any) ──► ended
                    ▲   └──► out ───┘│
@@ -29,7 +30,7 @@ from firstfault.job.view import Checkpoint, View
 from firstfault.rank.driver import effects, messages
 from firstfault.rank.driver.absence import Absence
 from firstfault.rank.driver.effects import Effect, Post
-from firstfault.rank.driver.group import Group
+from firstfault.rank.driver.group import Group, donors_of
 from firstfault.rank.driver.messages import Check, Checked, Message, News, Word
 from firstfault.rank.driver.regroup import (
     NOTHING,
@@ -40,6 +41,7 @@ from firstfault.rank.driver.regroup import (
     Settlement,
     settle,
 )
+from firstfault.rank.driver.rescue import Rescue
 from firstfault.rank.driver.script import Script
 from firstfault.rank.driver.stepping import Stepping
 from firstfault.rank.driver.tree import Exchange, Reduction
@@ -85,6 +87,7 @@ class Driver:
         self._shown: tuple[int, tuple[Op, ...]] = NOTHING, ()  # that wait, and its view
         self._claims: Reduction | None = None
         self._absence: Absence | None = None
+        self._rescue: Rescue | None = None
         self._word: Word | None = None
         self._early: list[Message] = []
 
@@ -140,7 +143,7 @@ class Driver:
             self._script.wait_in("start")
             if step is not None:
                 self._state.load(Mark(step if alike else UNALIGNED, NOTHING), NOTHING)
-                self._state.fresh = True
+                self._state.has_begun = True
             self._regroup(self._stepping)
         return self._advance()
 
@@ -164,6 +167,11 @@ class Driver:
         self._script.saves.answer(step, durable)
         return self._advance()
 
+    def found(self, complete: Checkpoint) -> list[Effect]:
+        """The shell has seen all its shards in the folder, so it need not wait for a vote."""
+        self._script.saves.learn(complete)
+        return self._advance()
+
     # From the group across replicas.
 
     def introduce(self, group: int, card: bytes) -> list[Effect]:
@@ -179,6 +187,12 @@ class Driver:
     def served(self, group: int, to: int) -> list[Effect]:
         if current := self._group(group):
             current.served(to)
+        return self._advance()
+
+    def loaded(self, group: int) -> list[Effect]:
+        """The copy has brought all that the passes need. `fetched` implies it."""
+        if current := self._group(group):
+            current.has_loaded = True
         return self._advance()
 
     def fetched(self, group: int) -> list[Effect]:
@@ -228,16 +242,19 @@ class Driver:
         """Adds the driver's part to what the shell knows of its training thread."""
         view, pending = self.latest if self._absence else self.view, self.pending()
         state, is_prepared = self.state(own.state), self._state.held is not None
-        # Neither its passes nor its last step say where the job is, if it has copied the state.
-        joining = self._script.is_parked and not self._state.fresh
+        # A joiner has skipped whatever its twins did between the last step and this one.
+        script, has_begun = self._script, self._state.has_begun
+        joining = script.is_joiner or (script.is_parked and not has_begun)
         enqueued = 0 if joining else own.enqueued
-        stepped_at_s = own.stepped_at_s if self._state.fresh else 0.0
+        stepped_at_s = own.stepped_at_s if self._state.fresh and not joining else 0.0
+        # Even if its copy has not ended.
+        runs_with_the_job = has_begun and not (self._absence or self._stepping.stands_by)
         return replace(
             own,
             view=view.number,
             epoch=view.epoch,
             regroup=view.regroup,
-            step=self.step,
+            step=max(self.step, script.copied_step if runs_with_the_job else 0),
             # Twins compare this, so a repeated reduction adds nothing to it.
             enqueued=enqueued + (len(pending) + is_prepared if pending else 0),
             state=state,
@@ -274,6 +291,10 @@ class Driver:
         if self._claims:
             return (self._claims.op,)
         return self._absence.pending() if self._absence else self._stepping.pending()
+
+    def next_sum(self) -> Op:
+        """What a shell waits in, if a sum that it began early holds up its script."""
+        return self._stepping.next_sum()
 
     def awaits(self) -> tuple[int, ...]:
         """The ranks whose messages that lacks, where the driver can know."""
@@ -382,7 +403,10 @@ class Driver:
                 stepping.form()
             return
         state.regroups, state.trained = (), False
-        if self._absence is None:
+        missed_word = self._absence is not None and self._has_sat_out_since(left.routes.view)
+        if missed_word or left.is_copying:
+            blocked_on += donors_of(self.topology, self.sender.rank, stepping.routes.members)
+        if self._absence is None or missed_word:
             self._absence = Absence(self.topology, self._exchange, self._host, self.latest)
             self._absence.was_blocked_on(blocked_on, left.routes.view)
         self._absence.learn(self.latest)
@@ -407,10 +431,12 @@ class Driver:
         self._script.follow(settlement, self.replica)
         if self._absence:
             self.phase, self._absence.settled, self._state.trained = "out", True, False
+            self._rescue = Rescue(self.routes, self._script, self._exchange)
             self._script.passed_laps = settlement.laps
         else:
             self.phase = "stepping"
             self._stepping.open(settlement)
+            self._stepping.go_on_without_the_stale(settlement)
 
     def _stay_out(self) -> None:
         word, self._word = self._word, None
@@ -419,5 +445,8 @@ class Driver:
             self.phase, self._absence = "stepping", None
             self._stepping.enter(word.view)
             self._stepping.open(word.settlement)
-        elif self._absence and self._is_ready:
+            return
+        if self._absence and self._is_ready:
             self._absence.connect_ahead()
+        if self._rescue and self.latest.rescuer == self.replica:
+            self._rescue.advance()

@@ -72,13 +72,12 @@ class Align(_Effect, frozen=True):
 class Reduce(_Effect, frozen=True):
     """Sum a copy of the offered gradient over the group. Answer `reduced` or `failed`.
 
-    It comes again, for the same offer, if the view ends before the step is decided.
+    It comes again, for the same offer and in a new group, if the view ends before the step is
+    decided, or if a twin turns out to differ.
     """
 
     group: int
     step: int  # steps applied before this one
-    members: tuple[int, ...]  # the replicas whose gradients count; any other rank adds zeros
-    contributes: bool
     compare: bool  # a replica has just copied its state, so `reduced` should be given a digest
 
 
@@ -106,6 +105,9 @@ class Fetch(_Effect, frozen=True):
     group: int
     step: int
     donors: tuple[int, ...]  # ranks, in the order of their shares
+    # The script is to run this step next. So the shell may call `loaded` as soon as it has what the
+    # passes need, and leave `fetched` until its next offer.
+    runs: bool
 
 
 # For the training thread.
@@ -124,7 +126,7 @@ class Decided(_Effect, frozen=True):
     step: int  # steps decided, this one included
     view: int  # in which it was reduced
     members: tuple[int, ...]  # the replicas whose gradients are in the sum
-    present: tuple[int, ...]  # the replicas that are to be dealt a batch for the next step
+    joined: tuple[int, ...]  # those of them that copied the state for this step
     stop: bool  # an operator has stopped the job, so leave the loop after this step
 
 
@@ -133,9 +135,9 @@ class Overtaken(_Effect, frozen=True):
 
 
 class Again(_Effect, frozen=True):
-    """Answers `offer`: run the step from its top, dealing a batch to every replica of the job.
+    """Answers `offer`: drop the attempt, and run this step from its top on the copied state.
 
-    The rank has just copied the state, and every replica that had a gradient for it is lost.
+    All ranks of the replica are told so, or none is.
     """
 
     step: int
@@ -150,7 +152,7 @@ class Alone(_Effect, frozen=True):
 
 
 class Differs(_Effect, frozen=True):
-    """Twins' digests differ. Every rank that sees the vote's result is told."""
+    """Twins' digests differ. Nothing is decided, and every rank that sees the vote is told."""
 
     step: int  # of the states that were compared
     replicas: tuple[int, ...]  # they are healed from the rest

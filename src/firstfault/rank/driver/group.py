@@ -1,10 +1,11 @@
 """The group across replicas, from one rank's side: forming it, copying state, and reducing.
 
 Twins introduce themselves over a tree, so forming costs each rank a few messages. Copies of the
-state begin as soon as they have met, while the group still connects. The reduction waits for both.
+state do not wait for that, since a joiner is late by their time. The reduction waits for both.
 """
 
 from collections.abc import Sequence
+from itertools import islice
 
 from firstfault.evidence.positions import Op
 from firstfault.job.channels import pair_channel
@@ -25,10 +26,11 @@ def group_number(view: int, votes: int) -> int:
 
 def donors_of(topology: Topology, rank: int, working: Sequence[int]) -> tuple[int, ...]:
     """The twins that a rank copies from. Each joining replica starts at others."""
-    holds = set(working)
-    twins = [twin for twin in topology.twins(rank) if topology.replica(twin) in holds]
-    first = MAX_DONORS * topology.replica(rank) + topology.stage(rank)
-    return tuple(twins[(first + n) % len(twins)] for n in range(min(MAX_DONORS, len(twins))))
+    own, twins = topology.replica(rank), topology.data_group(rank)
+    alike, first = topology.alike(own), MAX_DONORS * own + topology.stage(rank)
+    in_turn = (working[(first + n) % len(working)] for n in range(len(working)))
+    holders = (twins[replica] for replica in in_turn if replica in alike and replica != own)
+    return tuple(islice(holders, MAX_DONORS))
 
 
 class Group:
@@ -38,14 +40,15 @@ class Group:
         self._view, self._seq = routes.view.number, votes + 1
         self.number, self.members = group_number(self._view, votes), routes.members
         self._introductions: Reduction | None = None
-        self.has_met = self.formed = self.failed = False
+        self.formed = self.failed = False
         self.serving: list[int] = []  # the ranks that still wait for its share
         self.fetching: tuple[int, ...] = ()  # its donors
+        self.has_loaded = False  # enough of the state for the passes
         self.reducing = False
         self.lacking: tuple[int, ...] = ()  # the twins that the shell's own operation waits for
-        self._copied_at: int | None = None  # the step at which it last began its copies
+        self._has_served = False
         twins = topology.data_group(self._rank)
-        exchange.effects.append(Form(self.number, tuple([twins[r] for r in self.members])))
+        exchange.effects.append(Form(self.number, tuple(map(twins.__getitem__, self.members))))
 
     @property
     def is_free(self) -> bool:
@@ -57,7 +60,7 @@ class Group:
 
     def advance(self) -> None:
         if self._introductions and (cards := self._introductions.advance(self._exchange)):
-            self._introductions, self.has_met = None, True
+            self._introductions = None
             del self._exchange.done[self._route.channel]  # until the shell has connected
             self._exchange.effects.append(Connect(self.number, cards.by_rank))
 
@@ -65,13 +68,10 @@ class Group:
         self.formed = True
         self._exchange.complete(self._route.channel, self._seq)
 
-    def copy_again(self) -> None:
-        self._copied_at = None
-
     def serve(self, step: int, stale: Sequence[int], working: Sequence[int]) -> None:
-        if self._copied_at == step:
+        if self._has_served:
             return
-        self._copied_at, twins = step, self._topology.data_group(self._rank)
+        self._has_served, twins = True, self._topology.data_group(self._rank)
         for to in (twins[replica] for replica in stale):
             donors = donors_of(self._topology, to, working)
             if self._rank in donors:
@@ -83,9 +83,9 @@ class Group:
         self.serving.remove(to)
         self._exchange.complete(pair_channel("copy", self._rank, to), 1)
 
-    def fetch(self, step: int, working: Sequence[int]) -> None:
+    def fetch(self, step: int, working: Sequence[int], runs: bool) -> None:
         self.fetching = donors_of(self._topology, self._rank, working)
-        self._exchange.effects.append(Fetch(self.number, step, self.fetching))
+        self._exchange.effects.append(Fetch(self.number, step, self.fetching, runs))
 
     def fetched(self) -> None:
         for donor in self.fetching:
@@ -94,9 +94,8 @@ class Group:
 
     def pending(self) -> tuple[Op, ...]:
         """What must end before it can reduce."""
-        if not self.formed:
-            return (Op(self._route.channel, self._seq, "all_reduce"),)
         return (
+            *(() if self.formed else (Op(self._route.channel, self._seq, "all_reduce"),)),
             *(Op(pair_channel("copy", donor, self._rank), 1, "recv") for donor in self.fetching),
             *(Op(pair_channel("copy", self._rank, to), 1, "send") for to in self.serving),
         )

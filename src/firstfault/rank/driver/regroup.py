@@ -20,7 +20,7 @@ NO_STATE, UNALIGNED = -2, -1  # in place of a step: twins are made alike by a ro
 
 
 class Mark(Struct, frozen=True, order=True, array_like=True, gc=False):
-    """A point in a lineage: after `step` steps, the last of which was reduced in view `tag`."""
+    """A point in a lineage: after `step` steps, the last of which was reduced in group `tag`."""
 
     step: int
     tag: int
@@ -37,9 +37,9 @@ class Claim(Struct, frozen=True, array_like=True):
     # been part of every view since it got its state, as far as it knows.
     regroups: tuple[int, ...]
     at: Mark  # decided
-    held: int  # the view in which it prepared the next step
+    held: int  # the group in which it prepared the next step
     fresh: bool  # its passes run on this state, and not on one that a copy has overwritten
-    began_again: bool  # it was told to, after a copy, and has decided no step since
+    attempts: int  # how often it has begun a step again after a copy
     since: int  # the step from which its script has run every one
     stop: bool  # its last step's vote said so
     laps: int  # how often it knows the job to have left a loop
@@ -66,13 +66,19 @@ class Settlement(Struct, frozen=True, array_like=True, omit_defaults=True, tag=T
     idle: dict[int, Mark] = {}  # replica with no gradient for the next step -> where its script is
     stale: tuple[int, ...] = ()  # those of them that must copy the state first
     eldest: int = NOTHING  # the least `since` among the rest
-    again: tuple[int, ...] = ()  # replicas that begin the step again, from the state they copied
+    again: tuple[int, ...] = ()  # replicas that are to begin the step again, on a copied state
+    attempts: dict[int, int] = {}  # replica -> the most that a rank has begun, if the rest lag
     back: tuple[int, ...] = ()  # replicas that have the state, but were not all known to hold it
     stop: bool = False
     laps: int = 0
     trained_laps: int = 0
     heard_step: int = 0
     checkpoint: Checkpoint | None = None
+
+    @property
+    def is_in_a_loop(self) -> bool:
+        """Whether a vote is sure to come. A job that has left a loop may never enter another."""
+        return self.mark.step > UNALIGNED and self.trained_laps == self.laps
 
 
 def with_a_say(claims: Collection[Claim]) -> list[Claim]:
@@ -95,19 +101,19 @@ def settle(claims: Claims) -> Settlement:
     for claim in everyone:
         is_aligned = claim.prepared == mark and mark.step == 0  # which its script never sees
         replicas[claim.replica].append(replace(claim, at=mark) if is_aligned else claim)
-    again = {r for r, own in replicas.items() if any(claim.began_again for claim in own)}
-    working = {r for r, own in replicas.items() if _works_from(own, mark)}
-    copied = {r for r, own in replicas.items() if _has_copied(own, mark)}
-    # If every replica with a gradient is lost, those that have just copied the state begin again.
-    resuming = (copied & again) if working else copied
-    working |= resuming
+    tries = {r: {claim.attempts for claim in own} for r, own in replicas.items()}
+    working = {r for r, own in replicas.items() if _works_from(own, mark, max(tries[r]))}
+    whole = {r for r, own in replicas.items() if {claim.at for claim in own} == {mark} != {NOWHERE}}
+    copied, stale = whole - working, replicas.keys() - whole - working
+    working = working or copied  # if every replica with a gradient is lost, they carry the job
     unproven = {claim.replica for claim in everyone.difference(with_a_say(everyone))}
     return Settlement(
         mark=mark,
         idle={r: _script_at(own) for r, own in sorted(replicas.items()) if r not in working},
-        stale=tuple(sorted(replicas.keys() - working - copied)),
+        stale=tuple(sorted(stale)),
         eldest=min((c.since for c in everyone if c.replica in working), default=NOTHING),
-        again=tuple(sorted(again | resuming)),
+        again=tuple(sorted(stale | copied)),
+        attempts={r: max(each) for r, each in sorted(tries.items()) if len(each) > 1},
         back=tuple(sorted(copied | (working & unproven))),
         stop=any(claim.stop and claim.at == mark for claim in everyone),
         laps=max(claim.laps for claim in everyone),
@@ -117,16 +123,11 @@ def settle(claims: Claims) -> Settlement:
     )
 
 
-def _works_from(own: list[Claim], mark: Mark) -> bool:
+def _works_from(own: list[Claim], mark: Mark, attempts: int) -> bool:
     """Whether this replica's next gradient is, or will be, one of the state at `mark`."""
     return mark != NOWHERE and all(
-        claim.fresh if claim.at == mark else claim.prepared == mark for claim in own
-    )
-
-
-def _has_copied(own: list[Claim], mark: Mark) -> bool:
-    return mark != NOWHERE and all(
-        claim.at == mark and (claim.began_again or not claim.fresh) for claim in own
+        claim.fresh or claim.attempts < attempts if claim.at == mark else claim.prepared == mark
+        for claim in own
     )
 
 

@@ -8,7 +8,7 @@ from typing import Literal
 
 from firstfault.rank.driver import effects
 from firstfault.rank.driver.messages import Checked
-from firstfault.rank.driver.regroup import NOTHING, NOWHERE, UNALIGNED, Claim, Settlement
+from firstfault.rank.driver.regroup import NOTHING, Claim, Settlement
 from firstfault.rank.driver.saves import Saves
 from firstfault.rank.driver.state import State, Sum
 from firstfault.rank.driver.tree import Exchange
@@ -25,10 +25,13 @@ class Script:
         self._exchange = exchange
         self.state, self.saves = State(), Saves()
         self.waits: Wait | None = None
-        self._has_started = self._begins_again = False
+        self._has_started = False
+        self._attempts = 0  # that it has begun again after a copy
+        self.copied_step = 0  # the step at which it last did so, or is about to
+        self.is_joiner = False  # it has done so, and decided no step since
         self._laps = 0  # its own
         self.passed_laps = 0  # the job's, as far as this rank may follow it
-        self.trained_laps = 0  # the job's, when this rank last reduced
+        self.trained_laps = 0  # the job's when it last trained, which a new process may ask for
         # How it asked to leave.
         self.leave_saves = self.leave_gathers = False
         self.leave_digest: int | None = None
@@ -70,9 +73,9 @@ class Script:
             replica=replica,
             regroups=state.regroups,
             at=state.decided,
-            held=state.held.view if state.held else NOTHING,
+            held=state.held.group if state.held else NOTHING,
             fresh=state.fresh,
-            began_again=state.began_again,
+            attempts=self._attempts,
             since=state.since,
             stop=state.stop,
             laps=self.passed_laps,
@@ -88,14 +91,18 @@ class Script:
         if state.held and (state.prepared == goal or is_aligned):
             self.decide(state.held, settlement.stop)
         state.held = None
-        is_there = state.decided == goal != NOWHERE
-        self._begins_again = replica in settlement.again and is_there and not state.fresh
+        if self._attempts < settlement.attempts.get(replica, 0):
+            self.begin_again()
         self.saves.learn(settlement.checkpoint)
+        self.learn_trained_laps(settlement)
         if self.waits == "start" and replica in settlement.idle:
             state.void()
             self._laps = settlement.trained_laps
             step = max(settlement.mark.step, settlement.heard_step)
             self.answer(effects.Begin(step, warm_up=True))
+
+    def learn_trained_laps(self, settlement: Settlement) -> None:
+        self.trained_laps = max(self.trained_laps, settlement.trained_laps)
 
     def decide(self, held: Sum, stop: bool) -> None:
         state = self.state
@@ -103,23 +110,21 @@ class Script:
         if (step := state.decided.step) == 0:  # the twins are aligned, with nothing to apply
             state.applied = 0
             return
-        state.fresh, state.trained, state.began_again = True, True, False
-        state.had_joiner = len(held.members) < len(held.present)
-        self.answer(effects.Decided(step, held.view, held.members, held.present, stop))
+        state.trained, state.had_joiner, self.is_joiner = True, bool(held.joined), False
+        self.answer(effects.Decided(step, held.view, held.members, held.joined, stop))
 
-    def lose_state(self) -> None:
-        self.state.void()
-        self._begins_again = False
+    def begin_again(self) -> None:
+        """Every rank of its replica is parked, with the weights of `copied_step`."""
+        self._attempts += 1
+        self.state.has_begun = self.is_joiner = True
+        if self.waits == "offer":
+            self.answer(effects.Again(self.copied_step))
 
     def release(self) -> None:
         """Lets it go on if it waits for something that is past."""
-        state = self.state
-        if self._begins_again and self.is_parked and state.decided.step > UNALIGNED:
-            self._begins_again, state.fresh, state.began_again = False, True, True
-            if self.waits == "offer" and not self.is_overtaken:
-                self.answer(effects.Again(state.decided.step))
         if self.waits == "leave" and self.is_overtaken:
             self._laps += 1
+            self.state.has_begun |= bool(self.state.regroups)
             self.answer(effects.Left())
         elif self.waits == "offer" and self.is_overtaken:
             self.answer(effects.Overtaken())

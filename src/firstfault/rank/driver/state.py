@@ -9,8 +9,9 @@ class Sum(NamedTuple):
     """A finished reduction. A rank that holds one is *prepared*."""
 
     view: int
+    group: int  # its tag
     members: tuple[int, ...]  # the replicas whose gradients are in it
-    present: tuple[int, ...]  # the replicas that took part
+    joined: tuple[int, ...]  # those of them that copied the state for this step
 
 
 class State:
@@ -18,8 +19,7 @@ class State:
         self.decided = NOWHERE
         self.applied = NOWHERE.step  # one behind `decided` while the script steps its optimizer
         self.held: Sum | None = None
-        self.fresh = False  # the script's passes run on this state, so its gradient can count
-        self.began_again = False  # that is so only because it dropped an attempt after a copy
+        self.has_begun = False  # no copy has started since the script began its attempt
         self.since = NOTHING  # the step at which it last took its state from twins
         self.trained = False  # its whole replica holds the state, and has been in the job with it
         self.stop = False  # the last step's vote said so
@@ -27,8 +27,13 @@ class State:
         self.regroups: tuple[int, ...] = ()  # as in a claim; a rank with any is a *holder*
 
     @property
+    def fresh(self) -> bool:
+        """Whether the script's passes run on this state, so that its gradient can count."""
+        return self.has_begun and self.decided != NOWHERE
+
+    @property
     def prepared(self) -> Mark:
-        return Mark(self.decided.step + 1, self.held.view) if self.held else NOWHERE
+        return Mark(self.decided.step + 1, self.held.group) if self.held else NOWHERE
 
     def load(self, mark: Mark, regroup: int) -> None:
         """From a checkpoint or from twins. The rank holds the state from that regroup on."""
@@ -36,5 +41,5 @@ class State:
 
     def void(self) -> None:
         self.decided, self.applied, self.held = NOWHERE, NOWHERE.step, None
-        self.fresh = self.began_again = self.trained = self.stop = self.had_joiner = False
+        self.has_begun = self.trained = self.stop = self.had_joiner = False
         self.regroups = ()

@@ -1,5 +1,9 @@
 """A member's part in its views, from one regroup to the next: copies, the reduction, and votes.
 
+A replica that lacks the state is *stale*. It copies the state, and then begins the step again. A
+regroup finds the others anywhere in their step, and they would wait for all of that. So a replica
+that is stale at a regroup *stands by*: it only votes, and copies once the next vote has passed.
+
 Each vote of a view either decides a step or lets all leave a loop. Whether to leave is for the
 *eldest* replicas to say, whose scripts have run the most steps: one that has rejoined may lack a
 count that its script does not track. So the others also vote to leave whenever they offer.
@@ -10,7 +14,7 @@ from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.rank.driver import effects
 from firstfault.rank.driver.effects import Post
-from firstfault.rank.driver.group import Group, donors_of
+from firstfault.rank.driver.group import Group, donors_of, group_number
 from firstfault.rank.driver.messages import Leaving, Staying, Word
 from firstfault.rank.driver.regroup import NOTHING, NOWHERE, UNALIGNED, Mark, Settlement
 from firstfault.rank.driver.script import Script
@@ -35,20 +39,30 @@ class Stepping:
         self.group: Group | None = None
         # Where the job stands. All members agree on these.
         self._mark = NOWHERE
-        self.working: tuple[int, ...] = ()  # the replicas whose gradients count in the next step
+        self.working: tuple[int, ...] = ()  # the replicas that had the state when this step began
         self._stale: tuple[int, ...] = ()  # those of the rest that copy the state first
+        self._is_to_join = False  # its own replica has yet to begin the step on the copied state
         self._eldest, self._laps = _EVERYONE, 0
         self._votes = 0  # that have passed in this view
         # Reductions under way.
         self._vote: Reduction | None = None
         self._leave_vote: Reduction | None = None
         self._holding: Reduction | None = None  # within a replica, once each rank holds the state
+        self._joining: Reduction | None = None  # the same, once each has the weights
         self._has_said_leaving = self.leave_is_put_off = False
 
     @property
     def writes_checkpoints(self) -> bool:
-        """The lowest replica whose gradient counts writes them."""
+        """The lowest working replica writes them."""
         return self.working[:1] == (self._replica,)
+
+    @property
+    def is_copying(self) -> bool:
+        return bool(self.group and self.group.fetching)
+
+    @property
+    def stands_by(self) -> bool:
+        return self._replica in self.routes.standing_by
 
     def form(self) -> None:
         self.abort()
@@ -67,7 +81,9 @@ class Stepping:
         state = self._state
         self._mark, self._stale = settlement.mark, settlement.stale
         self._eldest, self._laps = settlement.eldest, settlement.laps
+        self._script.learn_trained_laps(settlement)
         self.working = tuple([r for r in self.routes.members if r not in settlement.idle])
+        self._is_to_join = self._replica in settlement.again
         if self._replica in self._stale:
             state.regroups, state.trained = (), False
         else:
@@ -75,6 +91,23 @@ class Stepping:
         if self._replica in settlement.back:
             state.trained, self._holding = False, self._reduction(self.routes.holding, EMPTY)
         if self.group is None:
+            self.form()
+
+    def go_on_without_the_stale(self, settlement: Settlement) -> None:
+        """After a regroup, if the rest are in a loop and can take its step by themselves."""
+        topology, stale = self._topology, settlement.stale
+        is_enough = len(self.working) >= topology.job.min_replicas
+        is_separable = topology.closure(stale) == set(stale)
+        if not (stale and settlement.is_in_a_loop and is_enough and is_separable):
+            return
+        self.routes = Routes(topology, self.routes.view, self._rank, standing_by=stale)
+        self._stale, self._votes = (), self._votes + 1  # which gives the smaller group its number
+        if self.stands_by:
+            self.abort()
+            # No twin waits for it in these.
+            self._exchange.complete(self.routes.form.channel, self._votes + 1)
+            self._exchange.complete(self.routes.data.channel, self._sum_seq)
+        else:
             self.form()
 
     def fetched(self, group: Group) -> None:
@@ -86,7 +119,9 @@ class Stepping:
     def prepare(self, group: Group, digest: int | None, latest: View) -> None:
         group.reducing, group.lacking = False, ()
         self._exchange.complete(self.routes.data.channel, self._sum_seq)
-        self._state.held = Sum(self.routes.view.number, self.working, group.members)
+        self._state.held = Sum(
+            self.routes.view.number, group.number, group.members, self._joiners()
+        )
         ballot = Ballot(self._later(latest), latest.stopping, False, self._saved(),
                         signed(self._replica, digest), recent=self._recent(digest))  # fmt: skip
         self._vote = self._reduction(self.routes.vote, ballot)
@@ -104,18 +139,24 @@ class Stepping:
             script.answer(effects.Begin(state.decided.step, warm_up=False))
         if self._holding and self._holding.advance(self._exchange):
             self._holding, state.trained = None, True
-        if state.applied != state.decided.step or not self.working or group is None:
+        if state.applied != state.decided.step or not self.working:
             return None
+        if group is None:
+            return self._stand_by(latest) if self.stands_by else None
         if self._stale and not self._copy(group):
             return None
         script.passed_laps = self._laps
         script.release()
+        if self._is_to_join and self._mark.step > UNALIGNED:
+            self._join()
+        if not state.regroups or (self._is_to_join and self._mark.step > UNALIGNED):
+            return None
         is_idle = self._replica not in self.working
         has_a_say = not is_idle and state.since <= self._eldest
         if self._vote:
             if result := self._vote.advance(self._exchange, self._conclude):
                 return self._after_step(result)
-        elif group.is_free and not group.reducing and script.waits in ("offer", "start"):
+        elif group.is_free and not group.reducing and self._has_a_part:
             self._reduce(group)
         if script.leavers and has_a_say and script.waits == "offer":
             self._answer_leavers()
@@ -130,11 +171,19 @@ class Stepping:
     def pending(self) -> tuple[Op, ...]:
         if reduction := self._awaited():
             return (reduction.op,)
+        leaving = Op(self.routes.leave.channel, self._votes + 1, "all_reduce")
         if self.leave_is_put_off:
-            return (Op(self.routes.leave.channel, self._votes + 1, "all_reduce"),)
-        if self.group and self.group.reducing:
-            return (Op(self.routes.data.channel, self._sum_seq, "all_reduce"),)
-        return self.group.pending() if self.group else ()
+            return (leaving,)
+        if (group := self.group) is None:
+            return ()
+        # A group can fail during the passes. The rank then waits for what it could not begin.
+        if group.reducing or (group.failed and not group.pending()):
+            is_leaving = self._script.waits == "leave" and not group.reducing
+            return (leaving if is_leaving else self.next_sum(),)
+        return group.pending()
+
+    def next_sum(self) -> Op:
+        return Op(self.routes.data.channel, self._sum_seq, "all_reduce")
 
     def awaits(self) -> tuple[int, ...]:
         reduction = self._awaited()
@@ -149,11 +198,17 @@ class Stepping:
         return self.routes.view.number, self._votes + 1
 
     @property
+    def _has_a_part(self) -> bool:
+        """For the next reduction."""
+        counts = self._state.fresh or self._mark.step == UNALIGNED
+        return counts and self._script.waits in ("offer", "start")
+
+    @property
     def _sum_seq(self) -> int:
         return self._mark.step - UNALIGNED + 1
 
     def _awaited(self) -> Reduction | None:
-        return self._leave_vote if self._script.waits == "leave" else self._vote
+        return self._joining or (self._leave_vote if self._script.waits == "leave" else self._vote)
 
     def _reduction(self, route: Route, ballot: Ballot) -> Reduction:
         return Reduction(self.routes.view.number, route, self._votes + 1, ballot)
@@ -169,22 +224,49 @@ class Stepping:
         is_recent = since != NOTHING and self._mark.step - since <= JOINER_STEPS
         return (self._replica,) if is_recent and digest is not None else ()
 
+    def _joiners(self) -> tuple[int, ...]:
+        members = self.routes.members
+        if len(members) == len(self.working):
+            return ()
+        return tuple(sorted(set(members).difference(self.working)))
+
     def _conclude(self, ballot: Ballot) -> Ballot:
-        return ballot.concluded(set(self.routes.members).difference(self.working))
+        return ballot.concluded(self._joiners())
+
+    def _stand_by(self, latest: View) -> Ballot | None:
+        """Agrees to whichever the others do next, be it to decide a step or to leave a loop."""
+        self._script.release()
+        if self._vote is None or self._leave_vote is None:
+            self._vote = self._reduction(self.routes.vote, Ballot(self._later(latest)))
+            self._leave_vote = self._reduction(self.routes.leave, Ballot(offering=(self._replica,)))
+        if result := self._vote.advance(self._exchange, self._conclude):
+            return self._after_step(result)
+        result = self._leave_vote.advance(self._exchange, self._conclude)
+        return self._after_leaving(result) if result else None
 
     def _copy(self, group: Group) -> bool:
-        """Serves or fetches. Returns whether this rank has the view's state."""
+        """Serves or fetches. Returns whether this rank has the view's weights."""
         script, step = self._script, self._mark.step
         if self._replica not in self._stale:
-            if group.has_met and self._replica in self.working:
+            if self._replica in self.working:
                 group.serve(step, self._stale, self.working)
             return True
         if not self._state.regroups and not group.fetching:
             script.release()
-            if group.has_met and script.is_parked:
-                script.lose_state()
-                group.fetch(step, self.working)
-        return bool(self._state.regroups)
+            if script.is_parked:
+                self._state.void()
+                runs = self._is_to_join and step > UNALIGNED and script.waits == "offer"
+                group.fetch(step, self.working, runs)
+        return bool(self._state.regroups) or (bool(group.fetching) and group.has_loaded)
+
+    def _join(self) -> None:
+        """A replica's passes cannot be interrupted, so all its ranks must run them or none."""
+        if self._joining is None and self._script.is_parked:
+            self._script.copied_step = self._mark.step
+            self._joining = self._reduction(self.routes.joining, EMPTY)
+        if self._joining and self._joining.advance(self._exchange):
+            self._joining, self._is_to_join = None, False
+            self._script.begin_again()
 
     def _reduce(self, group: Group) -> None:
         step, working = self._mark.step, self.working
@@ -193,9 +275,8 @@ class Stepping:
             source = self._topology.data_group(self._rank)[working[0]]
             self._exchange.effects.append(effects.Align(group.number, source))
             return
-        compare = len(working) < len(group.members) or self._state.had_joiner
-        reduce = effects.Reduce(group.number, step, working, self._replica in working, compare)
-        self._exchange.effects.append(reduce)
+        compare = bool(self._joiners()) or self._state.had_joiner
+        self._exchange.effects.append(effects.Reduce(group.number, step, compare))
 
     def _ask_to_leave(self, group: Group, is_idle: bool, latest: View) -> None:
         script, leaves = self._script, self._script.waits == "leave"
@@ -215,7 +296,7 @@ class Stepping:
                 if leaves and not is_idle
                 else {},
                 recent=self._recent(script.leave_digest if leaves else None),
-                offering=() if leaves else (self._replica,),
+                offering=(self._replica,) if self._state.fresh and not leaves else (),
             )
             self._leave_vote = self._reduction(self.routes.leave, ballot)
 
@@ -235,25 +316,30 @@ class Stepping:
         script.leavers = {each for each in script.leavers if each[:2] > now}
 
     def _after_step(self, result: Ballot) -> Ballot:
-        held = self._state.held
+        held, tag = self._state.held, group_number(self.routes.view.number, self._votes)
         self._count(result)
-        if held and not result.split:
-            self._mark = Mark(self._mark.step + 1, held.view)
-            if self._replica not in result.odd:
-                self._script.decide(held, result.stop)
-            self._go_on(result, held.present if self._mark.step else held.members, result.odd)
+        if result.odd and not result.split:  # the sum holds a gradient of other weights
+            self._state.held = None
+            self._go_on(result, result.odd, trains_on=True)
+        elif held and not result.split:
+            self._mark = Mark(self._mark.step + 1, held.group)
+            self._script.decide(held, result.stop)
+            self.working = held.members if self._mark.step else self.working
+            self._go_on(result, (), trains_on=True)
+        elif not result.split:  # it has stood by
+            self._mark, self.working = Mark(self._mark.step + 1, tag), self.routes.members
+            self._go_on(result, (), trains_on=True)
         return result
 
     def _after_leaving(self, result: Ballot) -> Ballot:
         """It takes another vote if anyone must be let in, or must copy the state, first."""
         self._count(result)
         if not result.split:
-            # Their passes may have changed their state, which the rest have left as it was.
-            overruled = [replica for replica in result.offering if replica in self.working]
-            stale = tuple(sorted({*result.odd, *overruled}))
+            # The passes of those that offer may have changed their state, and not the others'.
+            stale = tuple(sorted({*result.odd, *result.offering}))
             self._laps += not (result.view or stale or result.waits)
             self.leave_is_put_off = result.waits and not result.view
-            self._go_on(result, self.working, stale)
+            self._go_on(result, stale, trains_on=False)
         return result
 
     def _count(self, result: Ballot) -> None:
@@ -265,20 +351,24 @@ class Stepping:
             self._exchange.forget(
                 lambda of_view, on, seq: of_view == view and on in channels and seq <= self._votes
             )
-        if result.odd:
+        if result.odd and not self.stands_by:
             differs = effects.Differs(self._state.applied, result.odd, result.split)
             self._exchange.effects.append(differs)
         if not result.split:
             self._script.saves.note(result, self.routes.view.lineage)
 
-    def _go_on(self, result: Ballot, working: tuple[int, ...], stale: tuple[int, ...]) -> None:
+    def _go_on(self, result: Ballot, stale: tuple[int, ...], trains_on: bool) -> None:
         """Takes what a vote changes: replicas that must copy the state, and those let in."""
-        self.working, self._stale = working, stale
+        if stood_by := self.routes.standing_by:
+            stale = tuple(sorted({*stale, *stood_by}))
+            self.routes = Routes(self._topology, self.routes.view, self._rank)
+        self._stale = stale
         if stale:
-            self.working = tuple([replica for replica in working if replica not in stale])
+            self.working = tuple([replica for replica in self.working if replica not in stale])
             self._eldest = _EVERYONE if result.odd else self._eldest
             if self._replica in stale:
-                self._script.lose_state()
+                self._state.void()
+                self._is_to_join = trains_on
         if self._holding:  # its replica has voted, so all its ranks have the state
             self._holding, self._state.trained = None, self._replica not in stale
         admitted: list[int] = []
@@ -286,18 +376,19 @@ class Stepping:
             before = self.routes.members
             self.enter(result.view)
             admitted = sorted(set(self.routes.members).difference(before))
-        if admitted or result.offering:  # whose reduction nobody will join
+        if admitted or stale:  # a group reduces each step once, and copies once
             self.form()
-        elif self.group:
-            self.group.copy_again()
         if admitted:
             self._stale = tuple(sorted([*stale, *admitted]))
-            self._send_word(admitted)
+            self._send_word(admitted, trains_on)
 
-    def _send_word(self, admitted: list[int]) -> None:
+    def _send_word(self, admitted: list[int], trains_on: bool) -> None:
         topology, view = self._topology, self.routes.view
-        idle = dict.fromkeys(sorted(set(self.routes.members).difference(self.working)), NOWHERE)
-        settlement = Settlement(self._mark, idle, self._stale, self._eldest, laps=self._laps)
+        idle, again = dict.fromkeys(self._joiners(), NOWHERE), tuple(admitted) if trains_on else ()
+        settlement = Settlement(
+            self._mark, idle, self._stale, self._eldest, again,
+            laps=self._laps, trained_laps=self._script.trained_laps,
+        )  # fmt: skip
         word = Word(self._exchange.sender, view, settlement)
         for twin in (topology.data_group(self._rank)[replica] for replica in admitted):
             if donors_of(topology, twin, self.working)[:1] == (self._rank,):

@@ -4,9 +4,10 @@ The agent puts `site/` first on the script's PYTHONPATH. Python imports `sitecus
 at start-up, which waits for the script to import torch, and then installs `intercept`.
 
     intercept   hooks into torch, and hands each operation to the observer
+    shortcut    does the same at less cost, for NCCL's commonest operations
     observer    follows it from its start to its end
     groups      names its channel, and knows the time-out that the script gave its group
-    cpu, cuda   see it end, for a backend whose `wait` blocks and for NCCL
+    cpu, cuda   see it start and end, for a backend whose `wait` blocks and for NCCL
     batch       operations that end together: a coalesced call, or a replayed CUDA graph
     tracker     turns all that, and the hints of `firstfault.watch`, into a position
     publisher   decides which of a rank's processes writes that position

@@ -7,11 +7,10 @@ rank's own, whose members are all its peers. The rank then waits on each of them
 followed on from there.
 """
 
-from collections.abc import Sequence
 from functools import lru_cache
 
 from firstfault.job.channels import group_channel, members
-from firstfault.rank.watch.tracker import Part
+from firstfault.rank.watch.tracker import Part, Parts
 
 MAX_LISTED_PEERS = 256  # about 1.5 kB of channel name; a batch with more waits on the whole job
 
@@ -31,12 +30,12 @@ class Batch:
         self._parts[part.channel] = part
         self.timeout_s = max(self.timeout_s, timeout_s)
 
-    def parts(self, rank: int, ranks: int) -> Sequence[Part]:
+    def parts(self, rank: int, ranks: int) -> Parts:
         """As `rank`, in a job of so many ranks, publishes them."""
         parts = list(self._parts.values())
         if len(parts) > 1:
             parts.insert(0, Part(_peers_channel(tuple(self._parts), rank, ranks), self._name))
-        return parts
+        return tuple(parts)
 
 
 @lru_cache(maxsize=1024)

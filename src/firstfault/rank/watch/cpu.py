@@ -94,7 +94,7 @@ class Works:
 
     def wait(self, work: Any, *arguments: Any, **options: Any) -> Any:
         self._latest.work = None
-        if (call := self._calls.pop(work, None)) is None:
+        if not self._calls or (call := self._calls.pop(work, None)) is None:
             return plain_wait(work, *arguments, **options)
         if timeout := (arguments[0] if arguments else options.get("timeout")):
             given_s = timeout.total_seconds() if isinstance(timeout, timedelta) else timeout
@@ -107,6 +107,12 @@ class Works:
         self._calls.pop(work, None)
         plain_wait(work)  # returns at once, or raises the operation's error
         return True
+
+
+def work_in(returned: Any) -> Any:
+    """An operator returns its Work boxed, and last. A method returns it bare. It may be None."""
+    last = returned[-1] if type(returned) is tuple else returned
+    return dist.Work.unbox(last) if type(last) is torch.ScriptObject else last
 
 
 def blocked(tracker: Tracker, call: Call, wait: Callable[[], Any]) -> Any:

@@ -1,30 +1,44 @@
-"""What is known of each process group: its channels, and the time-out that the script gave it."""
+"""What is known of each process group: its backend, its channels, and the script's time-out."""
 
 from datetime import timedelta
 from typing import Any
 from weakref import WeakKeyDictionary
 
+import torch
 import torch.distributed as dist
 from torch.distributed.constants import default_pg_nccl_timeout, default_pg_timeout
 
 from firstfault.job.channels import group_channel, pair_channel
 from firstfault.rank.watch.publisher import publisher
-from firstfault.rank.watch.tracker import Part
+from firstfault.rank.watch.tracker import Part, Parts
 
 PAIRED = ("send", "recv", "recv_any_source")
+
+# The backends nccl, nccl2 and nccl-lazy. A build for the CPU has none of them.
+_NCCL_NAMES = ("ProcessGroupNCCL", "ProcessGroupNCCL2", "ProcessGroupNCCLLazy")
+_C10D = vars(torch._C._distributed_c10d)
+NCCL: tuple[type, ...] = tuple({_C10D[name] for name in _NCCL_NAMES if name in _C10D})
+GPU = torch.device("cuda")
 
 
 class Group:
     """It holds no reference to its process group, which must be free to shut down."""
 
-    def __init__(self) -> None:
-        self.timeout_s = 0.0
-        self._parts: dict[tuple[str, int], Part] = {}
+    def __init__(self, group: Any) -> None:
+        backend = group._get_backend(GPU) if GPU in group._device_types else None
+        inner = getattr(backend, "wrapped_pg", backend)  # TORCH_DISTRIBUTED_DEBUG=DETAIL wraps it
+        self.nccl: Any = inner if isinstance(inner, NCCL) else None
+        self.is_plain_nccl = type(backend) in NCCL and type(group) is dist.ProcessGroup
+        self.timeout_s = self.aborted_at_s = 0.0
+        self.queues: dict[
+            tuple[str, int, int], Any
+        ] = {}  # with the parts, by name, peer and device
+        self._parts: dict[tuple[str, int], Parts] = {}
 
-    def part(self, group: Any, name: str, peer: int, rank: int) -> Part:
-        if (part := self._parts.get((name, peer))) is None:
-            part = self._parts[name, peer] = Part(_channel(group, name, peer, rank), name)
-        return part
+    def parts(self, group: Any, name: str, peer: int, rank: int) -> Parts:
+        if (parts := self._parts.get((name, peer))) is None:
+            parts = self._parts[name, peer] = (Part(_channel(group, name, peer, rank), name),)
+        return parts
 
     def timeout_of(self, given_ms: int) -> float:
         """An operation may have its own, which PyTorch then uses. It is -1 if not."""
@@ -36,12 +50,12 @@ _groups: WeakKeyDictionary[Any, Group] = WeakKeyDictionary()
 
 def known(group: Any) -> Group:
     if (found := _groups.get(group)) is None:
-        found = _groups[group] = Group()
+        found = _groups[group] = Group(group)
     return found
 
 
-def all_known() -> list[Any]:
-    return list(_groups)
+def all_known() -> list[Group]:
+    return list(_groups.values())
 
 
 def passed_s(timeout: timedelta | None) -> float:

@@ -18,10 +18,10 @@ import torch
 import torch.distributed as dist
 
 from firstfault.job.channels import group_channel
-from firstfault.rank.seat import STORE_VARIABLE, VARIABLE
-from firstfault.rank.watch import cuda, groups
+from firstfault.rank.run_folder import STORE_VARIABLE, VARIABLE
+from firstfault.rank.watch import groups, shortcut
 from firstfault.rank.watch.cpu import blocked
-from firstfault.rank.watch.observer import Observer
+from firstfault.rank.watch.observer import observer
 from firstfault.rank.watch.publisher import publisher
 from firstfault.rank.watch.tracker import Part
 
@@ -32,11 +32,9 @@ _Key = torch._C.DispatchKey
 _BACKEND_SELECT, _CUDA, _META = _Key.BackendSelect, _Key.CUDA, _Key.Meta
 _unbox_group = dist.ProcessGroup.unbox
 
-_observer = cache(Observer)
-
 
 def _has_communicated() -> bool:
-    return bool(_observer.cache_info().currsize)
+    return bool(observer.cache_info().currsize)
 
 
 @cache
@@ -70,15 +68,18 @@ def install() -> Any:
         (torch.cuda.CUDAGraph, "capture_end", _capture_end),
         (torch.cuda.CUDAGraph, "replay", _replay),
     ):
-        if hasattr(owner, name):  # several are newer than PyTorch 2.6
+        if hasattr(owner, name):  # some of these differ between releases
             _wrap(owner, name, around)
-    for backend in cuda.NCCL:
-        if hasattr(backend, "abort"):
-            _wrap(backend, "abort", _abort_backend)
+    for backend in groups.NCCL:
+        _wrap(backend, "abort", _abort_backend)
+    for name in shortcut.METHODS if groups.NCCL else ():
+        if plain := getattr(dist.ProcessGroup, name, None):
+            method = wraps(plain)(shortcut.around(name, plain))
+            setattr(dist.ProcessGroup, name, _hide_from_compiler(method))
     _wrap(dist, "init_process_group", _init)
     for module in (dist.distributed_c10d, dist.device_mesh):  # each has its own name for it
         module.init_process_group = dist.init_process_group
-    os.register_at_fork(after_in_child=_observer.cache_clear)  # a child has no sweeping thread
+    os.register_at_fork(after_in_child=observer.cache_clear)  # a child has no sweeping thread
     return library
 
 
@@ -116,16 +117,23 @@ def _kernel(operator: Any, name: str, names: list[str]) -> Callable[..., Any]:
         run = partial(operator.redispatch, keys.remove(_BACKEND_SELECT), *arguments, **options)
         if keys.has(_META):  # tracing calls the operator without communicating
             return run()
-        return _observer().operate(
+        return observer().operate(
             _unbox_group(arguments[group_at]),
             name,
             arguments[group_at + 1] if has_peer else -1,
             arguments[timeout_at] if timeout_at < len(arguments) else -1,
-            cuda.device_of(arguments[0]) if keys.has(_CUDA) else -1,
+            _device_of(arguments[0]) if keys.has(_CUDA) else -1,
             run,
         )
 
     return kernel
+
+
+def _device_of(tensors: Any) -> int:
+    """An operator's first argument is a tensor, a list of them, or a list of such lists."""
+    while isinstance(tensors, list) and tensors:
+        tensors = tensors[0]
+    return int(tensors.get_device() if torch.is_tensor(tensors) else torch.cuda.current_device())
 
 
 def _create_store(plain: Any, hostname: str, port: int, *arguments: Any, **options: Any) -> Any:
@@ -141,21 +149,21 @@ def _create_store(plain: Any, hostname: str, port: int, *arguments: Any, **optio
 
 
 def _wait(plain: Any, work: Any, *arguments: Any, **options: Any) -> Any:
-    wait = _observer().works.wait if _has_communicated() else plain
+    wait = observer().works.wait if _has_communicated() else plain
     return wait(work, *arguments, **options)
 
 
 def _get_future(plain: Any, work: Any) -> Any:
     future = plain(work)
     if _has_communicated():
-        _observer().works.note_future(work, future)
+        observer().works.note_future(work, future)
     return future
 
 
 def _add_callback(plain: Any, future: Any, callback: Any) -> Any:
     if not _has_communicated():
         return plain(future, callback)
-    return _observer().works.add_callback(future, callback, partial(plain, future))
+    return observer().works.add_callback(future, callback, partial(plain, future))
 
 
 def _init(plain: Any, *arguments: Any, **options: Any) -> Any:
@@ -208,7 +216,7 @@ def _join(ranks: list[int], timeout: Any, join: Callable[[], Any]) -> Any:
     ranks = [world[each] for each in ranks if 0 <= each < len(world)]
     if publisher().rank not in ranks:
         return join()
-    tracker = _observer().tracker
+    tracker = observer().tracker
     part = Part(group_channel("join", sorted(ranks)), "new_group")
     return blocked(tracker, tracker.begin((part,), groups.passed_s(timeout)), join)
 
@@ -225,41 +233,40 @@ def _set_own_timeout(plain: Any, group: Any, timeout: Any) -> None:
 
 def _start_coalescing(plain: Any, group: Any, *arguments: Any, **options: Any) -> None:
     plain(group, *arguments, **options)
-    _observer().start_coalescing(group)
+    observer().start_coalescing(group)
 
 
 def _end_coalescing(plain: Any, group: Any, *arguments: Any, **options: Any) -> Any:
-    return _observer().end_coalescing(group, partial(plain, group, *arguments, **options))
+    return observer().end_coalescing(group, partial(plain, group, *arguments, **options))
 
 
 def _abort(plain: Any, group: Any) -> None:
-    if _has_communicated():
-        _observer().abort(group)
+    """From now on, its operations will look successful."""
+    groups.known(group).aborted_at_s = time.monotonic()
     plain(group)
 
 
 def _abort_backend(plain: Any, backend: Any) -> None:
-    if _has_communicated():
-        for group in groups.all_known():
-            if cuda.serves(backend, group):
-                _observer().abort(group)
+    for group in groups.all_known():
+        if group.nccl is backend:
+            group.aborted_at_s = time.monotonic()
     plain(backend)
 
 
 def _capture_begin(plain: Any, graph: Any, *arguments: Any, **options: Any) -> None:
     if _has_communicated():
-        _observer().start_capture()
+        observer().start_capture()
     plain(graph, *arguments, **options)
 
 
 def _capture_end(plain: Any, graph: Any) -> None:
     plain(graph)
     if _has_communicated():
-        _observer().end_capture(graph)
+        observer().end_capture(graph)
 
 
 def _replay(plain: Any, graph: Any) -> None:
     if _has_communicated():
-        _observer().replay(graph, partial(plain, graph))
+        observer().replay(graph, partial(plain, graph))
     else:
         plain(graph)

@@ -6,17 +6,17 @@ import sys
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import cache, partial
 from typing import Any
 from weakref import WeakKeyDictionary, WeakSet
 
 import torch
 import torch.distributed as dist
 
-from firstfault.job.channels import label
 from firstfault.rank.watch import cuda
 from firstfault.rank.watch.batch import Batch
-from firstfault.rank.watch.cpu import Works
-from firstfault.rank.watch.groups import PAIRED, known
+from firstfault.rank.watch.cpu import Works, work_in
+from firstfault.rank.watch.groups import PAIRED, Group, known
 from firstfault.rank.watch.publisher import publisher
 from firstfault.rank.watch.tracker import Call
 
@@ -29,7 +29,7 @@ class Gathered:
 
     batch: Batch
     device: int = -1
-    groups: WeakSet[Any] = field(default_factory=WeakSet)
+    groups: WeakSet[Group] = field(default_factory=WeakSet)
 
 
 class Observer:
@@ -38,8 +38,8 @@ class Observer:
     def __init__(self) -> None:
         publisher().claim()
         self.tracker, self._rank = publisher().tracker, publisher().rank
-        self.works, self._streams = Works(self.tracker), cuda.Streams(self.tracker)
-        self._coalescing: dict[Any, Gathered] = {}  # by group
+        self.works, self._queues = Works(self.tracker), cuda.Queues(self.tracker)
+        self._coalescing: dict[Group, Gathered] = {}
         self._captured: Gathered | None = None  # PyTorch captures one graph at a time
         self._graphs: WeakKeyDictionary[Any, Gathered] = WeakKeyDictionary()
         self._pid = os.getpid()
@@ -53,40 +53,57 @@ class Observer:
     ) -> Any:
         """`device` is -1 for the CPU. `run` returns the operator's result, which ends in a Work."""
         facts = known(group)
-        part, timeout_s = facts.part(group, name, peer, self._rank), facts.timeout_of(timeout_ms)
-        on_device = device >= 0
-        if on_device and torch._C._cuda_isCurrentStreamCapturing():
-            result = run()
-            gathered = self._captured = self._captured or Gathered(Batch("graph_replay"))
+        if device >= 0 and facts.nccl:
+            return self.launch(group, facts, name, peer, timeout_ms, device, run, ())
+        self.works.release()
+        parts, lazy = facts.parts(group, name, peer, self._rank), name in PAIRED and device < 0
+        call = self.tracker.begin(parts, facts.timeout_of(timeout_ms), lazy)
+        returned = self._run(call, run)
+        if (work := work_in(returned)) is None:
+            self.tracker.complete(call)
         else:
-            self.works.release()
-            lazy = name in PAIRED and not on_device
-            call = self.tracker.begin((part,), timeout_s, lazy)
-            result = self._launch(call, device, run)
-            if not (on_device and group in self._coalescing):
-                boxed = result[-1] if isinstance(result, tuple) else result
-                work = None if boxed is None else dist.Work.unbox(boxed)
-                self._follow(call, work, group, device, lazy)
-                return result
-            # It was pending while it ran, since a first operation waits for its peers to connect.
+            self.works.follow(call, work, group, lazy)
+        return returned
+
+    def launch(
+        self,
+        group: Any,
+        facts: Group,
+        name: str,
+        peer: int,
+        timeout_ms: int,
+        device: int,
+        run: Callable[..., Any],
+        given: tuple[Any, ...],
+    ) -> Any:
+        """For an operation on NCCL."""
+        if is_first := (found := facts.queues.get((name, peer, device))) is None:
+            parts = facts.parts(group, name, peer, self._rank)
+            found = self._queues.find(parts[0].channel, device, [facts]), parts
+            facts.queues[name, peer, device] = found
+        (queue, parts), timeout_s = found, facts.timeout_of(timeout_ms)
+        gathered = self._coalescing.get(facts)
+        if torch._C._cuda_isCurrentStreamCapturing():
+            gathered = self._captured = self._captured or Gathered(Batch("graph_replay"))
+        elif gathered is None:
+            return queue.launch(parts, timeout_s, run, *given)
+        if is_first:  # it may wait here for its peers to connect
+            call = self.tracker.begin(parts, timeout_s)
+            returned = self._run(call, partial(run, *given))
             self.tracker.withdraw(call)
-            gathered = self._coalescing[group]
-        gathered.batch.add(part, timeout_s)
+        else:
+            returned = run(*given)
+        gathered.batch.add(parts[0], timeout_s)
         gathered.device = device
-        gathered.groups.add(group)
-        return result
+        gathered.groups.add(facts)
+        return returned
 
     def start_coalescing(self, group: Any) -> None:
-        self._coalescing[group] = Gathered(Batch("batch"))
+        self._coalescing[known(group)] = Gathered(Batch("batch"))
 
     def end_coalescing(self, group: Any, run: Callable[[], Any]) -> Any:
-        gathered = self._coalescing.pop(group, None)
-        if gathered is None or not gathered.batch:
-            return run()
-        call = self._begin(gathered.batch)
-        work = self._launch(call, gathered.device, run)
-        self._follow(call, work, group, gathered.device, lazy=False)
-        return work
+        gathered = self._coalescing.pop(known(group), None)
+        return self._launch_all(gathered, run) if gathered and gathered.batch else run()
 
     def start_capture(self) -> None:
         self._captured = None
@@ -101,38 +118,21 @@ class Observer:
             self.tracker.move()
             run()
         else:
-            call = self._begin(gathered.batch)
-            self._launch(call, gathered.device, run)
-            self._streams.follow_stream(call, gathered.device, gathered.groups)
+            self._launch_all(gathered, run)
 
-    def abort(self, group: Any) -> None:
-        own = f"pg{group.group_name}"
-        self._streams.abandon(lambda call: any(label(op.channel) == own for op in call.ops))
+    def _launch_all(self, gathered: Gathered, run: Callable[[], Any]) -> Any:
+        parts = gathered.batch.parts(self._rank, publisher().ranks)
+        queue = self._queues.find(parts[0].channel, gathered.device, gathered.groups)
+        return queue.launch(parts, gathered.batch.timeout_s, run)
 
-    def _begin(self, batch: Batch) -> Call:
-        return self.tracker.begin(batch.parts(self._rank, publisher().ranks), batch.timeout_s)
-
-    def _launch(self, call: Call, device: int, run: Callable[[], Any]) -> Any:
+    def _run(self, call: Call, run: Callable[[], Any]) -> Any:
         try:
-            if device >= 0:
-                self._streams.mark_start(call, device)
             return run()
         except BaseException as error:
             # Some backends wait inside the call, and Gloo's barrier fails with a plain error.
             waits = call.ops[0].name == "monitored_barrier" and isinstance(error, RuntimeError)
-            by_a_peer = waits or isinstance(error, dist.DistError)
-            (self.tracker.fail if by_a_peer else self.tracker.withdraw)(call)
+            self.tracker.give_up(call, by_a_peer=waits or isinstance(error, dist.DistError))
             raise
-
-    def _follow(self, call: Call, work: Any, group: Any, device: int, lazy: bool) -> None:
-        if work is None and device >= 0:
-            self._streams.follow_stream(call, device, (group,))
-        elif work is None:
-            self.tracker.complete(call)
-        elif device >= 0 and self._streams.is_nccl(group):
-            self._streams.follow_work(call, work)
-        else:
-            self.works.follow(call, work, group, lazy)
 
     def _sweep(self) -> None:
         while not self._exiting.wait(SWEEP_S):
@@ -140,9 +140,11 @@ class Observer:
         self._sweep_once()
 
     def _sweep_once(self) -> None:
+        self._queues.sweep()
         self.tracker.sweep(self.tracker.pending())
         self.tracker.find_queued()
         if not dist.is_initialized():
+            self._queues.clear()
             self.tracker.leave()
 
     def _exit(self) -> None:
@@ -154,3 +156,6 @@ class Observer:
             self.tracker.crash()
         else:
             self.tracker.leave("finished")
+
+
+observer = cache(Observer)

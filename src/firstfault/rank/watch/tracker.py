@@ -3,8 +3,9 @@
 An operation is pending while the rank waits in it for its peers: from when its device or worker
 has reached it until it completes. The one that the script is blocked in comes first.
 
-- Most operations start as they are enqueued, so that is assumed. One that is then found to be
-  *queued* behind the rank's own work counts as not yet issued.
+- An operation gets its number as it is *issued*, and counts only once it is *reached*. NCCL's are
+  reached when the device is seen to have come to them. Others are taken to be reached at once, and
+  stop counting if they are then found to be *queued* behind the rank's own work.
 - Gloo finishes a send or receive only inside `wait`, and until then the script is free to do
   anything else. Such a *lazy* operation is pending only while it is waited for.
 - One that has failed stays pending until one that was issued after the failure completes. Issuing
@@ -17,9 +18,10 @@ give hints on one rank only, and its twins must still be comparable.
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
 from itertools import chain
 from typing import NamedTuple
+
+from msgspec import Struct
 
 from firstfault.evidence.positions import Op, RankState
 from firstfault.job.view import Checkpoint
@@ -44,16 +46,19 @@ class Part(NamedTuple):
     length: int = 1
 
 
-@dataclass(eq=False, slots=True)
-class Call:
+Parts = tuple[Part, ...]
+
+
+class Call(Struct, eq=False, gc=False):  # or a sweep's worth of them would set off collections
     """One or more operations that are only seen to end together."""
 
-    parts: Sequence[Part]
+    parts: Parts
     ops: Sequence[Op]  # the first of each part
     timeout_s: float  # that the script gave; 0 if it gave none
     began_s: float
     # Whether it has completed; raises RuntimeError if it has failed. None if only `wait` tells.
     poll: Callable[[], bool] | None = None
+    is_reached: bool = False
     failed: bool = False
     has_started: Callable[[], bool] | None = None  # None if it starts as it is enqueued
 
@@ -92,22 +97,45 @@ class Tracker:
         state: RankState = "running",
     ) -> Call:
         with self._lock:
-            began_s = self._clock()
-            if self._state != "failed":
-                self._state, self._allowed_s, self._moved_at_s = state, 0.0, began_s
-            ops = []
-            for channel, name, length in parts:
-                before = self._counts.get(channel, 0)
-                self._counts[channel] = before + length
-                self._enqueued += length
-                ops.append(Op(channel, before + 1, name))
-            call = Call(parts, ops, timeout_s, began_s)
+            self.reach(call := self.issue(tuple(parts), timeout_s), lazy, state)
+            return call
+
+    def issue(self, parts: Parts, timeout_s: float) -> Call:
+        """It takes no lock, since only one thread at a time may issue a channel's operations."""
+        counts, ops = self._counts, []
+        for channel, name, length in parts:
+            before = counts.get(channel, 0)
+            counts[channel] = before + length
+            ops.append(Op(channel, before + 1, name))
+        return Call(parts, tuple(ops), timeout_s, self._clock())
+
+    def issued(self) -> int:
+        """What `enqueued` will be once the device has caught up. It takes no lock."""
+        return sum(self._counts.values())
+
+    def reach(self, call: Call, lazy: bool = False, state: RankState = "running") -> None:
+        with self._lock:
+            self._count_reached([call], state)
             if not lazy:
                 self._open[call] = None
                 if len(self._open) > MAX_OPEN:
                     self._close(next(iter(self._open)))
-            self._report()
-            return call
+            self.move()
+
+    def pass_by(self, calls: Sequence[Call]) -> None:
+        """These have completed, in this order, whether or not they were seen to be reached."""
+        if calls:
+            with self._lock:
+                self._count_reached([call for call in calls if not call.is_reached], "running")
+                # The first may be pending, and the last of each kind stands for all of that kind.
+                self.complete(calls[0], *{call.parts: call for call in calls}.values())
+
+    def give_up(self, call: Call, by_a_peer: bool) -> None:
+        """Its launch has raised."""
+        with self._lock:
+            if not call.is_reached:
+                self._count_reached([call], "running")
+            (self.fail if by_a_peer else self.withdraw)(call)
 
     def withdraw(self, call: Call) -> None:
         """The call was refused on this rank, so it takes no sequence number."""
@@ -157,10 +185,6 @@ class Tracker:
     def pending(self) -> list[Call]:
         with self._lock:
             return [call for call in chain(self._blocking, self._open) if not call.failed]
-
-    def has_passed(self, op: Op) -> bool:
-        """Whether this operation or a later one of its channel has completed."""
-        return self._done.get(op.channel, 0) >= op.seq
 
     def sweep(self, calls: Sequence[Call]) -> None:
         """Finds those of them that have ended without the script's waiting for them."""
@@ -237,6 +261,14 @@ class Tracker:
         with self._lock:
             self._allowed_s = 0.0
             self._report()
+
+    def _count_reached(self, calls: Sequence[Call], state: RankState) -> None:
+        for call in calls:
+            call.is_reached = True
+            for part in call.parts:
+                self._enqueued += part.length
+        if calls and self._state != "failed":
+            self._state, self._allowed_s = state, 0.0
 
     def _get_over_failures(self) -> None:
         self._blocking = {call: None for call in self._blocking if not call.failed}

@@ -2,9 +2,9 @@
 
 Each host has its own certificate, its own two connections to every coordinator, and the agent's
 own outboxes. Every delay is timed from when its event was due, so a driver that falls behind
-makes the figures worse, never better. In a storm it does as an agent does: a first symptom takes
-its turn, and a bulk batch stays open behind an unacknowledged one. At a steady rate it never holds
-a batch, which is the harder load.
+makes the figures worse, never better. In a storm it does as an agent does: a host of a large job
+reports only when asked, and a bulk batch waits for its host's turn, or behind an unacknowledged
+one. At a steady rate it never holds a batch, which is the harder load.
 """
 
 import asyncio
@@ -17,14 +17,19 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
 from multiprocessing.connection import Connection
-from typing import Any
 
 import uvloop
+from msgspec.structs import replace
 
-from firstfault.agent.core.contract import Acknowledged, Effect
+from firstfault.agent.core.contract import METRIC_PREFIX, Acknowledged, Effect
 from firstfault.agent.core.outbox import Outbox
 from firstfault.agent.core.pace import Pace
-from firstfault.agent.core.recorder import BULK_RESEND_S, MAX_HELD_AGE_S, URGENT_RESEND_S
+from firstfault.agent.core.recorder import (
+    BULK_RESEND_S,
+    MAX_BATCH_AGE_S,
+    MAX_HELD_AGE_S,
+    URGENT_RESEND_S,
+)
 from firstfault.config.cluster import Config
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch, seal
@@ -32,16 +37,22 @@ from firstfault.evidence.events import Event, Fault, Lane
 from firstfault.evidence.positions import Op, Position, Snapshot
 from firstfault.job.channels import group_channel
 from firstfault.job.topology import Topology
-from firstfault.sim.bench.traffic import Line, Traffic
+from firstfault.job.view import View
+from firstfault.sim.bench.traffic import STEP_S, Line, Traffic
 from firstfault.wire.frames import frame
 from firstfault.wire.messages import Ack, Ask, Duty, Heartbeat, Orders
-from firstfault.wire.network import Link, Network
+from firstfault.wire.network import Network, PeerLink
 from firstfault.wire.peers import Peer
 
 SLOT_S = 0.01
 BATCH_SLOTS = 9  # so a batch is at most 90 ms old, as an agent's is
+HELD_S = MAX_HELD_AGE_S - MAX_BATCH_AGE_S
+FULL_BATCH_EVENTS = 2000  # of a storm's lines, an agent seals so many whatever the time
 MAX_BATCH_EVENTS = 8192
 DRAIN_S = 30.0
+CONNECTING_HOSTS = 16  # at a time
+POINTS_PER_S = 6
+METRIC: Line = "metric", "step", f"{METRIC_PREFIX}step=1024 loss=2.3125 step_s=10.0132"
 FATAL_RECORD = "hardware", "xid", "NVRM: Xid (PCI:0000:3b:00): 79, GPU has fallen off the bus."
 FIRST_SYMPTOM = "symptom", "abort", "NCCL INFO comm 0x55d1c0a8 rank 0 nranks 8 - Abort COMPLETE"
 
@@ -57,7 +68,7 @@ class Tally:
     finished_s: float = 0.0  # when the last batch was acknowledged
     behind_s: float = 0.0  # the furthest that the driver fell behind its schedule
     delays_s: dict[str, list[float]] = field(default_factory=dict)  # to a majority's ack, by class
-    ordered_s: dict[int, float] = field(default_factory=dict)  # epoch -> its last host had orders
+    ordered_s: dict[int, list[float]] = field(default_factory=dict)  # epoch -> each host had orders
 
 
 def checksum(batch: Batch) -> int:
@@ -68,7 +79,7 @@ class _Lane:
     def __init__(self, config: Config, resend_s: float) -> None:
         self.effects: list[Effect] = []
         self.outbox = Outbox(config.names, resend_s, 1 << 62, self.effects)
-        self.links: dict[str, Link] = {}
+        self.links: dict[str, PeerLink] = {}
         self.sent = 0
         self.due: dict[int, tuple[str, float]] = {}  # first seq -> its class, and when it was due
 
@@ -79,7 +90,12 @@ class _Host:
         self._driver, self._incarnation = driver, driver.draw.getrandbits(62)
         self.orders: Orders | None = None
         self._duty: tuple[int, int] | None = None  # place and replica
+        self.pace = Pace(name)
+        self.pace.set_job(driver.traffic.job)
         self._reported, self._healthy, self._sealed_s = 0, True, 0.0
+        self._reported_in = -1  # the epoch in which it last answered an ask
+        self._calm, self._standing = 1, (0, 0, True)  # as `Heartbeat.calm`, and what it stands for
+        self._metrics = 0  # events sent while calm
         self.lanes: dict[Lane, _Lane] = {
             "urgent": _Lane(config, URGENT_RESEND_S),
             "bulk": _Lane(config, BULK_RESEND_S),
@@ -97,14 +113,13 @@ class _Host:
                 )
 
     def beat(self) -> None:
-        orders, duties = self.orders, []
-        if orders and self._duty:
-            view, replica = orders.view, self._duty[1]
-            phase: Any = "training" if view.trains(replica) else "ready"
-            duties.append(Duty(replica, view.generation(replica), phase, view.number, self._step))
+        orders = self.orders
+        duties = [self._describe(orders.view, *self._duty)] if orders and self._duty else []
         slot, begun = (orders.slot, orders.begun) if orders else (0, 0)
         beat = Heartbeat(self._incarnation, slot, begun, self._reported, (*duties,), self._healthy)
-        data = frame(beat)
+        self._calm += (standing := (slot, self._reported, self._healthy)) != self._standing
+        self._standing = standing
+        data = frame(replace(beat, ledger=orders.ledger if orders else 0, calm=self._calm))
         for link in self.lanes["urgent"].links.values():
             link.send(data)
         for lane in self.lanes.values():
@@ -112,20 +127,49 @@ class _Host:
                 lane.outbox.tick(now_s)
                 self._flush(lane)
 
+    def _describe(self, view: View, place: int, replica: int) -> Duty:
+        """Its ranks move all the time, so no two heartbeats are alike."""
+        step, into_s = divmod(time.monotonic() - self._driver.born_s, STEP_S)
+        ranks, still_s = self._driver.topology.ranks_at(place), self._driver.draw.random() / 2
+        return Duty(
+            replica,
+            view.generation(replica),
+            "training" if view.trains(replica) else "ready",
+            view.number,
+            1 + int(step),
+            moving=True,
+            least_still_s=still_s,
+            most_still_s=still_s,
+            stepped_s=into_s,
+            first_rank=ranks[0],
+            points=(int(into_s * POINTS_PER_S),) * len(ranks),
+            usual_s=0.5,
+            computed_s=0.9 * STEP_S,
+            took_s=STEP_S,
+        )
+
+    def send_metrics(self, due_s: float) -> None:
+        lines = [METRIC] * self._driver.topology.job.ranks_per_host
+        self._send_lines(lines, "metric", due_s)
+        self._metrics += len(lines)
+
     def send_bulk(self, offered: float, due_s: float, may_hold: bool) -> None:
         sent, outbox = self.lanes["bulk"].sent, self.lanes["bulk"].outbox
-        if may_hold and outbox.busy and due_s - self._sealed_s < MAX_HELD_AGE_S:
+        due = self._metrics + int(offered * self.share)
+        held_s = self.pace.bulk_turn_s(self._sealed_s + SLOT_S) + outbox.busy * HELD_S
+        if may_hold and due_s < held_s and due - sent < FULL_BATCH_EVENTS:
             return
-        due = int(offered * self.share)
         for before in range(sent, due, MAX_BATCH_EVENTS):
             self._sealed_s = due_s
-            lines = self._driver.lines(min(due - before, MAX_BATCH_EVENTS))
-            who, ns, (epoch, slot) = (self.name, self._incarnation), time.time_ns(), self._known
-            events = [
-                Event(*who, "bulk", seq, seq, ns + seq, ns, epoch, slot, role, kind, text, seq & 7)
-                for seq, (role, kind, text) in enumerate(lines, before + 1)
-            ]
-            self._submit(seal(events), "bulk", due_s)
+            self._send_lines(self._driver.lines(min(due - before, MAX_BATCH_EVENTS)), "bulk", due_s)
+
+    def _send_lines(self, lines: Sequence[Line], timed_as: str, due_s: float) -> None:
+        who, ns, (epoch, slot) = (self.name, self._incarnation), time.time_ns(), self._known
+        events = [
+            Event(*who, "bulk", seq, seq, ns + seq, ns, epoch, slot, role, kind, text, seq & 7)
+            for seq, (role, kind, text) in enumerate(lines, self.lanes["bulk"].sent + 1)
+        ]
+        self._submit(seal(events), timed_as, due_s)
 
     def send_urgent(self, kind: str, due_s: float) -> None:
         """A "probe" is a fatal record like a "root", but unmarked, so that no verdict follows."""
@@ -177,12 +221,17 @@ class _Host:
             if lane.due:
                 lane.outbox.on_ack(coordinator, message, time.monotonic())
                 self._flush(lane)
-        elif isinstance(message, Orders) and message.slot > self._known[1]:
+        elif isinstance(message, Ask):
+            if message.report and self._reported_in < self._known[0]:
+                self._reported_in = self._known[0]
+                self.send_urgent("report", self._driver.clock_s())
+        elif message.slot > self._known[1]:
             if (whole := message.after(self.orders)) is None:
                 return
             message = whole
             if message.view.epoch > self._known[0]:
-                self._driver.tally.ordered_s[message.view.epoch] = self._driver.clock_s()
+                ordered_s = self._driver.tally.ordered_s.setdefault(message.view.epoch, [])
+                ordered_s.append(self._driver.clock_s())
             self.orders = message
             place = self._driver.place(self.name, message)
             duty = None if place is None else (place, place // self._driver.topology.job.pp)
@@ -211,7 +260,7 @@ class _Driver:
         self.draw = random.Random(f"{traffic.seed}/{index}")
         self.born_s = self._start_s = time.monotonic()
         self._hosts: dict[str, _Host] = {}
-        self._places: tuple[int, dict[str, int]] = (0, {})
+        self._places: dict[int, dict[str, int]] = {}  # by epoch
 
     def clock_s(self) -> float:
         return time.monotonic() - self._start_s
@@ -224,15 +273,17 @@ class _Driver:
         return pool[start : start + many]
 
     def place(self, host: str, orders: Orders) -> int | None:
-        if self._places[0] != orders.slot:
-            self._places = orders.slot, orders.view.places(self.traffic.job)
-        return self._places[1].get(host)
+        if (epoch := orders.view.epoch) not in self._places:
+            self._places[epoch] = orders.view.places(self.traffic.job)
+        return self._places[epoch].get(host)
 
     async def run(self, config: Config, names: tuple[str, ...], control: Connection) -> None:
         beating = asyncio.create_task(self._beat(names))
-        for name in names:
-            host = self._hosts[name] = _Host(self, name, config)
-            links = [link for lane in host.lanes.values() for link in lane.links.values()]
+        for start in range(0, len(names), CONNECTING_HOSTS):
+            hosts = [_Host(self, name, config) for name in names[start : start + CONNECTING_HOSTS]]
+            self._hosts.update((host.name, host) for host in hosts)
+            lanes = [lane for host in hosts for lane in host.lanes.values()]
+            links = [link for lane in lanes for link in lane.links.values()]
             while not all(link.connected for link in links):
                 await asyncio.sleep(0.001)
         while not all(host.orders for host in self._hosts.values()):
@@ -241,6 +292,7 @@ class _Driver:
         gc.disable()
         control.send(None)
         self._start_s = await asyncio.to_thread(control.recv)
+        await self._stay_calm()
         await asyncio.gather(self._send_bulk(), self._send_urgent())
         drained_s = self.clock_s() + DRAIN_S
         while self.tally.acknowledged < self.tally.offered and self.clock_s() < drained_s:
@@ -256,6 +308,16 @@ class _Driver:
                 if host := self._hosts.get(name):
                     host.beat()
 
+    async def _stay_calm(self) -> None:
+        for steps_left in range(self.traffic.calm_steps, 0, -1):
+            stepped_s = -steps_left * STEP_S
+            turns = ((host.pace.bulk_turn_s(stepped_s), name) for name, host in self._hosts.items())
+            for due_s, name in sorted(turns):
+                if due_s > self.clock_s():
+                    await asyncio.sleep(max(SLOT_S, due_s - self.clock_s()))
+                if self._hosts[name].share:
+                    self._hosts[name].send_metrics(due_s)
+
     async def _send_bulk(self) -> None:
         traffic, hosts = self.traffic, [host for host in self._hosts.values() if host.share]
         round_slots = round(traffic.round_s / SLOT_S)
@@ -270,10 +332,9 @@ class _Driver:
         traffic = self.traffic
         due = [(at_s, host, "probe") for at_s, host in traffic.probes]
         due += [(index * traffic.round_s, host, "root") for index, host in enumerate(traffic.roots)]
-        for name in (name for name, host in self._hosts.items() if host.share):
-            (pace := Pace(name)).set_job(traffic.job)
+        for each in (each for each in self._hosts.values() if each.share and each.pace.pushes):
             starts_s = (storm * traffic.round_s + SLOT_S for storm in range(traffic.storms))
-            due += [(start_s + pace.hold_s, name, "report") for start_s in starts_s]
+            due += [(start_s + each.pace.hold_s, each.name, "report") for start_s in starts_s]
         for at_s, host, kind in sorted(due):
             if host in self._hosts:
                 if at_s > self.clock_s():  # whatever is overdue goes in one turn of the loop

@@ -31,7 +31,7 @@ from firstfault.evidence.batch import unseal
 from firstfault.job import hostlist
 from firstfault.sim.bench.cluster import LocalCluster
 from firstfault.sim.bench.driver import Tally, checksum, drive
-from firstfault.sim.bench.traffic import Traffic
+from firstfault.sim.bench.traffic import STEP_S, Traffic
 from firstfault.store.segments import read_segment, segment_numbers
 from firstfault.wire.tls import authority_path
 
@@ -60,6 +60,7 @@ class Result:
     delays_s: dict[str, list[float]] = field(default_factory=dict)
     memory_mib: dict[str, float] = field(default_factory=dict)  # of the largest, at the end
     cores: dict[str, float] = field(default_factory=dict)  # of the last coordinator
+    calm_cores: dict[str, float] = field(default_factory=dict)  # the same, before the load
     disk_mib: float = 0.0  # at each coordinator
     problems: list[str] = field(default_factory=list)
 
@@ -135,9 +136,14 @@ def _load(
     result: Result,
 ) -> list[Tally]:
     time.sleep(2.0)  # the job's first records settle
-    start_s, total_s = time.monotonic() + 0.5, traffic.rounds * traffic.round_s
+    calm_s, total_s = traffic.calm_steps * STEP_S, traffic.rounds * traffic.round_s
+    start_s = time.monotonic() + calm_s + 0.5
     for control in controls:
         control.send(start_s)
+    if calm_s:
+        cpu_before_s = _cpu_s(cluster)
+        time.sleep(calm_s)
+        result.calm_cores = _cores_since(cluster, cpu_before_s, calm_s)
     cpu_before_s = _cpu_s(cluster)
     asker = threading.Thread(
         target=_ask, args=(client, traffic, start_s + total_s, result), daemon=True
@@ -152,7 +158,7 @@ def _load(
         for name in lost:
             cluster.start(name) if loss == "kill" else cluster.signal(name, signal.SIGCONT)
     asker.join()
-    result.cores = {part: (s - cpu_before_s[part]) / total_s for part, s in _cpu_s(cluster).items()}
+    result.cores = _cores_since(cluster, cpu_before_s, total_s)
     return _collect(controls, CONNECT_S)
 
 
@@ -167,6 +173,10 @@ def _usage(
 
 def _cpu_s(cluster: LocalCluster) -> dict[str, float]:
     return _usage(cluster, cluster.config.names[-1], lambda each: sum(each.cpu_times()[:2]))
+
+
+def _cores_since(cluster: LocalCluster, before: dict[str, float], for_s: float) -> dict[str, float]:
+    return {part: (used_s - before[part]) / for_s for part, used_s in _cpu_s(cluster).items()}
 
 
 def _memory_mib(process: psutil.Process) -> float:
@@ -200,8 +210,9 @@ def _sum_up(traffic: Traffic, tallies: Sequence[Tally], result: Result) -> None:
             result.delays_s.setdefault(kind, []).extend(delays_s)
     for index in range(traffic.storms):
         if all(index + 1 in tally.ordered_s for tally in tallies):
-            ordered_s = max(tally.ordered_s[index + 1] for tally in tallies)
-            result.delays_s.setdefault("orders", []).append(ordered_s - index * traffic.round_s)
+            ordered_s = [at_s for tally in tallies for at_s in tally.ordered_s[index + 1]]
+            for kind, at_s in (("first orders", min(ordered_s)), ("orders", max(ordered_s))):
+                result.delays_s.setdefault(kind, []).append(at_s - index * traffic.round_s)
         else:
             result.problems.append(f"the plan for storm {index + 1} did not reach every driver")
     if result.acknowledged != result.offered:

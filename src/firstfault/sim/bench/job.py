@@ -2,25 +2,34 @@
 
 Times are the harness's own, from outside. Only the split of a recovery into stages is what the
 coordinators say of themselves.
+
+A fault is charged all the time that is lost from its step until the next fault's. So if faults come
+before the last has been recovered from, each still pays for one storm and one rejoin on average.
 """
 
+import math
 import random
 from collections import defaultdict
 from collections.abc import Sequence
-from typing import Any, Literal
+from itertools import pairwise
+from typing import Any, Literal, NamedTuple
 
 from firstfault.config.loading import validate
 from firstfault.job.topology import Topology
+from firstfault.sim.checker.run import Run
 from firstfault.sim.history import History, Stages
+from firstfault.sim.lost_time import Lag
 from firstfault.sim.outcome import Outcome, VerdictSeen
 from firstfault.sim.scenario import Scenario
 
-Loss = Literal["none", "kill", "freeze"]
+Loss = Literal["none", "kill", "freeze", "some"]
+SOME_LOSSES: tuple[Loss, ...] = ("none", "kill", "none", "none", "freeze")  # for each kind, in turn
 KINDS = ("gpu_fatal", "rank_crash", "gpu_hang", "host_crash", "host_freeze", "nic_down")
+AT_ONCE = ("gpu_fatal", "rank_crash")  # the rest get their verdict at the stall limit
 STAGES = ("notice", "acknowledge", "decide", "commit", "deliver", "regroup")
 CALM_STEPS = 3  # between one recovery and the next fault
 COORDINATOR_OUT_S = 5.0
-LOST_TIME = "lost time"
+SLOWER_SHARE, MOST_LOST_S = 0.025, 0.5  # allowed in the run's length: for each step, and each fault
 REAL_TIMING = {"step_s": 10.0, "collective_timeout_s": 600.0, "resync_s": 15.0}
 
 SIZES: dict[str, dict[str, Any]] = {
@@ -45,33 +54,42 @@ def sized(size: str) -> dict[str, Any]:
 
 
 def with_faults(
-    base: dict[str, Any], kinds: Sequence[str], each: int, lose: Loss, seed: int
+    base: dict[str, Any], kinds: Sequence[str], each: int, lose: Loss, seed: int, every: int = 0
 ) -> dict[str, Any]:
-    """A scenario with `base`'s job, in which each fault hits a random host at a random phase."""
+    """A scenario with `base`'s job. Each kind's faults hit random hosts, spread evenly over a step.
+
+    They come `every` so many steps, or by default each after the last one's recovery.
+    """
     tables = {key: table for key, table in base.items() if key not in ("fault", "expect")}
     scenario = validate(tables, Scenario)
     job, timing, draw = scenario.spec(), scenario.timing.spec(), random.Random(seed)
-    order = [kind for kind in kinds for _ in range(each)]
+    topology = Topology(job)
+    order = [(kind, turn) for kind in kinds for turn in range(each)]
     draw.shuffle(order)
-    places = [*draw.sample(range(len(job.hosts)), min(len(order), len(job.hosts) // 2 + 1))]
+    replicas = draw.sample(range(job.dp), job.dp)
     faults: list[dict[str, Any]] = []
-    at_s = CALM_STEPS * timing.step_s
-    for number, kind in enumerate(order):
-        at_s += draw.uniform(0, timing.step_s)
-        name, host = f"{kind}.{number}", job.hosts[places[number % len(places)]]
-        target = [f"holder:{host}"]
-        faults.append({"id": name, "kind": kind, "target": target, "at_s": at_s, "storm": True})
-        if lose != "none":
-            faults.append(_coordinator_loss(name, lose, len(scenario.coordinators)))
-        waits_s = 0.0 if kind in ("gpu_fatal", "rank_crash") else timing.stall_limit_s
-        out_s = 0.0 if lose == "none" else COORDINATOR_OUT_S
-        at_s += waits_s + max(timing.resync_s, out_s) + 2 + (CALM_STEPS + 2) * timing.step_s
-    # Each fault takes one host out for good, and a swap borrows a replica's worth.
-    spares = len(order) + 2 * len(Topology(job).places_of(0))
+    step, last_step, longest = CALM_STEPS + 1, 0, 0
+    for number, (kind, turn) in enumerate(order):
+        place = draw.choice(topology.places_of(replicas[number % job.dp]))
+        name, delay_s = f"{kind}.{number}", (turn + draw.random()) / each * timing.step_s
+        when = {"after_step": step, "delay_s": round(delay_s, 3), "storm": True}
+        faults.append({"id": name, "kind": kind, "target": [f"holder:{job.hosts[place]}"]} | when)
+        loss = SOME_LOSSES[turn % len(SOME_LOSSES)] if lose == "some" else lose
+        if loss != "none":
+            faults.append(_coordinator_loss(name, loss, len(scenario.coordinators)))
+        waits_s = 0.0 if kind in AT_ONCE else timing.stall_limit_s
+        out_s = 0.0 if loss == "none" else COORDINATOR_OUT_S
+        steps = math.ceil((waits_s + max(timing.resync_s, out_s) + 2) / timing.step_s) + 3
+        last_step, longest = max(last_step, step + steps + CALM_STEPS), max(longest, steps)
+        step += every or steps + CALM_STEPS
+    # Each fault takes one host out for good, and each swap under way borrows a replica's worth.
+    under_way = math.ceil(longest / every) if every else 1
+    spares = len(order) + (under_way + 1) * len(topology.places_of(0))
+    duration_s = last_step * timing.step_s * (1 + SLOWER_SHARE) + len(order) * MOST_LOST_S
     return tables | {
         "name": "bench",
         "seed": seed,
-        "duration_s": at_s,
+        "duration_s": round(duration_s),
         "job": tables.get("job", {}) | {"spares": spares},
         "fault": faults,
         "expect": {"plans": [len(order)] * 2, "full_restarts": [0, 0], "final_replicas": job.dp},
@@ -90,6 +108,27 @@ def _coordinator_loss(of: str, lose: Loss, coordinators: int) -> dict[str, Any]:
     }
 
 
+class Charge(NamedTuple):
+    lost_s: float
+    replica_steps_dropped: int
+
+
+def charges(scenario: Scenario, history: History) -> dict[str, Charge]:
+    """By fault. The last one's period ends with the run."""
+    run = Run(scenario, history)
+    lag, hits = Lag(run), [hit for hit in run.faults.values() if hit.fault.hits == "hosts"]
+    hits.sort(key=lambda hit: hit.at_s)
+    firsts = [sum(step.at_s <= hit.at_s for step in run.steps) - 1 for hit in hits]
+    periods = pairwise([*firsts, len(run.steps) - 1])
+    return {
+        hit.fault.id: Charge(
+            lag.growth_s(steps), sum(run.job.dp - len(step.members) for step in steps[1:])
+        )
+        for hit, (first, last) in zip(hits, periods, strict=True)
+        if first >= 0 and (steps := run.steps[first : last + 1])
+    }
+
+
 def samples(
     scenario: Scenario, history: History, outcome: Outcome
 ) -> dict[str, dict[str, list[float]]]:
@@ -104,15 +143,7 @@ def samples(
         for stage in STAGES:
             if stage in stages.get(number, {}):
                 row[f"  {stage}"].append(stages[number][stage])
-        if verdict.lost_s is not None:
-            row[LOST_TIME].append(verdict.lost_s)
     return measured
-
-
-def dropped(scenario: Scenario, outcome: Outcome, kind: str) -> int:
-    """The replica-steps that the incidents of this kind cost."""
-    alike = (each for each in outcome.verdicts if _kind(scenario, outcome, each) == kind)
-    return sum(verdict.replica_steps_dropped or 0 for verdict in alike)
 
 
 def _kind(scenario: Scenario, outcome: Outcome, verdict: VerdictSeen) -> str | None:

@@ -17,7 +17,8 @@ HOSTS_PER_LOUD = 384
 LOUD_SHARE = 0.5
 BURST_S, BURST_SHARE = 5.0, 0.6
 STORM_S = 15.0  # a real storm's tail takes a minute; this one has the same events
-STORM_EVENTS_PER_HOST = 2_400_000 / 3072
+STORM_EVENTS, STORM_HOSTS = 2_400_000, 3072
+STEP_S = 10.0
 SPARES = 32
 PROBES_PER_S = 40  # fatal records, sent only to time their acknowledgement
 TIMED_HOSTS = 48
@@ -33,6 +34,8 @@ class Traffic:
     events_per_s: float  # of a steady run
     steady_s: float
     lines: tuple[Line, ...]
+    calm_steps: int = 0  # before the load, with only heartbeats and each rank's metrics
+    storm_events: int = STORM_EVENTS  # as at STORM_HOSTS; a storm grows with the job
 
     @property
     def rounds(self) -> int:
@@ -52,7 +55,7 @@ class Traffic:
             dp=self.hosts // stages,
             hosts=tuple(f"h{index}" for index in range(self.hosts)),
             spares=tuple(f"spare{index}" for index in range(SPARES + self.storms)),
-            timing=Timing(2.0, 6.0, 15.0, slack_for(self.hosts)),
+            timing=Timing(STEP_S, 600.0, 15.0, slack_for(self.hosts)),
         )
 
     @cached_property
@@ -105,4 +108,4 @@ class Traffic:
         whole, into_s = divmod(at_s, STORM_S)
         burst = BURST_SHARE * min(into_s / BURST_S, 1)
         tail = (1 - BURST_SHARE) * max(into_s - BURST_S, 0) / (STORM_S - BURST_S)
-        return STORM_EVENTS_PER_HOST * self.hosts * (whole + burst + tail)
+        return self.storm_events / STORM_HOSTS * self.hosts * (whole + burst + tail)

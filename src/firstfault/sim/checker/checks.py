@@ -1,6 +1,15 @@
 """Every check, under the name that begins its violations."""
 
-from firstfault.sim.checker import evidence, expectations, plans, state, status, stops, verdicts
+from firstfault.sim.checker import (
+    evidence,
+    expectations,
+    holds,
+    plans,
+    state,
+    status,
+    stops,
+    verdicts,
+)
 from firstfault.sim.checker.run import Run
 from firstfault.sim.history import History, Trouble
 from firstfault.sim.scenario import Scenario
@@ -23,6 +32,7 @@ _CHECKS = {
     "state": state.states_match_recomputation,
     "dropped": stops.only_the_stopped_are_dropped,
     "aside": stops.no_sound_host_stays_aside,
+    "held": holds.held_only_for_repeats,
     "status": status.status_tells_the_truth,
     "triggers": expectations.every_trigger_fired,
     "expect": expectations.expectations_hold,

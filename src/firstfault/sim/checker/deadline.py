@@ -2,7 +2,8 @@
 
 The clock stops only while no verdict could be had: while no majority of coordinators is up and in
 touch, for as long as the root's own evidence is held back, and during a pause that all replicas
-share, in which a hung rank looks like all the others.
+share, in which a hung rank looks like all the others. It runs only while there is a rank to stop:
+not while that is still loading, nor once another fault's plan has taken it away.
 """
 
 import math
@@ -11,7 +12,14 @@ from itertools import pairwise
 
 from firstfault.sim import faults
 from firstfault.sim.checker.run import Injected, Run
-from firstfault.sim.checker.verdicts import BLOCKS, KILLS, causes, longest_pass_s, served
+from firstfault.sim.checker.verdicts import (
+    BLOCKS,
+    KILLS,
+    ORDER_S,
+    causes,
+    longest_pass_s,
+    served,
+)
 from firstfault.sim.history import Stopped
 
 DEADLINE_S = 60.0
@@ -22,18 +30,47 @@ _STOPS_A_RANK = KILLS | BLOCKS | faults.CommonCause
 
 def late_verdicts(run: Run) -> Iterator[str]:
     for hit in causes(run, math.inf):
-        view = next((made.before for made in run.decisions if made.at_s > hit.at_s), run.view)
-        if not isinstance(hit.fault, _STOPS_A_RANK) or not served(run, view, hit.targets):
+        if not isinstance(hit.fault, _STOPS_A_RANK) or not _struck(run, hit, hit.at_s):
             continue
         answers = (
             judged.at_s
             for judged in run.judgements
             if judged.at_s >= hit.at_s and _answers(judged.verdict.hosts, hit)
         )
-        until_s = min(next(answers, run.end_s), hit.until_s)
+        until_s = min(next(answers, run.end_s), hit.until_s, _overtaken_s(run, hit))
         began_s = _began_s(run, hit, until_s)
         if (took_s := until_s - began_s - _blind_s(run, hit, began_s, until_s)) > DEADLINE_S:
             yield f"fault {hit.fault.id!r} went for {took_s:.1f} s without its verdict"
+
+
+def _struck(run: Run, hit: Injected, at_s: float) -> set[int]:
+    """The replicas that then had processes on its hosts."""
+    view = next((made.before for made in run.decisions if made.at_s > at_s), run.view)
+    return served(run, view, hit.targets).difference(view.parked)
+
+
+def _overtaken_s(run: Run, hit: Injected) -> float:
+    """When another fault's plan left this one with no rank to stop."""
+    for made, plan in run.plans:
+        if isinstance(hit.fault, faults.RankCrash):  # it dies with its process
+            ended = not _struck(run, hit, hit.at_s).isdisjoint(plan.replicas)
+            if ended and made.at_s > hit.at_s - ORDER_S:
+                return made.at_s
+        elif made.at_s > hit.at_s and not _struck(run, hit, made.at_s):
+            return made.at_s
+    return math.inf
+
+
+def _loading(run: Run, hit: Injected) -> list[tuple[float, float]]:
+    """A process that loads makes no move, so while it should be loading, no hang stops it."""
+    fault, timing = hit.fault, run.scenario.timing
+    if not isinstance(fault, faults.GpuHang | faults.CollectiveMismatch | faults.GpuFatal):
+        return []
+    for_s = timing.resync_s + (timing.step_s if isinstance(fault, faults.CollectiveMismatch) else 0)
+    shown_s = hit.at_s + fault.report_delay_s if isinstance(fault, faults.GpuFatal) else math.inf
+    struck = _struck(run, hit, hit.at_s)
+    starts_s = (made.at_s for made, plan in run.plans if not struck.isdisjoint(plan.replicas))
+    return [(at_s, min(at_s + for_s, shown_s)) for at_s in starts_s]
 
 
 def _answers(named: tuple[str, ...], hit: Injected) -> bool:
@@ -76,14 +113,15 @@ def _last_move_s(run: Run, hit: Injected, by_s: float) -> float:
 
 def _blind_s(run: Run, root: Injected, from_s: float, to_s: float) -> float:
     troubles = [hit for hit in run.faults.values() if hit.fault.hits == "coordinators"]
-    pauses = [each for each in run.pauses if each.pause.replica is None]
+    hidden = [(each.at_s, each.until_s) for each in run.pauses if each.pause.replica is None]
+    hidden += _loading(run, root)
     changes_s = {at_s for hit in troubles for at_s in (hit.at_s, hit.until_s)}
-    changes_s.update(at_s for each in pauses for at_s in (each.at_s, each.until_s))
+    changes_s.update(at_s for span in hidden for at_s in span)
     edges_s = sorted({from_s, to_s, *(at_s for at_s in changes_s if from_s < at_s < to_s)})
     blind_s = sum(
         end_s - at_s
         for at_s, end_s in pairwise(edges_s)
-        if any(each.at_s <= at_s < each.until_s for each in pauses)
+        if any(began_s <= at_s < until_s for began_s, until_s in hidden)
         or not _has_majority(run, [hit for hit in troubles if hit.at_s <= at_s < hit.until_s])
     )
     lags_s = (

@@ -4,10 +4,10 @@ States are recomputed from the committed steps and their members alone, with no 
 views and no step protocol.
 """
 
-from collections import defaultdict
 from collections.abc import Iterator
 
-from firstfault.sim.checker.run import Run
+from firstfault.job.view import View
+from firstfault.sim.checker.run import Run, Step
 from firstfault.sim.history import Applied, Repeated, StaleAct
 
 
@@ -15,11 +15,14 @@ def old_epochs_are_fenced(run: Run) -> Iterator[str]:
     for act in run.history.of(StaleAct):
         if act.accepted:
             yield f"{act.action} by a replaced rank of {act.host} was accepted"
+    before = {(step.lineage, step.step + 1): step for step in run.steps}
     for applied in run.history.of(Applied):
         if (view := run.views.get(applied.view)) is None:
             yield f"step {applied.step} was trained in view {applied.view}, which no record made"
             continue
-        if not all(map(view.trains, applied.members)):
+        members = set(view.members(run.job))
+        least = members - _may_stand_by(view, before.get((applied.lineage, applied.step)))
+        if not least <= set(applied.members) <= members:
             yield f"step {applied.step} was not trained by the members of its view, {view.number}"
         acting = zip(map(run.topology.replica, applied.ranks), applied.generations, strict=True)
         for replica, generation in sorted(set(acting)):
@@ -27,24 +30,25 @@ def old_epochs_are_fenced(run: Run) -> Iterator[str]:
                 yield f"generation {generation} of replica {replica} acted in view {view.number}"
 
 
-def no_survivor_loses_work(run: Run) -> Iterator[str]:
-    """No process runs a step's passes twice, and a member's gradient is never thrown away.
+def _may_stand_by(view: View, before: Step | None) -> set[int]:
+    """In the first step after a regroup: replicas that have not trained since they were let in."""
+    if view.number != view.regroup or (before and before.view == view.number):
+        return set()
+    return {
+        replica
+        for replica, admitted_in in view.returned.items()
+        if not (before and replica in before.members and before.view >= admitted_in)
+    }
 
-    Only a replica that did not apply the step before has no gradient for this one.
+
+def no_survivor_loses_work(run: Run) -> Iterator[str]:
+    """No process runs a step's passes twice, unless it ran them first as a joiner.
+
+    No gradient is left out either, since the fencing check holds a step's members to its view's.
     """
     for repeated in run.history.of(Repeated):
         replica = run.topology.replica(repeated.rank)
         yield f"replica {replica} repeated the passes of step {repeated.step + 1}"
-    lives: dict[tuple[int, int], set[tuple[int, int]]] = defaultdict(set)
-    for applied in run.history.of(Applied):
-        replicas = map(run.topology.replica, applied.ranks)
-        lives[applied.lineage, applied.step].update(zip(replicas, applied.generations, strict=True))
-    for step in run.steps:
-        if (view := run.views.get(step.view)) is None:
-            continue
-        for replica in set(view.members(run.job)).difference(step.members):
-            if (replica, view.generation(replica)) in lives[step.lineage, step.step - 1]:
-                yield f"step {step.step} lacks the gradient of replica {replica}, which had one"
 
 
 def states_match_recomputation(run: Run) -> Iterator[str]:

@@ -3,7 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 
-from firstfault.sim.checker.run import Run
+from firstfault.sim.checker.run import Run, Step
 from firstfault.sim.history import Reported
 
 ASK_EVERY_S = 2.0
@@ -42,11 +42,18 @@ def _lie(run: Run, spell: list[Reported]) -> str:
             return f"said {condition!r} {when}, when no rank had moved for {worst.still_s:.0f} s"
     elif condition in ("stalled", "starting"):
         from_s, to_s = spell[0].at_s - run.zero_s, spell[-1].at_s - run.zero_s
-        times_s = [step.at_s for step in run.steps]
-        steps = bisect_right(times_s, to_s - NEWS_S) - bisect_left(times_s, from_s)
-        if steps >= USUAL_STEPS:
+        times_s = [step.at_s for step in run.steps if not _is_fenced(run, step)]
+        during_s = times_s[bisect_left(times_s, from_s) : bisect_right(times_s, to_s - NEWS_S)]
+        # A job can train, and be restarted again, between one question and the next.
+        if len(during_s) >= USUAL_STEPS and during_s[-1] - during_s[0] >= ASK_EVERY_S:
             return f"said {condition!r} from {from_s:.1f} to {to_s:.1f} s, while steps went on"
     return ""
+
+
+def _is_fenced(run: Run, step: Step) -> bool:
+    """A replica that is cut off may train on after a full restart."""
+    restarts = (plan for made, plan in run.plans if made.at_s < step.at_s and plan.scope == "full")
+    return any(plan.epoch > step.lineage for plan in restarts)
 
 
 def _usual_s(run: Run, report: Reported) -> float:
@@ -60,8 +67,9 @@ def _usual_s(run: Run, report: Reported) -> float:
     starts_s = [made.at_s for made, _ in run.plans if made.at_s <= at_s]
     since_s = max(starts_s) + run.job.timing.resync_s if starts_s else 0.0
     times_s = [step.at_s for step in run.steps]
-    has_only_told = bisect_right(times_s, at_s) - bisect_left(times_s, since_s) <= USUAL_STEPS
+    steps = bisect_right(times_s, at_s) - bisect_left(times_s, since_s)
+    has_only_told = steps <= USUAL_STEPS
     if not run.job.elastic:
-        has_only_told |= at_s - report.still_s - since_s <= told_s + USUAL_STEPS * true_s
+        has_only_told |= steps <= told_s / true_s + USUAL_STEPS
         has_only_told |= any(pause.every_steps * true_s <= told_s for pause in run.scenario.pauses)
     return USUAL_STEPS * (max(true_s, told_s) if has_only_told else true_s)

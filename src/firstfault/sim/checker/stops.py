@@ -17,8 +17,10 @@ from firstfault.sim.checker.verdicts import (
     BLOCKS,
     HEALTHY_SLOWDOWN,
     KILLS,
+    ORDER_S,
     RIDES_OUT,
     blocked_starts,
+    longest_pass_s,
     served,
 )
 from firstfault.sim.history import Disturbed, Starved
@@ -62,8 +64,43 @@ def only_the_stopped_are_dropped(run: Run) -> Iterator[str]:
             continue
         lagging = tuple(set[str]().union(*laggards(run, made.at_s).values()))
         stopped |= run.topology.closure(served(run, made.before, lagging + _crashed(run, plan)))
+        stopped |= _last_to_disagree(run, made, plan, stopped) | _kept_out(run, made, plan)
         for replica in sorted(set(plan.replicas) - stopped - set(made.before.parked)):
             yield f"replica {replica} was restarted at {made.at_s:.1f} s, though it had not stopped"
+
+
+def _last_to_disagree(run: Run, made: Decision, plan: records.Plan, stopped: set[int]) -> set[int]:
+    """The sound side of a mismatch that this plan answers, if no third could be seen to join it."""
+    active = [hit for hit in run.faults.values() if hit.at_s <= made.at_s < hit.until_s]
+    mismatching = (hit for hit in active if isinstance(hit.fault, faults.CollectiveMismatch))
+    faulty = {host for hit in mismatching for host in hit.targets}
+    suspects = tuple(
+        host
+        for judged in run.judgements
+        for finding in (judged.verdict.findings if judged.number in plan.incidents else ())
+        if (finding.rule, finding.outcome) == ("mismatch", "ambiguous")
+        and not faulty.isdisjoint(finding.hosts)
+        for host in finding.hosts
+    )
+    hidden = (hit.targets for hit in active if isinstance(hit.fault, _HIDES_EVIDENCE))
+    last = next((step for step in reversed(run.steps) if step.at_s <= made.at_s), None)
+    seen = set(last.members if last else ()) - stopped - served(run, made.before, sum(hidden, ()))
+    is_alone = len(seen) == 1 and seen <= served(run, made.before, suspects)
+    return run.topology.closure(seen) if is_alone else set()
+
+
+def _kept_out(run: Run, made: Decision, plan: records.Plan) -> set[int]:
+    """Replicas that could not be admitted, since a host that this plan replaces is long unheard."""
+    replaced = {made.before.holder(run.job, place) for place in plan.moves}
+    unheard = tuple(
+        host
+        for hit in run.faults.values()
+        if isinstance(hit.fault, faults.ReporterCrash | faults.MgmtPartition)
+        and hit.at_s + run.job.timing.stall_limit_s <= made.at_s < hit.until_s + ORDER_S
+        for host in replaced.intersection(hit.targets)
+    )
+    healing = made.before.healing if plan.trigger == "stalled_healing" else ()
+    return run.topology.closure(served(run, made.before, unheard).intersection(healing))
 
 
 def _crashed(run: Run, plan: records.Plan) -> tuple[str, ...]:
@@ -151,8 +188,10 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
             full_s = (each.at_s for each, plan in run.plans if plan.scope == "full")
             if all(not hit.at_s < at_s < made.at_s for at_s in full_s):
                 yield _Stop(everyone, hit.at_s, math.inf)
-        elif outlasts_the_time_out(hit.at_s, hit.until_s):
-            yield _Stop(everyone, hit.at_s, hit.until_s)
+        elif outlasts_the_time_out(
+            _stalled_since_s(run, hit), until_s := _next_move_s(run, hit.until_s)
+        ):
+            yield _Stop(everyone, hit.at_s, until_s)
     for hit in blocked_starts(run):
         if hit.at_s < made.at_s:  # a plan is no excuse for itself
             yield _Stop(served(run, made.before, hit.targets), hit.at_s, hit.until_s)
@@ -167,6 +206,22 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
         until_s = starved.at_s - run.zero_s
         replicas = {run.topology.replica(rank) for rank in starved.ranks}
         yield _Stop(replicas, until_s - starved.for_s, until_s)
+
+
+def _stalled_since_s(run: Run, stall: Injected) -> float:
+    """A job-wide stall that begins before another has ended only prolongs that one."""
+    since_s = stall.at_s
+    for other in sorted(run.faults.values(), key=lambda hit: hit.at_s, reverse=True):
+        is_stall = isinstance(other.fault, faults.CommonCause) and other.fault.mode != "raise"
+        if is_stall and faults.is_job_wide(other.fault) and other.at_s < since_s <= other.until_s:
+            since_s = other.at_s
+    return since_s
+
+
+def _next_move_s(run: Run, freed_s: float) -> float:
+    """Ranks that a stall lets go of are not seen to move until they end their pause and a pass."""
+    due = (each.pause for each in run.pauses_at(freed_s) if not each.pause.declared)
+    return freed_s + sum(pause.for_s for pause in due) + longest_pass_s(run.scenario)
 
 
 def stops_its_hosts(run: Run, hit: Injected) -> bool:

@@ -2,9 +2,12 @@
 
 import random
 
+from pydantic import TypeAdapter
+
 from firstfault.config.loading import validate
 from firstfault.job.topology import Topology
 from firstfault.sim.checker.verdicts import HEALTHY_SLOWDOWN, longest_pass_s
+from firstfault.sim.faults import Fault
 from firstfault.sim.fuzz import pace
 from firstfault.sim.fuzz.pace import Tables
 from firstfault.sim.scenario import LONGEST_DEFAULT_PASS_S, Scenario
@@ -46,21 +49,23 @@ def tied(rng: random.Random, job: Tables) -> Tables:
     return job | rng.choice(extras) if rng.random() < 0.25 else job
 
 
-def small(rng: random.Random, may_tie: bool = True, least_timeout_s: float = 0.0) -> "Draft":
+def small(
+    rng: random.Random, may_tie: bool = True, least_timeout_s: float = 0.0
+) -> "ScenarioDraft":
     """A job with either kind of script, at any pace. A costly pace gets one of the smaller jobs."""
     script = {"elastic": rng.random() >= UNCHANGED_SHARE}
     while True:
         paced, drafts = pace.draw(rng, least_timeout_s), []
         for _ in range(JOBS_TRIED):
             job = tied(rng, small_job(rng)) if may_tie else small_job(rng)
-            drafts.append(Draft(rng, job | script, paced))
+            drafts.append(ScenarioDraft(rng, job | script, paced))
             if drafts[-1].cost_s() <= USUAL_COST_S:
                 return drafts[-1]
-        if (cheapest := min(drafts, key=Draft.cost_s)).cost_s() <= MAX_COST_S:
+        if (cheapest := min(drafts, key=ScenarioDraft.cost_s)).cost_s() <= MAX_COST_S:
             return cheapest
 
 
-class Draft:
+class ScenarioDraft:
     def __init__(self, rng: random.Random, job: Tables, paced: Tables) -> None:
         """`paced` holds the scenario's `timing` and `pause` tables."""
         self.rng = rng
@@ -115,6 +120,9 @@ class Draft:
     def replicas(self, hosts: list[str]) -> set[int]:
         places = (self.job.hosts.index(host) for host in hosts)
         return self.topology.closure(set().union(*map(self.topology.replicas_at, places)))
+
+    def faults(self) -> list[Fault]:
+        return TypeAdapter(list[Fault]).validate_python(self.tables["fault"])
 
     def add(self, fault: Tables, when: Tables) -> str:
         """Returns the id that it gave the fault. An `until` is about the fault itself."""

@@ -4,37 +4,37 @@ If nothing stopped a replica, the two train the same steps, with the same member
 times. Otherwise two things must hold, each give or take one recovery for each plan.
 
 - The job reaches every step no later than its twin does. A sit-out earns no recovery. All that it
-  may add is the forming of a group, as the replica leaves and as it returns.
+  may add is one forming of a group, for a stop that ends just after the drop, and the wait for the
+  weights as the replica returns (journal/when-to-drop.md). Time in which a fault holds the twin up,
+  once it has reached the step, is no lead of the twin's.
 - It trains no fewer replica-steps, less those that a stopped replica itself misses.
 """
 
 import math
 from collections.abc import Iterator
+from itertools import pairwise
+from statistics import median
 
 from firstfault.recovery import records
-from firstfault.sim import faults
 from firstfault.sim.checker.laggards import laggards
 from firstfault.sim.checker.run import Decision, Run, Step
 from firstfault.sim.checker.stops import stopped_until_s, stops_its_hosts
-from firstfault.sim.checker.verdicts import BLOCKS, KILLS
+from firstfault.sim.checker.verdicts import ORDER_S, blocked_starts
+from firstfault.sim.fuzz.twin import held_up_s, twin_of
 from firstfault.sim.rank.process import CHECKPOINT_STEPS
 from firstfault.sim.rank.workload import Workload
-from firstfault.sim.virtual.run import play
-from firstfault.sim.virtual.world import World
 
 SAME_TIME_S = 0.05  # the twin draws other network delays, of a few milliseconds each
 DRIFT_SHARE = 0.002  # of the time so far, since those add up
 # A recovery's part in the whole job's time: the step in hand, the step of the admission, and the
 # decisions between them.
 RECOVERY_STEPS, RECOVERY_S = 2, 3.0
-# A replica that is back ends the step that it was in, waits for a boundary, and copies the state.
-RETURN_STEPS = 3
+# A replica that is back ends the step that it was in, and waits for a boundary.
+RETURN_STEPS = 2
 
 
 def harm_done(run: Run) -> Iterator[str]:
-    policy = run.scenario.policy.model_copy(update={"observe_only": True})
-    scenario = run.scenario.model_copy(update={"policy": policy, "duration_s": run.end_s})
-    twin = Run(scenario, play(scenario, over=_is_dead).observer.history)
+    twin = twin_of(run)
     incidents = sum(len(hit.targets) for hit in run.faults.values() if stops_its_hosts(run, hit))
     incidents += sum(paused.pause.replica is not None for paused in run.pauses)
     incidents += sum(map(len, laggards(run, run.end_s).values()))
@@ -49,7 +49,7 @@ def harm_done(run: Run) -> Iterator[str]:
     ours, theirs = (
         sum(len(step.members) for step in _kept(each, run.end_s)) for each in (run, twin)
     )
-    if ours < theirs - (allowed := _excused_steps(run, earned)):
+    if ours < theirs - (allowed := _excused_steps(run, earned, _step_s(twin))):
         yield (
             f"the job trained {ours} replica-steps, and {theirs} under observe_only; "
             f"its stops and recoveries account for only {allowed}"
@@ -78,6 +78,7 @@ def _delays(run: Run, twin: Run, earned: list[Decision]) -> Iterator[str]:
     for theirs in _kept(twin, run.end_s):
         at_s = reached_s.get(theirs.step, run.end_s)
         allowed_s = SAME_TIME_S + DRIFT_SHARE * abs(at_s) + _excused_s(run, earned, at_s)
+        allowed_s += held_up_s(twin, theirs.at_s, at_s)
         if at_s > theirs.at_s + allowed_s:
             yield (
                 f"step {theirs.step} came {at_s - theirs.at_s:.1f} s later than under "
@@ -87,40 +88,38 @@ def _delays(run: Run, twin: Run, earned: list[Decision]) -> Iterator[str]:
 
 
 def _excused_s(run: Run, earned: list[Decision], by_s: float) -> float:
-    timing, form_s = run.scenario.timing, Workload(run.scenario).costs.form_s
+    timing, costs = run.scenario.timing, Workload(run.scenario).costs
     excused_s = 0.0
     for made in (each for each in earned if each.at_s <= by_s):
         if (plan := records.plan_of(made.record)) is None:
-            excused_s += 2 * form_s + run.job.timing.heartbeat_s
+            excused_s += costs.form_s + costs.weights_s
             continue
         excused_s += RECOVERY_STEPS * timing.step_s + RECOVERY_S
         if plan.scope == "full":
             excused_s += timing.resync_s + CHECKPOINT_STEPS * timing.step_s
+            # A restart takes as long as a host is kept from getting its orders.
+            blocked = (hit for hit in blocked_starts(run) if 0 <= hit.at_s - made.at_s <= ORDER_S)
+            excused_s += max((hit.until_s - hit.at_s for hit in blocked), default=0.0)
             for pause in run.scenario.pauses:
                 excused_s += pause.for_s * math.ceil(CHECKPOINT_STEPS / pause.every_steps)
     return excused_s
 
 
-def _excused_steps(run: Run, earned: list[Decision]) -> int:
+def _step_s(twin: Run) -> float:
+    """In some shapes a step is a few percent shorter than was asked for, so a wait costs more."""
+    gaps_s = [later.at_s - earlier.at_s for earlier, later in pairwise(twin.steps)]
+    return min(twin.scenario.timing.step_s, median(gaps_s or [math.inf]))
+
+
+def _excused_steps(run: Run, earned: list[Decision], step_s: float) -> int:
     """In replica-steps."""
     timing = run.scenario.timing
-    excused = run.job.dp * (_excused_s(run, earned, run.end_s) / timing.step_s + 1)
+    excused = run.job.dp * (_excused_s(run, earned, run.end_s) / step_s + 1)
     for made in earned:
         if isinstance(made.record, records.SitOut):
             for replica in made.record.replicas:
                 until_s = stopped_until_s(run, made, replica)
                 excused += RETURN_STEPS + sum(made.at_s <= s.at_s <= until_s for s in run.steps)
         elif (plan := records.plan_of(made.record)) and plan.scope == "partial":
-            excused += len(plan.replicas) * (timing.resync_s / timing.step_s + RETURN_STEPS)
+            excused += len(plan.replicas) * (timing.resync_s / step_s + RETURN_STEPS)
     return math.ceil(excused)
-
-
-def _is_dead(world: World) -> bool:
-    """Left alone, a job never gets past a killed rank or a fault that does not end."""
-    for name, fired in world.injector.fired.items():
-        fault = world.scenario.fault(name)
-        lasting = isinstance(fault, KILLS) or (fault.for_s is None and fault.until is None)
-        stops = isinstance(fault, KILLS | BLOCKS | faults.CommonCause)
-        if stops and lasting and not set(fired.targets).isdisjoint(world.job.hosts):
-            return True
-    return False

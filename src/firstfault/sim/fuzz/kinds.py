@@ -3,11 +3,12 @@
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from firstfault.sim.fuzz.draft import Draft
+from firstfault.sim.fuzz.draft import ScenarioDraft
 from firstfault.sim.fuzz.pace import WITHIN, Tables
 
 ALL_TO_ALL = 8  # members of a larger group talk only to their neighbours in a tree
 BRIEFLY_SLOW_STEPS = 2  # a host that stays slow for longer may be named
+NO_STAND_IN_SHARE = 1 / 3  # of dead agents, whose hosts can then be judged only from outside
 LONGEST_FLOOD_S = 20.0  # each line costs as much as a rank's pass
 LONGEST_OUTAGE_S = 200.0  # a longer one shows nothing more, and costs more
 
@@ -25,28 +26,28 @@ class Lasting(NamedTuple):
         return max(answer.count(",") + answer.count(":") for answer in self.accept)
 
 
-def _on_host(kind: str, **more: object) -> Callable[[Draft], Lasting]:
-    def draw(draft: Draft) -> Lasting:
+def _on_host(kind: str, **more: object) -> Callable[[ScenarioDraft], Lasting]:
+    def draw(draft: ScenarioDraft) -> Lasting:
         host = draft.host()
         return Lasting({"kind": kind, "target": [host], **more}, [host], [f"root:{host}"])
 
     return draw
 
 
-def _on_rank(kind: str, **choices: tuple[object, ...]) -> Callable[[Draft], Lasting]:
-    def draw(draft: Draft) -> Lasting:
+def _on_rank(kind: str, **choices: tuple[object, ...]) -> Callable[[ScenarioDraft], Lasting]:
+    def draw(draft: ScenarioDraft) -> Lasting:
         more = {key: draft.rng.choice(options) for key, options in choices.items()}
         return _on_host(kind, gpu=draft.rng.randrange(draft.job.ranks_per_host), **more)(draft)
 
     return draw
 
 
-def _late_record(draft: Draft) -> Lasting:
+def _late_record(draft: ScenarioDraft) -> Lasting:
     delay_s = draft.seconds(0.01, 1.5 * draft.limit_s)
     return _on_rank("gpu_fatal", code=("xid48", "xid119"), report_delay_s=(delay_s,))(draft)
 
 
-def _mismatch(draft: Draft) -> Lasting | None:
+def _mismatch(draft: ScenarioDraft) -> Lasting | None:
     """Of two members that disagree, nothing says which is wrong."""
     if draft.job.tp == draft.job.dp == 1:
         return None  # a pipeline alone has no collective to disagree in
@@ -58,7 +59,7 @@ def _mismatch(draft: Draft) -> Lasting | None:
     return drawn
 
 
-def _dead_path(draft: Draft) -> Lasting | None:
+def _dead_path(draft: ScenarioDraft) -> Lasting | None:
     """Only a path that the job uses can stop it."""
     topology, rank = draft.topology, draft.rng.randrange(draft.job.ranks)
     groups = (topology.tensor_group(rank), topology.data_group(rank))
@@ -72,14 +73,14 @@ def _dead_path(draft: Draft) -> Lasting | None:
     return Lasting(fault, ends, [f"ambiguous:{','.join(ends)}"])
 
 
-def _dead_switch(draft: Draft) -> Lasting:
+def _dead_switch(draft: ScenarioDraft) -> Lasting:
     rack = f"rack{draft.topology.rack(draft.rng.randrange(len(draft.job.hosts)))}"
     hosts = list(draft.racks[rack])
     return Lasting({"kind": "switch_down", "target": [rack]}, hosts, [f"root:{','.join(hosts)}"])
 
 
-def _job_wide(mode: str) -> Callable[[Draft], Lasting]:
-    def draw(draft: Draft) -> Lasting:
+def _job_wide(mode: str) -> Callable[[ScenarioDraft], Lasting]:
+    def draw(draft: ScenarioDraft) -> Lasting:
         fault: Tables = {"kind": "common_cause", "mode": mode}
         if mode == "storage_stall":
             fault["until"] = {"on": "verdict"}
@@ -89,7 +90,7 @@ def _job_wide(mode: str) -> Callable[[Draft], Lasting]:
 
 
 # A draw gives None if it does not fit the job.
-ON_ONE_HOST: dict[str, Callable[[Draft], Lasting | None]] = {
+ON_ONE_HOST: dict[str, Callable[[ScenarioDraft], Lasting | None]] = {
     "gpu_fatal": _on_rank("gpu_fatal", code=("xid48", "xid79", "xid119")),
     "gpu_fatal, late record": _late_record,
     "gpu_hang": _on_rank("gpu_hang"),
@@ -108,7 +109,7 @@ LASTING = ON_ONE_HOST | {
 }
 
 
-def lasting(draft: Draft, names: Sequence[str]) -> Lasting:
+def lasting(draft: ScenarioDraft, names: Sequence[str]) -> Lasting:
     """One of these kinds, among which some must fit every job."""
     while (drawn := LASTING[draft.rng.choice(names)](draft)) is None:
         pass
@@ -118,14 +119,14 @@ def lasting(draft: Draft, names: Sequence[str]) -> Lasting:
 BLOCKING = ("gpu_hang", "host_freeze", "nic_down", "path_blackhole", "switch_down")
 
 
-def blip(draft: Draft) -> Tables:
+def blip(draft: ScenarioDraft) -> Tables:
     """Blocks the job for less than the stall limit: a third of the time, for nearly all of it."""
     share = 1.0 if draft.rng.random() < 1 / 3 else draft.rng.uniform(0.01, 1.0)
     for_s = round(share * draft.rides_out_s(draft.limit_s), 3)
     return lasting(draft, BLOCKING).fault | {"for_s": for_s}
 
 
-def outage(draft: Draft) -> Lasting:
+def outage(draft: ScenarioDraft) -> Lasting:
     """Lasts long enough for a verdict, and ends inside the time-out. It may hit several hosts."""
     drawn = lasting(draft, (*BLOCKING, "nic_down", "common_cause, storage"))
     fault = {key: value for key, value in drawn.fault.items() if key != "until"}
@@ -136,7 +137,7 @@ def outage(draft: Draft) -> Lasting:
     return drawn._replace(fault=fault)
 
 
-def decoy(draft: Draft, host: str) -> Tables:
+def decoy(draft: ScenarioDraft, host: str) -> Tables:
     """Alarms, or hides evidence, but never holds the job up."""
     rng, for_s = draft.rng, draft.seconds(0.1, 3 * draft.limit_s)
     codes = ("xid45", "xid63", "ecc_corrected", "ib_retry_exceeded")
@@ -152,10 +153,13 @@ def decoy(draft: Draft, host: str) -> Tables:
         {"kind": "reporter_crash", "for_s": for_s},
         {"kind": "mgmt_partition", "for_s": for_s},
     )
-    return rng.choice(options) | {"target": [host]}
+    fault = rng.choice(options) | {"target": [host]}
+    if fault["kind"] == "reporter_crash" and rng.random() < NO_STAND_IN_SHARE:
+        fault["stand_in"] = False
+    return fault
 
 
-def coordinator_trouble(draft: Draft, may_lose_disk: bool) -> Tables:
+def coordinator_trouble(draft: ScenarioDraft, may_lose_disk: bool) -> Tables:
     """It always ends. Only a minority ever loses a disk, which is what durability promises."""
     rng = draft.rng
     few = rng.choice((["leader"], ["leader"], ["follower"]))

@@ -6,9 +6,10 @@ from typing import NamedTuple
 
 from firstfault.job.spec import MAX_STALL_LIMIT_S
 from firstfault.sim.bench.job import REAL_TIMING
+from firstfault.sim.checker.holds import ALIKE_TO_HOLD, most_alike
 from firstfault.sim.checker.stops import RETURN_S
 from firstfault.sim.fuzz import kinds, pace
-from firstfault.sim.fuzz.draft import BRIEF_JOB, UNCHANGED_SHARE, Draft, small
+from firstfault.sim.fuzz.draft import BRIEF_JOB, UNCHANGED_SHARE, ScenarioDraft, small
 from firstfault.sim.fuzz.pace import Tables
 
 OVERLAPPING = "two or three at once"
@@ -24,19 +25,19 @@ PHASES = ("compute", "allreduce", "commit")
 MOMENTS = ("injected", "first_symptom", "verdict", "plan", "resync", "recovered")
 
 
-class Case(NamedTuple):
+class Drawn(NamedTuple):
     label: str  # its row in the table of results
     tables: Tables  # a scenario file's contents
 
 
-def draw(mode: str, seed: int) -> Case:
+def draw(mode: str, seed: int) -> Drawn:
     label, draft = MODES[mode](random.Random(f"{mode}/{seed}"), seed)
     if mode != "brief":
         draft.tables["timing"] |= pace.guess(draft.rng, draft.step_s)
-    return Case(label, {"name": f"{mode}-{seed}", "about": label, "seed": seed, **draft.tables})
+    return Drawn(label, {"name": f"{mode}-{seed}", "about": label, "seed": seed, **draft.tables})
 
 
-def _attribution(rng: random.Random, seed: int) -> tuple[str, Draft]:
+def _attribution(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
     """One class of incident among decoys. It must get the exact answer, and be recovered from."""
     label = CLASSES[seed % len(CLASSES)]
     count = rng.choice((2, 3)) if label == OVERLAPPING else 1
@@ -57,11 +58,11 @@ def _attribution(rng: random.Random, seed: int) -> tuple[str, Draft]:
     return label, draft
 
 
-def _brief(rng: random.Random, seed: int) -> tuple[str, Draft]:
+def _brief(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
     """The same classes on 24,576 ranks. A run ends with its verdicts."""
     label = CLASSES[seed % len(CLASSES)]
     layout = rng.choice(("replica_major", "stage_major"))
-    draft = Draft(rng, BRIEF_JOB | {"layout": layout}, {"timing": dict(REAL_TIMING)})
+    draft = ScenarioDraft(rng, BRIEF_JOB | {"layout": layout}, {"timing": dict(REAL_TIMING)})
     while not (incidents := _independent(draft, label, 2 if label == OVERLAPPING else 1)):
         pass
     _add_incidents(draft, label, incidents)
@@ -69,7 +70,7 @@ def _brief(rng: random.Random, seed: int) -> tuple[str, Draft]:
     return label, draft
 
 
-def _independent(draft: Draft, label: str, count: int) -> list[kinds.Lasting]:
+def _independent(draft: ScenarioDraft, label: str, count: int) -> list[kinds.Lasting]:
     """Overlapping faults hit different replicas and spare one, so that no plan hides a fault.
 
     No process error comes twice, since that would point at the job and not at its hosts.
@@ -83,7 +84,7 @@ def _independent(draft: Draft, label: str, count: int) -> list[kinds.Lasting]:
     return drawn if count == 1 or (apart and len(set(errors)) == len(errors)) else []
 
 
-def _add_incidents(draft: Draft, label: str, incidents: list[kinds.Lasting]) -> None:
+def _add_incidents(draft: ScenarioDraft, label: str, incidents: list[kinds.Lasting]) -> None:
     rng, first_s = draft.rng, draft.seconds(0, 2 * draft.step_s)
     names: list[str] = []
     for incident in incidents:
@@ -105,12 +106,12 @@ def _add_incidents(draft: Draft, label: str, incidents: list[kinds.Lasting]) -> 
         draft.add(kinds.decoy(draft, host), {"at_s": at_s})
 
 
-def _everything(rng: random.Random, seed: int) -> tuple[str, Draft]:
+def _everything(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
     """Any fault at any moment of another's recovery. The job must be whole once they stop."""
     draft = small(rng)
     first = kinds.lasting(draft, list(kinds.LASTING))
     names = [draft.add(first.fault, {"at_s": draft.seconds(0, 12 * draft.step_s)})]
-    lost = first.costs
+    lost, restarts = first.costs, 1
     for _ in range(rng.randint(1, 5)):
         fault, hosts = _any_fault(draft, first)
         when = _any_moment(draft, fault, rng.choice(names))
@@ -120,6 +121,7 @@ def _everything(rng: random.Random, seed: int) -> tuple[str, Draft]:
         if hosts:
             names.append(name)
         lost += hosts
+        restarts += bool(hosts) or fault["kind"] == "common_cause"
     draft.tables["job"]["spares"] = rng.choice((1, 2, len(draft.job.hosts) // 2))
     draft.tables["job"]["spare_arrivals"] = [
         {"at_s": draft.seconds(0, 12 * draft.step_s + 3 * draft.limit_s), "count": 2 * lost + 1}
@@ -128,14 +130,17 @@ def _everything(rng: random.Random, seed: int) -> tuple[str, Draft]:
         policy = {"swap": rng.choice(("replica", "root")), "sit_out": rng.random() < 0.6}
         draft.tables["policy"] = policy
     # Full restarts with no checkpoint between them are capped, and then wait for an operator.
-    if len(names) >= draft.job.policy.max_full_restarts:
+    if restarts >= draft.job.policy.max_full_restarts:
         draft.tables["policy"] = draft.tables.get("policy", {}) | {"max_full_restarts": 20}
+    # So does a job in which one failure keeps coming, and there the operator comes.
+    if most_alike(draft.faults()) >= ALIKE_TO_HOLD:
+        draft.tables["operator_resumes"] = True
     draft.tables["expect"]["final_replicas"] = draft.job.dp
     _allow_time(draft)
     return "everything", draft
 
 
-def _any_moment(draft: Draft, fault: Tables, of: str) -> Tables:
+def _any_moment(draft: ScenarioDraft, fault: Tables, of: str) -> Tables:
     rng, of_hosts = draft.rng, not fault["kind"].startswith("coord_")
     earlier = next(each for each in draft.tables["fault"] if each["id"] == of)
     moments = [*MOMENTS, *(["target_notices"] if of_hosts else [])]
@@ -149,7 +154,7 @@ def _any_moment(draft: Draft, fault: Tables, of: str) -> Tables:
     return when
 
 
-def _any_fault(draft: Draft, first: kinds.Lasting) -> tuple[Tables, int]:
+def _any_fault(draft: ScenarioDraft, first: kinds.Lasting) -> tuple[Tables, int]:
     """A fault, and how many hosts it may cost."""
     rng, roll = draft.rng, draft.rng.random()
     if roll < 0.35:
@@ -173,7 +178,7 @@ def _any_fault(draft: Draft, first: kinds.Lasting) -> tuple[Tables, int]:
     return fault, drawn.costs
 
 
-def _harmless(rng: random.Random, seed: int) -> tuple[str, Draft]:
+def _harmless(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
     """Ten minutes on 32 hosts, with disturbances that the job rides out. Nothing may happen."""
     pp, dp = rng.choice(((4, 8), (8, 4), (2, 16)))
     job: Tables = {"tp": 2, "pp": pp, "dp": dp, "ranks_per_host": 2, "hosts_per_rack": 4}
@@ -182,7 +187,7 @@ def _harmless(rng: random.Random, seed: int) -> tuple[str, Draft]:
     timing = REAL_TIMING | pace.passes(rng, REAL_TIMING["step_s"])
     # A pause that reaches the stall limit may get a verdict, so these stay well under it.
     pauses = [pace.pause(rng, MAX_STALL_LIMIT_S / 2)] if rng.random() < 0.5 else []
-    draft = Draft(rng, job, {"timing": timing, "pause": pauses})
+    draft = ScenarioDraft(rng, job, {"timing": timing, "pause": pauses})
     slot_s = HARMLESS_S / DISTURBANCES
     for turn in range(DISTURBANCES):
         at_s = draft.seconds(turn * slot_s, (turn + 1) * slot_s - 1.5 * draft.limit_s)
@@ -200,7 +205,7 @@ def _harmless(rng: random.Random, seed: int) -> tuple[str, Draft]:
     return "harmless", draft
 
 
-def _healthy(rng: random.Random, seed: int) -> tuple[str, Draft]:
+def _healthy(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
     """No fault at all, at any pace. The job must train exactly as if it were only watched."""
     draft = small(rng)
     draft.tables["expect"] = {"plans": [0, 0], "final_replicas": draft.job.dp}
@@ -208,7 +213,7 @@ def _healthy(rng: random.Random, seed: int) -> tuple[str, Draft]:
     return "healthy", draft
 
 
-def _outage(rng: random.Random, seed: int) -> tuple[str, Draft]:
+def _outage(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
     """An outage that the job would ride out by itself. Acting on it must not leave it worse off."""
     draft = small(rng, least_timeout_s=OUTAGE_TIMEOUT_S)
     timing, hosts = draft.job.timing, len(draft.job.hosts)
@@ -225,7 +230,7 @@ def _outage(rng: random.Random, seed: int) -> tuple[str, Draft]:
     return "outage", draft
 
 
-def _allow_time(draft: Draft) -> None:
+def _allow_time(draft: ScenarioDraft) -> None:
     """Enough for each fault to end, be found and be recovered from, one after another."""
     timing, faults = draft.job.timing, draft.tables["fault"]
     waits_s = 2 * draft.limit_s + draft.timeout_s + draft.pauses_s
@@ -234,7 +239,7 @@ def _allow_time(draft: Draft) -> None:
     draft.tables["duration_s"] = float(round(sum(own_s) + each_s * len(faults)))
 
 
-MODES: dict[str, Callable[[random.Random, int], tuple[str, Draft]]] = {
+MODES: dict[str, Callable[[random.Random, int], tuple[str, ScenarioDraft]]] = {
     "attribution": _attribution,
     "everything": _everything,
     "outage": _outage,

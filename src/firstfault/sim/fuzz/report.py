@@ -6,7 +6,7 @@ from statistics import median
 
 from firstfault.sim.fuzz import baselines
 from firstfault.sim.fuzz.modes import CLASSES
-from firstfault.sim.fuzz.trial import Result
+from firstfault.sim.fuzz.trial import TrialResult
 
 COLUMNS = (
     "class", "runs", "failed", "incidents", "exact", "innocent blamed",
@@ -14,7 +14,7 @@ COLUMNS = (
 )  # fmt: skip
 
 
-def accuracy(results: Sequence[Result]) -> Iterator[tuple[str, ...]]:
+def accuracy(results: Sequence[TrialResult]) -> Iterator[tuple[str, ...]]:
     """Rows under COLUMNS. A baseline scores when it names any one of the faulty hosts."""
     for label in CLASSES:
         if alike := [result for result in results if result.label == label]:
@@ -22,24 +22,25 @@ def accuracy(results: Sequence[Result]) -> Iterator[tuple[str, ...]]:
     yield _row("all", results)
 
 
-def failures_by_check(results: Sequence[Result]) -> str:
+def failures_by_check(results: Sequence[TrialResult]) -> str:
     """A run counts once for each check that it failed."""
     names = ({text.partition(":")[0] for text in result.violations} for result in results)
     counts = Counter(name for failed in names for name in sorted(failed))
     return ", ".join(f"{name} {runs:,}" for name, runs in counts.most_common())
 
 
-def summary(results: Sequence[Result]) -> str:
+def summary(results: Sequence[TrialResult]) -> str:
     failed = sum(bool(result.violations) for result in results)
     hours = sum(result.simulated_s for result in results) / 3600
     faults = sum(result.faults for result in results)
+    late = sum(result.late for result in results)
     return (
         f"{'FAILED' if failed else 'ok'}: {failed:,} of {len(results):,} runs failed; "
         f"{faults:,} faults in {hours:,.2f} simulated hours"
-    )
+    ) + (f", of which {late:,} had no verdict in time" if late else "")
 
 
-def _row(label: str, results: Sequence[Result]) -> tuple[str, ...]:
+def _row(label: str, results: Sequence[TrialResult]) -> tuple[str, ...]:
     incidents = sum(result.incidents for result in results)
     guessed = [result.baselines for result in results if result.baselines]
     times = [result.verdict_s for result in results if result.verdict_s is not None]

@@ -10,20 +10,21 @@ from firstfault.sim.checker import violations
 from firstfault.sim.checker.deadline import late_verdicts
 from firstfault.sim.checker.expectations import expectations_hold
 from firstfault.sim.checker.run import Run
+from firstfault.sim.checker.swaps import swaps_come_in_time
 from firstfault.sim.checker.verdicts import BLOCKS, KILLS, causes
 from firstfault.sim.fuzz import baselines, modes
 from firstfault.sim.fuzz.harm import harm_done
 from firstfault.sim.fuzz.pace import Tables
 from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.run import play
-from firstfault.sim.virtual.world import World
+from firstfault.sim.virtual.world import VirtualWorld
 
 HINDSIGHT_S = 1.0  # the baselines also get the errors of this long after the verdict
 IDLE_STEPS = 6  # a job that has not stepped for this many steps' time is not training
 TIMED = ("attribution", "brief")  # the modes in which a late verdict fails the run
 
 
-class Result(Struct, frozen=True):
+class TrialResult(Struct, frozen=True):
     seed: int
     label: str
     violations: list[str]
@@ -40,12 +41,12 @@ class Result(Struct, frozen=True):
         return any(violation.startswith("blame:") for violation in self.violations)
 
 
-def trial(mode: str, seed: int) -> Result:
+def trial(mode: str, seed: int) -> TrialResult:
     case = modes.draw(mode, seed)
     return score(mode, case.label, case.tables)
 
 
-def score(mode: str, label: str, tables: Tables) -> Result:
+def score(mode: str, label: str, tables: Tables) -> TrialResult:
     scenario = validate(tables, Scenario, tables["name"])
     world = play(scenario, over=_ENDINGS.get(mode))
     run = Run(scenario, world.observer.history)
@@ -56,6 +57,7 @@ def score(mode: str, label: str, tables: Tables) -> Result:
         found.append("liveness: the job is not training at the end")
     if mode != "brief":  # its twin would take minutes more
         found += [f"harm: {text}" for text in harm_done(run)]
+    found += [f"swap: {text}" for text in swaps_come_in_time(run)]
     real = causes(run, math.inf)
     began_s = real[0].at_s if real else 0.0
     verdict_s = next((each.at_s for each in run.judgements if each.at_s >= began_s), None)
@@ -68,7 +70,7 @@ def score(mode: str, label: str, tables: Tables) -> Result:
     if faulty and scenario.expect.incidents:
         end_s = math.inf if verdict_s is None else run.zero_s + verdict_s + HINDSIGHT_S
         guesses = baselines.guesses(world.trace, run.zero_s + began_s, end_s)
-    return Result(
+    return TrialResult(
         seed=scenario.seed,
         label=label,
         violations=found,
@@ -82,7 +84,7 @@ def score(mode: str, label: str, tables: Tables) -> Result:
     )
 
 
-def shrink(mode: str, result: Result) -> tuple[Tables, Result]:
+def shrink(mode: str, result: TrialResult) -> tuple[Tables, TrialResult]:
     """Drops whatever the failure does not need: the same check must still fail first."""
     tables, check = modes.draw(mode, result.seed).tables, result.violations[0].partition(":")[0]
     shrunk = mode != "brief"  # each try would take minutes
@@ -123,34 +125,39 @@ def _exact(run: Run) -> Iterator[bool]:
         yield not any(expectations_hold(Run(scenario, run.history)))
 
 
-def _training(world: World) -> bool:
+def _training(world: VirtualWorld) -> bool:
     idle_s = world.scheduler.now_s - world.observer.stepped_s
     pauses_s = sum(pause.for_s for pause in world.scenario.pauses)
     return idle_s < IDLE_STEPS * world.scenario.timing.step_s + pauses_s
 
 
-def _settled(world: World) -> bool:
+def _settled(world: VirtualWorld) -> bool:
     """No fault is to come, and the whole job has trained for longer than any could hide."""
     timing, state, observer = world.job.timing, world.state, world.observer
     fired = world.injector.fired.items()
-    if world.injector.wake_at < math.inf or world.nature.busy or state.unproven or state.held():
+    if (
+        world.injector.wake_at < math.inf
+        or world.scheduler.now_s <= world.last_act_s
+        or state.unproven
+        or state.held()
+    ):
         return False
     if any(world.scenario.fault(name).until and not hit.ended_s for name, hit in fired):
         return False
     if observer.members < len(state.view.members(world.job)):
         return False  # a replica that has joined contributes only from its next step
-    calm_s = timing.stall_limit_s + 2 * world.scenario.timing.step_s
-    return observer.stepped_s - observer.disturbed_s > calm_s
+    calm_s = timing.stall_limit_s + world.scenario.timing.step_s
+    return observer.disturbed_s < observer.resumed_s < observer.stepped_s - calm_s
 
 
-def _judged(world: World) -> bool:
+def _judged(world: VirtualWorld) -> bool:
     fired, now_s = world.injector.fired, world.scheduler.now_s
     names = [name for each in world.scenario.expect.incidents for name in each.faults]
     answered = all(name in fired and fired[name].incident for name in names)
     return answered and now_s > world.observer.ruled_s + HINDSIGHT_S
 
 
-_ENDINGS: dict[str, Callable[[World], bool]] = {
+_ENDINGS: dict[str, Callable[[VirtualWorld], bool]] = {
     "attribution": _settled,
     "everything": _settled,
     "brief": _judged,

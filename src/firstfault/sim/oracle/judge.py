@@ -17,12 +17,13 @@ from firstfault.attribution.rules import attribute
 from firstfault.attribution.verdict import Finding, Link, to_json
 from firstfault.evidence.batch import unseal
 from firstfault.evidence.events import Event
+from firstfault.evidence.positions import Op
 from firstfault.job import channels
 from firstfault.recovery.records import Ruling
 from firstfault.sim.checker.run import Judgement, Run
 from firstfault.sim.checker.verdicts import causes
 from firstfault.sim.history import History
-from firstfault.sim.oracle.trace import Trace, Truths
+from firstfault.sim.oracle.trace import Trace, Truth, Truths
 from firstfault.sim.scenario import Scenario
 
 
@@ -113,9 +114,15 @@ def _false_wait(link: Link, truths: list[Truths]) -> str:
             if awaited.progress.done.get(op.channel, 0) < op.seq:
                 return ""
             flaw = f"rank {on_rank} had completed it"
-        elif truth is truths[-1] and waiter.done.get(op.channel, 0) >= op.seq:
+        elif truth is truths[-1] and _has_ended(op, on_rank, truth[link.host, rank]):
             return ""  # the wait ended while the verdict was on its way
     return flaw
+
+
+def _has_ended(op: Op, on_rank: int, waiter: Truth) -> bool:
+    if channels.label(op.channel) == "check":
+        return on_rank in waiter.checked_by
+    return waiter.progress.done.get(op.channel, 0) >= op.seq
 
 
 def _gave_up_waiting(link: Link, lifts: list[Truths]) -> bool:

@@ -27,6 +27,7 @@ class Truth(Struct, frozen=True):
 
     heard: bool  # it is alive, and the network holds back nothing that its host sent
     progress: Progress
+    checked_by: frozenset[int]  # twins that have answered its check, which no counter shows
 
 
 Truths = dict[tuple[str, int], Truth]  # by host and rank

@@ -8,6 +8,7 @@ observation of a moment counts, and only one made after the fault that it is abo
 
 import math
 from collections.abc import Sequence
+from functools import cached_property
 from typing import Literal, Protocol
 
 from msgspec import Struct
@@ -82,11 +83,13 @@ class Injector:
         self._resolved: dict[str, Change] = {}  # faults that are armed, or have begun
         self._reached: dict[str, float] = {}
         self._stormed: set[str] = set()
+        self._stepped_at_s: dict[int, float] = {}
 
     def launched(self, now_s: float) -> None:
         self._moments.setdefault(("launch", None), now_s)
 
-    def first_step(self, now_s: float) -> None:
+    def stepped(self, step: int, now_s: float) -> None:
+        self._stepped_at_s.setdefault(step, now_s)
         if self.origin_s is None:
             self.origin_s = now_s
 
@@ -165,16 +168,23 @@ class Injector:
         return changes
 
     def _notice(self, host: str, of: str, now_s: float) -> None:
-        struck = self.fired[of].targets
-        if host not in struck or len(struck) >= len(self._holders):
-            self._moments.setdefault(("first_symptom", of), now_s)
-        for fault in self.scenario.faults:
-            if (fault.id, of) in self._noticed:
-                continue
-            waits = (fault.on, fault.of) == ("target_notices", of)
-            ends = fault.until and (fault.until.on, fault.until.of) == ("target_notices", of)
-            if (waits or ends) and host in self._resolve(fault).targets:
+        """Every host comes here for every fault so far, so it must be quick when it is no news."""
+        struck, is_first = self.fired[of].targets, ("first_symptom", of) not in self._moments
+        if is_first and (host not in struck or len(struck) >= len(self._holders)):
+            self._moments["first_symptom", of] = now_s
+        for fault in self._awaiting_notice.get(of, ()):
+            if (fault.id, of) not in self._noticed and host in self._resolve(fault).targets:
                 self._noticed[fault.id, of] = now_s
+
+    @cached_property
+    def _awaiting_notice(self) -> dict[str | None, list[Fault]]:
+        """For each fault, those that begin or end when one of their targets notices it."""
+        awaiting: dict[str | None, list[Fault]] = {}
+        for fault in self.scenario.faults:
+            for trigger in (fault, fault.until):
+                if trigger and trigger.on == "target_notices":
+                    awaiting.setdefault(trigger.of, []).append(fault)
+        return awaiting
 
     def _recovery(self, moment: Moment, replica: int, generation: int, now_s: float) -> None:
         for name, fired in self.fired.items():
@@ -196,6 +206,8 @@ class Injector:
             return self._reached.get(fault.id, math.inf)
         if fault.at_s is not None:
             return math.inf if self.origin_s is None else self.origin_s + fault.at_s
+        if fault.after_step:
+            return self._stepped_at_s.get(fault.after_step, math.inf) + fault.delay_s
         return self._when(fault, fault.on, fault.of) + fault.delay_s
 
     def _when(self, fault: Fault, moment: Moment | None, of: str | None) -> float:

@@ -41,6 +41,7 @@ Ailment = Literal[
     "storage_stall",
 ]
 EVERY_GPU = -1
+CUTS = faults.NicDown | faults.SwitchDown | faults.PathBlackhole  # of the training network
 
 _F = TypeVar("_F")
 
@@ -151,6 +152,10 @@ class Physics:
             for fault, change in self._active.get(source, ())
             if isinstance(fault, faults.PathBlackhole)
         )
+
+    def kernel_runs(self, host: str) -> bool:
+        stopping = faults.HostCrash | faults.HostFreeze
+        return not any(isinstance(fault, stopping) for fault, _ in self._active.get(host, ()))
 
     def management_open(self, host: str) -> bool:
         return not any(

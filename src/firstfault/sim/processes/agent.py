@@ -14,7 +14,7 @@ from firstfault.agent.shell.launch import OnExit
 from firstfault.agent.shell.setup import Seams
 from firstfault.coordinator.machine import Alarm
 from firstfault.evidence.batch import Batch
-from firstfault.rank.seat import Seat
+from firstfault.rank.run_folder import Assignment
 from firstfault.sim import history as seen
 from firstfault.sim.physical.injector import holds_hardware_record
 from firstfault.sim.physical.storm import Noise
@@ -37,17 +37,17 @@ class _KernelLauncher:
         self._send = around.send
         self._running: dict[tuple[int, int], OnExit | None] = dict.fromkeys(alive)
 
-    def start(self, seat: Seat, on_exit: OnExit) -> None:
-        self._running[seat.rank, seat.generation] = on_exit
-        self._send(control.Want("start", seat))
+    def start(self, assignment: Assignment, on_exit: OnExit) -> None:
+        self._running[assignment.rank, assignment.generation] = on_exit
+        self._send(control.Want("start", assignment))
 
-    def adopt(self, seat: Seat, on_exit: OnExit) -> bool:
-        if alive := (seat.rank, seat.generation) in self._running:
-            self._running[seat.rank, seat.generation] = on_exit
+    def adopt(self, assignment: Assignment, on_exit: OnExit) -> bool:
+        if alive := (assignment.rank, assignment.generation) in self._running:
+            self._running[assignment.rank, assignment.generation] = on_exit
         return alive
 
-    def stop(self, seat: Seat) -> None:
-        self._send(control.Want("stop", seat))
+    def stop(self, assignment: Assignment) -> None:
+        self._send(control.Want("stop", assignment))
 
     def close(self) -> None:
         self._running.clear()
@@ -145,7 +145,8 @@ class SimulatedAgent(HostAgent):
         if peer.role == "coordinator":
             return self._physics.management_open(self.host)
         ends = (self.host, peer.name) if outbound else (peer.name, self.host)
-        return self._physics.training_open(*ends)
+        # A power loss only stops a host's processes, and this machine's kernel would answer for it.
+        return self._physics.training_open(*ends) and self._physics.kernel_runs(peer.name)
 
     def _carry(self, batch: Batch, send: Callable[[], None]) -> None:
         if (lag := self._physics.lag(self.host)) is None:

@@ -8,7 +8,7 @@ from typing import Literal
 from msgspec import Struct
 
 from firstfault.job.view import View
-from firstfault.rank.seat import Seat
+from firstfault.rank.run_folder import Assignment
 from firstfault.sim.history import Observation
 from firstfault.sim.physical.injector import Arrival, Change
 from firstfault.sim.physical.stale import Life
@@ -89,7 +89,7 @@ class Launch(_Message, frozen=True):
     """Start a rank."""
 
     number: int
-    seat: Seat
+    assignment: Assignment
     stale: View | None = None  # the old settings from which a rebooted host starts it unasked
 
 
@@ -137,7 +137,7 @@ class Want(_Message, frozen=True):
     """An agent asks its host's kernel to start or to kill a rank."""
 
     do: Literal["start", "stop"]
-    seat: Seat
+    assignment: Assignment
 
 
 class Ended(_Message, frozen=True):

@@ -52,7 +52,7 @@ class Director:
         self._stepped_at_s = -math.inf
         self._done: dict[str, set[int]] = {"drain": set(), "finish": set()}
         self._timer: asyncio.TimerHandle | None = None
-        self._over = False
+        self._over = self._will_fire = False
         self._failure = ""
 
     async def run(self, machines: int, duration_s: float) -> None:
@@ -131,8 +131,8 @@ class Director:
                 if (cue.epoch, cue.step) > self._step:
                     self._step, self._stepped_at_s = (cue.epoch, cue.step), cue.at_s
                 if injector.origin_s is None:
-                    injector.first_step(cue.at_s)
                     self._direct(control.Phase("training"))
+                injector.stepped(cue.step, cue.at_s)
             case "symptom":
                 injector.symptom(cue.host, cue.at_s, cue.epoch)
             case "told":
@@ -147,7 +147,9 @@ class Director:
                 injector.recovered(replica, cue.epoch, cue.at_s)
             case "reached":
                 injector.reached(cue.name, cue.at_s)
-        self._fire()
+        if not self._will_fire:  # once for a run of cues, since every host sends each
+            self._will_fire = True
+            asyncio.get_running_loop().call_soon(self._fire)
 
     def donor(self, place: int) -> str:
         return self._donors.get(place, "")
@@ -163,6 +165,7 @@ class Director:
         return [name for name in self._config.names if name not in out]
 
     def _fire(self) -> None:
+        self._will_fire = False
         if self._timer:
             self._timer.cancel()
         while not self._over and (due := self._injector.due(time.monotonic())):

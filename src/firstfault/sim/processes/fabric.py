@@ -13,64 +13,66 @@ from functools import partial
 from msgspec import Struct
 
 from firstfault.rank.driver.messages import Part
-from firstfault.rank.routes import Address as Seat
+from firstfault.rank.routes import Address as Assignment
 from firstfault.sim.physical.held import Held, Stream
 from firstfault.sim.physical.physics import Physics
 from firstfault.sim.processes.layout import Layout
 from firstfault.sim.rank.messages import Chunk, Message, Reset, own_groups
 from firstfault.wire.frames import frame
-from firstfault.wire.limits import Limits
-from firstfault.wire.network import Accept, Connection, Link, Listener, Network
+from firstfault.wire.limits import ConnectionLimits
+from firstfault.wire.network import Allowed, Connection, Listener, Network, PeerLink
 from firstfault.wire.peers import Address, Peer
 
 MAX_UNSENT_BYTES = 64 << 20  # for one peer that is down, frozen or slow
 MAX_DELIVERIES_A_TURN = 256  # so that what they send leaves while the rest are delivered
 REBIND_S = 0.02
-LIMITS = Limits(MAX_UNSENT_BYTES, 1e9, 1e12, MAX_UNSENT_BYTES, 1024)
+LIMITS = ConnectionLimits(MAX_UNSENT_BYTES, 1e9, 1e12, MAX_UNSENT_BYTES, 1024)
 
 _Endpoint = tuple[Address, Peer]
 
 
 class _Packet(Struct, frozen=True, array_like=True, gc=False):
-    to: list[Seat]
+    to: list[Assignment]
     message: Message
 
 
 class Fabric:
     def __init__(self, layout: Layout, physics: Physics, network: Network) -> None:
-        self.ranks: dict[Seat, Callable[[Message], None]] = {}  # those that run in this process
+        self.ranks: dict[
+            Assignment, Callable[[Message], None]
+        ] = {}  # those that run in this process
         self._layout, self._network = layout, network
         self._loop = asyncio.get_running_loop()
         self._own: _Endpoint | None = None
         self._listening: asyncio.Task[Listener] | None = None
-        self._endpoints: dict[Seat, _Endpoint] = {}
-        self._links: dict[_Endpoint, Link] = {}
+        self._endpoints: dict[Assignment, _Endpoint] = {}
+        self._links: dict[_Endpoint, PeerLink] = {}
         self._outgoing: dict[_Endpoint, list[_Packet]] = {}
         self._arrived: deque[_Packet] = deque()
-        self._held = Held[tuple[Seat, Message]](physics, layout.scenario.network.backoff)
+        self._held = Held[tuple[Assignment, Message]](physics, layout.scenario.network.backoff)
         self._last: dict[Connection, _Packet] = {}
         self._scheduled = False
 
-    def attach(self, seat: Seat, deliver: Callable[[Message], None]) -> None:
-        self.ranks[seat] = deliver
+    def attach(self, assignment: Assignment, deliver: Callable[[Message], None]) -> None:
+        self.ranks[assignment] = deliver
         if self._own is None:
-            self._own = self._layout.rank_endpoint(*seat)
+            self._own = self._layout.rank_endpoint(*assignment)
             self._listening = self._loop.create_task(self._listen(self._own[0]))
             self._listening.add_done_callback(lambda task: task.result())
 
-    def post(self, source: str, to: Sequence[Seat], message: Message) -> None:
+    def post(self, source: str, to: Sequence[Assignment], message: Message) -> None:
         held, packets = self._held, dict[_Endpoint, _Packet]()
-        for seat in to:
+        for assignment in to:
             if held.in_the_way and held.holds(
-                source, seat[0], message, (seat, message), time.monotonic()
+                source, assignment[0], message, (assignment, message), time.monotonic()
             ):
                 continue
-            if (endpoint := self._endpoints.get(seat)) is None:
-                endpoint = self._endpoints[seat] = self._layout.rank_endpoint(*seat)
+            if (endpoint := self._endpoints.get(assignment)) is None:
+                endpoint = self._endpoints[assignment] = self._layout.rank_endpoint(*assignment)
             if endpoint in packets:
-                packets[endpoint].to.append(seat)
+                packets[endpoint].to.append(assignment)
             else:
-                packets[endpoint] = _Packet([seat], message)
+                packets[endpoint] = _Packet([assignment], message)
         for endpoint, packet in packets.items():
             if endpoint == self._own:
                 self._arrived.append(packet)
@@ -85,8 +87,8 @@ class Fabric:
             self._loop.call_later(at_s - now_s, self._retry, stream)
 
     def _retry(self, stream: Stream) -> None:
-        for seat, message in self._held.retry(stream):
-            self.post(stream.source, [seat], message)
+        for assignment, message in self._held.retry(stream):
+            self.post(stream.source, [assignment], message)
 
     def _schedule(self) -> None:
         if not self._scheduled:
@@ -111,11 +113,11 @@ class Fabric:
         while arrived and budget > 0:
             packet = arrived.popleft()
             budget -= len(packet.to)
-            for seat in packet.to:
-                if deliver := ranks.get(seat):
+            for assignment in packet.to:
+                if deliver := ranks.get(assignment):
                     deliver(packet.message)
 
-    def _connect(self, endpoint: _Endpoint) -> Link:
+    def _connect(self, endpoint: _Endpoint) -> PeerLink:
         link = self._links[endpoint] = self._network.link(
             *endpoint,
             receives=None,
@@ -130,7 +132,7 @@ class Fabric:
         self._links.pop(endpoint).close()
 
     async def _listen(self, address: Address) -> Listener:
-        accept = Accept(list[_Packet], LIMITS)
+        accept = Allowed(list[_Packet], LIMITS)
         while True:
             try:
                 return await self._network.listen(

@@ -15,10 +15,11 @@ from functools import partial
 
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
-from firstfault.rank.seat import Seat, read_view
+from firstfault.rank.run_folder import Assignment, read_view
 from firstfault.sim import history as seen
 from firstfault.sim import lines
-from firstfault.sim.physical.physics import EVERY_GPU, Act
+from firstfault.sim.physical.injector import Change
+from firstfault.sim.physical.physics import CUTS, EVERY_GPU, Act
 from firstfault.sim.physical.stale import Life
 from firstfault.sim.processes import control
 from firstfault.sim.processes.nursery import Nursery
@@ -36,7 +37,7 @@ class _Tenant:
     number: int
     host: "_Host"
     pipe: PackPipe
-    seat: Seat | None  # None for an agent, and for a host's zombies
+    assignment: Assignment | None  # None for an agent, and for a host's zombies
     stale: bool = False
     written_off: bool = False  # it was killed or lost power, so its exit is no news
 
@@ -48,8 +49,10 @@ class _Host:
     unread_s: float
     agent: _Tenant | None = None
     ranks: dict[int, _Tenant] = field(default_factory=dict)  # by number
-    first_seats: list[Seat] = field(default_factory=list)  # of its first epoch
-    settings: list[tuple[Seat, View]] = field(default_factory=list)  # of what ran at a power loss
+    first_assignments: list[Assignment] = field(default_factory=list)  # of its first epoch
+    settings: list[tuple[Assignment, View]] = field(
+        default_factory=list
+    )  # of what ran at a power loss
     powered: bool = True
     frozen: bool = False
     agent_allowed: bool = True
@@ -84,15 +87,21 @@ class Kernel:
         self._start_agent(host)
 
     def tell(self, news: control.Turn | control.Phase) -> None:
-        """Tells every process, a fault's own targets first."""
+        """Tells every process that it concerns, a fault's own targets first."""
         self._told.append(news)
-        targets = news.change.targets if isinstance(news, control.Turn) else ()
-        hit = (self._hosts[name] for name in targets if name in self._hosts)
-        tenants = [*(each for host in hit for each in host.tenants()), *self._tenants.values()]
-        if isinstance(news, control.Turn) and news.change.stage == "storm":
-            tenants = [tenant for tenant in tenants if tenant.seat is None]
+        tenants = list(self._tenants.values())
+        if isinstance(news, control.Turn):
+            hit = (self._hosts[name] for name in news.change.targets if name in self._hosts)
+            if not self._concerns_every_rank(news.change):
+                tenants = [tenant for tenant in tenants if tenant.assignment is None]
+            tenants = [*(each for host in hit for each in host.tenants()), *tenants]
         for pipe in dict.fromkeys([*(tenant.pipe for tenant in tenants), *self._packs.values()]):
             pipe.send(news)
+
+    def _concerns_every_rank(self, change: Change) -> bool:
+        """To wake them all takes as much of a machine as a new view does, and at the same time."""
+        fault = self._setting.scenario.fault(change.fault)
+        return change.stage != "storm" and isinstance(fault, CUTS)
 
     def awake_agents(self) -> set[PackPipe]:
         hosts = (host for host in self._hosts.values() if host.powered and not host.frozen)
@@ -107,7 +116,7 @@ class Kernel:
                 self._log(host, act)
             case "rank_fault" | "rank_heal":
                 for rank in host.ranks.values():
-                    if rank.seat and act.gpu in (rank.seat.local_rank, EVERY_GPU):
+                    if rank.assignment and act.gpu in (rank.assignment.local_rank, EVERY_GPU):
                         rank.pipe.send(
                             control.Afflict(rank.number, act.fault.id, act.do, act.what, next_step)
                         )
@@ -133,17 +142,25 @@ class Kernel:
     def _haunt(self, host: _Host, act: Act, directive: control.Directive) -> None:
         """Only ranks that a plan has replaced can be stale."""
         view, replica = directive.view, Topology(self._setting.job).replica
-        seats = [s for s in host.first_seats if s.generation < view.generation(replica(s.rank))]
-        if seats:
-            life = Life(host.name, [seat.rank for seat in seats], seats[0].generation)
+        assignments = [
+            s for s in host.first_assignments if s.generation < view.generation(replica(s.rank))
+        ]
+        if assignments:
+            life = Life(
+                host.name,
+                [assignment.rank for assignment in assignments],
+                assignments[0].generation,
+            )
             zombies, step = self._tenant(host, None), directive.step
             zombies.pipe.send(control.Haunt(zombies.number, act.fault.id, life, view, step))
 
     def _power_off(self, host: _Host) -> None:
         host.powered = host.reboot = False
-        if seats := [rank.seat for rank in host.ranks.values() if rank.seat and not rank.stale]:
+        if assignments := [
+            rank.assignment for rank in host.ranks.values() if rank.assignment and not rank.stale
+        ]:
             view = read_view(self._setting.paths(host.name).run)
-            host.settings = [(seat, view) for seat in seats]
+            host.settings = [(assignment, view) for assignment in assignments]
         for tenant in host.tenants():
             self._signal(tenant, "stop")
             self._record_exit(tenant)
@@ -158,30 +175,39 @@ class Kernel:
             shutil.rmtree(paths.run, ignore_errors=True)
             (paths.state / "spool.log").unlink(missing_ok=True)
             host.powered, host.reboot, host.unread_s = True, False, time.monotonic()
-            for seat, view in host.settings:
-                self._launch(host, seat, view)
+            for assignment, view in host.settings:
+                self._launch(host, assignment, view)
         if host.powered and host.agent_allowed and host.agent is None:
             self._start_agent(host)
 
     def _start_agent(self, host: _Host) -> None:
         host.agent = agent = self._tenant(host, None, is_agent=True)
-        seats = (rank.seat for rank in host.ranks.values() if not rank.stale)
-        alive = tuple((seat.rank, seat.generation) for seat in seats if seat)
+        assignments = (rank.assignment for rank in host.ranks.values() if not rank.stale)
+        alive = tuple(
+            (assignment.rank, assignment.generation) for assignment in assignments if assignment
+        )
         agent.pipe.send(control.Boot(agent.number, host.name, alive, host.began_s, host.unread_s))
 
-    def _launch(self, host: _Host, seat: Seat, stale: View | None = None) -> None:
-        rank = self._tenant(host, seat)
+    def _launch(self, host: _Host, assignment: Assignment, stale: View | None = None) -> None:
+        rank = self._tenant(host, assignment)
         rank.stale, host.ranks[rank.number] = stale is not None, rank
-        rank.pipe.send(control.Launch(rank.number, seat, stale))
+        rank.pipe.send(control.Launch(rank.number, assignment, stale))
         if stale is None:
-            if not host.first_seats or host.first_seats[0].generation == seat.generation:
-                host.first_seats.append(seat)
+            if (
+                not host.first_assignments
+                or host.first_assignments[0].generation == assignment.generation
+            ):
+                host.first_assignments.append(assignment)
             now_s = time.monotonic()
-            self._recorder.add(seen.Started(now_s, host.name, (seat.rank,), seat.generation))
+            self._recorder.add(
+                seen.Started(now_s, host.name, (assignment.rank,), assignment.generation)
+            )
         if host.frozen:
             self._signal(rank, "stop")
 
-    def _tenant(self, host: _Host, seat: Seat | None, is_agent: bool = False) -> _Tenant:
+    def _tenant(
+        self, host: _Host, assignment: Assignment | None, is_agent: bool = False
+    ) -> _Tenant:
         """Agents and ranks never share a pack: on a real host, a storm does not slow the ranks."""
         number = next(self.numbers)
         if not self._layout.packs:
@@ -191,7 +217,7 @@ class Kernel:
         else:
             died = partial(self._trouble, f"the pack of {pack[0]}")
             pipe = self._packs[pack] = self._spawn(next(self.numbers), died)
-        self._tenants[number] = _Tenant(number, host, pipe, seat)
+        self._tenants[number] = _Tenant(number, host, pipe, assignment)
         return self._tenants[number]
 
     def _spawn(self, number: int, on_exit: Callable[[int], None]) -> PackPipe:
@@ -213,7 +239,7 @@ class Kernel:
             case control.Ended():
                 self._ended(message.number, message.code)
             case control.Want():
-                self._serve(self._hosts[message.seat.host], message)
+                self._serve(self._hosts[message.assignment.host], message)
             case _:
                 self._on_message(pipe, message)
 
@@ -222,11 +248,15 @@ class Kernel:
             return
         for rank in list(host.ranks.values()):
             # Starting a rank takes its GPU from any stale process that a reboot left there.
-            in_the_way = rank.stale and rank.seat and rank.seat.local_rank == want.seat.local_rank
-            if in_the_way or (want.do == "stop" and rank.seat == want.seat):
+            in_the_way = (
+                rank.stale
+                and rank.assignment
+                and rank.assignment.local_rank == want.assignment.local_rank
+            )
+            if in_the_way or (want.do == "stop" and rank.assignment == want.assignment):
                 self._signal(rank, "kill")
         if want.do == "start":
-            self._launch(host, want.seat)
+            self._launch(host, want.assignment)
 
     def _signal(self, tenant: _Tenant, name: control.Signal) -> None:
         if self._layout.packs:
@@ -236,30 +266,38 @@ class Kernel:
 
     def _ended(self, number: int, code: int) -> None:
         tenant = self._tenants.pop(number)
-        host, seat = tenant.host, tenant.seat
+        host, assignment = tenant.host, tenant.assignment
         if tenant is host.agent:
             host.agent = None
             if not tenant.written_off:
                 host.agent_allowed = False
                 self._trouble(f"the agent of {host.name}", code)
-        elif seat:
+        elif assignment:
             del host.ranks[number]
             self._record_exit(tenant)
             if host.agent and not tenant.stale and not tenant.written_off:
-                ended = control.RankEnded(host.agent.number, seat.rank, seat.generation, code)
+                ended = control.RankEnded(
+                    host.agent.number, assignment.rank, assignment.generation, code
+                )
                 host.agent.pipe.send(ended)
         self._bring_up(host)
 
     def _record_exit(self, tenant: _Tenant) -> None:
-        if (seat := tenant.seat) and not tenant.stale and not tenant.written_off:
+        if (assignment := tenant.assignment) and not tenant.stale and not tenant.written_off:
             now_s = time.monotonic()
-            self._recorder.add(seen.Exited(now_s, seat.host, (seat.rank,), seat.generation))
+            self._recorder.add(
+                seen.Exited(now_s, assignment.host, (assignment.rank,), assignment.generation)
+            )
 
     def _trouble(self, who: str, code: int) -> None:
         self._recorder.add(seen.Trouble(time.monotonic(), f"{who} exited with status {code}"))
 
     def _log(self, host: _Host, act: Act) -> None:
-        on_gpu = (r.number for r in host.ranks.values() if r.seat and r.seat.local_rank == act.gpu)
+        on_gpu = (
+            r.number
+            for r in host.ranks.values()
+            if r.assignment and r.assignment.local_rank == act.gpu
+        )
         uptime_s = time.monotonic() - host.began_s
         line = lines.render(act.what, host.name, uptime_s, act.gpu, next(on_gpu, 0))
         with self._setting.kernel_log(host.name).open("a") as log:

@@ -26,7 +26,7 @@ LAST_PORT = 65_535
 HOSTS_PER_GATEWAY = 768
 MAX_GATEWAYS = 4
 
-# What a rank costs in a process of its own, and in a pack. See docs/harness.md.
+# What a rank costs in a process of its own, and in a pack.
 PROCESS_BYTES = 12 << 20
 PROCESS_CPU_S_PER_PASS = 0.00075
 ALWAYS_UNPACKED_RANKS = 64

@@ -32,6 +32,9 @@ from firstfault.wire.network import Network
 
 LAST_WORDS_S = 0.002  # for what a dying rank has sent to leave its process
 DRAIN_POLL_S = 0.05
+# A real host has cores to spare, so its agent never holds up a rank. On a machine that stands for
+# dozens of hosts, ranks go first. Agents do all the same work, and verdicts bear the wait.
+AGENT_NICENESS = 5
 
 
 def run_pack(setting: Setting, pipe: socket.socket) -> None:
@@ -92,6 +95,8 @@ class _Pack:
             self._plumbing[0].release()
 
     def _boot(self, boot: control.Boot) -> None:
+        if len(self._setting.layout.machines) > 1 and not self._agents:
+            os.nice(AGENT_NICENESS)
         on_exit = partial(self._exited, boot.number)
         agent = self._agents[boot.number] = SimulatedAgent(boot, self._around, on_exit)
         for turn in self._turns:
@@ -100,7 +105,7 @@ class _Pack:
 
     def _launch(self, launch: control.Launch) -> None:
         on_exit = partial(self._exited, launch.number)
-        plumbing = self._plumb(launch.seat.host)
+        plumbing = self._plumb(launch.assignment.host)
         rank = self._ranks[launch.number] = RankShell(launch, self._around, *plumbing, on_exit)
         begun = {turn.change.fault for turn in self._turns if turn.change.stage == "begin"}
         for turn in self._turns:

@@ -14,6 +14,7 @@ from firstfault.coordinator.machine import Alarm
 from firstfault.effects import Now
 from firstfault.evidence.events import SYMPTOM_ROLES
 from firstfault.evidence.logs.classify import classify
+from firstfault.job.topology import Topology
 from firstfault.rank.checkpoints import Learn, Load, Save
 from firstfault.rank.client import RankClient
 from firstfault.sim import faults
@@ -32,6 +33,9 @@ from firstfault.sim.rank.messages import Message
 
 MAX_QUEUED_INPUTS = 10_000  # while paused, as a socket's buffer would hold them
 STARVED_S = 0.25  # far more than a timer is late by on a machine with a core to spare
+# A rank reports a step to the harness this far into the next, and not while the vote's result is
+# still on its way to others. Each replica's first rank reports at once, for faults to be timed by.
+REPORT_SHARE = 0.025
 
 _Input = Callable[[Now], list[effects.Effect]]
 
@@ -45,20 +49,20 @@ class RankShell:
         storage: StorageClient,
         on_exit: Callable[[int], None],
     ) -> None:
-        self._seat = seat = launch.seat
+        self._assignment = assignment = launch.assignment
         self._around, self._fabric, self._storage, self._on_exit = around, fabric, storage, on_exit
         self._scenario = around.setting.scenario
         self._loop = asyncio.get_running_loop()
-        self._clock = WallClock(around.physics, seat.host)
+        self._clock = WallClock(around.physics, assignment.host)
         self._client: RankClient | None = None  # no agent knows of a stale rank
         job = around.setting.job
         if (view := launch.stale) is None:
-            self._client = RankClient(seat)
+            self._client = RankClient(assignment)
             job, view = self._client.orders()
             self._loop.add_reader(self._client.fileno(), self._read_view)
         self._core = Rank(
-            job, seat.rank, view, generation=seat.generation,
-            process=secrets.randbits(62), host=seat.host, now=self._clock.now(),
+            job, assignment.rank, view, generation=assignment.generation,
+            process=secrets.randbits(62), host=assignment.host, now=self._clock.now(),
             workload=around.setting.workload, cascade_s=self._scenario.clock.cascade_ms / 1000,
         )  # fmt: skip
         self._alarm = Alarm(partial(self._apply, self._core.tick))
@@ -72,18 +76,21 @@ class RankShell:
         self._noticed = (-1, -1)  # the epoch and the view of its latest symptom
         self._applied_view = self._computing = -1
         self._armed: dict[str, faults.StepPhase] = {}  # faults that wait for it, oldest first
-        fabric.attach((seat.host, seat.rank), self._receive)
+        if Topology(job).shard(assignment.rank) and not around.setting.layout.packs:
+            recorder, report_s = around.recorder, REPORT_SHARE * self._scenario.timing.step_s
+            recorder.gather_s = max(recorder.gather_s, report_s)
+        fabric.attach((assignment.host, assignment.rank), self._receive)
         self._publish()
         self._cue("launched")
-        self._apply(partial(self._core.slow, around.physics.slowdown(seat.host)))
-        for act in around.physics.standing(seat.host, seat.local_rank):
+        self._apply(partial(self._core.slow, around.physics.slowdown(assignment.host)))
+        for act in around.physics.standing(assignment.host, assignment.local_rank):
             self.suffer(act, 0)
 
     def suffer(self, act: Act, next_step: int) -> None:
         self._apply(partial(afflict, self._core, act, next_step))
 
     def turn(self, turn: control.Turn) -> None:
-        change, host = turn.change, self._seat.host
+        change, host = turn.change, self._assignment.host
         fault = self._scenario.fault(change.fault)
         if change.stage == "arm" and fault.step_phase and self._is_awaited(change, fault):
             self._armed[fault.id] = fault.step_phase
@@ -111,9 +118,9 @@ class RankShell:
     def _is_awaited(self, change: Change, fault: faults.Fault) -> bool:
         """A fault on coordinators has no rank of its own, so it goes by the job's first."""
         if set(change.targets) <= set(self._scenario.coordinators):
-            return self._seat.rank == 0
+            return self._assignment.rank == 0
         gpu = fault.gpu if isinstance(fault, faults.RankFault) else 0
-        return self._seat.host in change.targets and self._seat.local_rank == gpu
+        return self._assignment.host in change.targets and self._assignment.local_rank == gpu
 
     def _hold(self) -> None:
         if self._armed:
@@ -140,14 +147,14 @@ class RankShell:
         now, due_s = self._clock.now(), self._core.wake_at
         if now.mono_s - due_s > STARVED_S and due_s != self._starved_since_s:
             self._starved_since_s = due_s
-            starved = seen.Starved(now.mono_s, (self._seat.rank,), now.mono_s - due_s)
+            starved = seen.Starved(now.mono_s, (self._assignment.rank,), now.mono_s - due_s)
             self._around.recorder.add(starved)
         return now
 
     def _carry_out(self, todo: list[effects.Effect]) -> None:
         for effect in todo:
             if type(effect) is effects.Post:
-                self._fabric.post(self._seat.host, effect.to, effect.message)
+                self._fabric.post(self._assignment.host, effect.to, effect.message)
             else:
                 self._do(effect)
         self._alarm.no_later_than(self._core.wake_at)
@@ -196,9 +203,9 @@ class RankShell:
             self._publish()  # which marks the new epoch in the log
         moment = line.epoch, self._core.latest.regroup
         if moment != self._noticed and classify(line.text).role in SYMPTOM_ROLES:
-            seat = self._seat
+            assignment = self._assignment
             self._around.recorder.add(
-                seen.Noticed(time.monotonic(), seat.host, seat.rank, line.epoch)
+                seen.Noticed(time.monotonic(), assignment.host, assignment.rank, line.epoch)
             )
             self._noticed = moment
             self._cue("symptom", epoch=line.epoch, view=moment[1])
@@ -209,12 +216,12 @@ class RankShell:
         if self._client:
             progress = self._core.progress()
             self._published_epoch = progress.epoch
-            self._client.publish(replace(progress, gpu=gpu_address(self._seat.local_rank)))
+            self._client.publish(replace(progress, gpu=gpu_address(self._assignment.local_rank)))
 
     def _exit(self, code: int) -> None:
         self._publish()
         self._alive, self._queued = False, None
-        key = self._seat.host, self._seat.rank
+        key = self._assignment.host, self._assignment.rank
         if self._fabric.ranks.get(key) == self._receive:
             del self._fabric.ranks[key]
         if self._client:
@@ -224,7 +231,9 @@ class RankShell:
         self._on_exit(code)
 
     def _cue(self, what: control.Moment, epoch: int = 0, view: int = 0, name: str = "") -> None:
-        seat = self._seat
-        first = seat.rank - seat.rank % self._scenario.job.tp  # so that a host's ranks cue alike
-        cue = control.Cue(what, time.monotonic(), seat.host, epoch, view, first, name=name)
+        assignment = self._assignment
+        first = (
+            assignment.rank - assignment.rank % self._scenario.job.tp
+        )  # so that a host's ranks cue alike
+        cue = control.Cue(what, time.monotonic(), assignment.host, epoch, view, first, name=name)
         self._around.cues.give(cue)

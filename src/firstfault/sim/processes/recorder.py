@@ -32,12 +32,12 @@ class Recorder:
     """A merged observation has the time of its earliest part."""
 
     def __init__(self, sink: Callable[[list[Observation]], None], gather_s: float) -> None:
-        self._sink, self._gather_s = sink, gather_s
+        self._sink, self.gather_s = sink, gather_s
         self._gathered: list[Observation] = []
 
     def add(self, observation: Observation) -> None:
         if not self._gathered:
-            asyncio.get_running_loop().call_later(self._gather_s, self.flush)
+            asyncio.get_running_loop().call_later(self.gather_s, self.flush)
         self._gathered.append(observation)
 
     def flush(self) -> None:

@@ -21,6 +21,7 @@ from firstfault.config.cluster import load_config
 from firstfault.config.writing import dump_toml
 from firstfault.coordinator.process import allow_many_files, run_coordinator
 from firstfault.evidence.logs.classify import classify
+from firstfault.files import replace_file
 from firstfault.job.topology import Topology
 from firstfault.sim import faults, lines
 from firstfault.sim import history as seen
@@ -61,7 +62,7 @@ class Share:
         self.finished = asyncio.Event()
         self.upward: Callable[[control.Cue | control.Done], None] = _ignore
         self.config_path = folder / CONFIG_NAME
-        self.config_path.write_text(dump_toml(layout.config(credentials)))
+        replace_file(self.config_path, dump_toml(layout.config(credentials)).encode())
         self.config = load_config(self.config_path)
         self._sink = sink
         self._physics = Physics(self.scenario)

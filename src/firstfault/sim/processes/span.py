@@ -23,7 +23,7 @@ from firstfault.sim.processes.layout import Layout
 from firstfault.sim.processes.run import WORK_FOLDER, fresh_folder
 from firstfault.sim.processes.share import Share
 from firstfault.wire.frames import frame
-from firstfault.wire.network import Accept, Connection, Network
+from firstfault.wire.network import Allowed, Connection, Network
 
 SYNC_S = 1.0
 MAX_UNSENT_BYTES = 4 << 20  # of cues, while the director cannot be reached
@@ -91,7 +91,7 @@ async def _direct(share: Share, network: Network, journal: seen.Journal) -> None
         if joined.get(machine := numbers.get(connection.peer, 0)) is connection:
             del joined[machine], director.shares[machine]
 
-    accepts = Accept(control.ToDirector, LIMITS)
+    accepts = Allowed(control.ToDirector, LIMITS)
     await network.listen(share.layout.control_address, {"host": accepts}, receive, on_close=left)
     share.start()
     await director.run(len(share.layout.machines), share.scenario.duration_s)

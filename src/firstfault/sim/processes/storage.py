@@ -13,7 +13,7 @@ from firstfault.rank.directory import DirectoryStore
 from firstfault.sim.processes.fabric import LIMITS
 from firstfault.sim.rank.unchanged import JobStorage
 from firstfault.wire.frames import frame
-from firstfault.wire.network import Accept, Connection, Network
+from firstfault.wire.network import Allowed, Connection, Network
 from firstfault.wire.peers import Address, Peer
 
 STORAGE = Peer("host", "storage")
@@ -43,7 +43,9 @@ def serve(address: Address, credentials: Path | None, folder: Path, shards: int)
             connection.send(frame(_Answer(call.number, reply.data, reply.error, shown)))
 
     async def listen() -> None:
-        await Network(STORAGE, credentials).listen(address, {"host": Accept(_Call, LIMITS)}, answer)
+        await Network(STORAGE, credentials).listen(
+            address, {"host": Allowed(_Call, LIMITS)}, answer
+        )
         await asyncio.Event().wait()
 
     uvloop.run(listen())

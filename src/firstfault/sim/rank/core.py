@@ -226,9 +226,9 @@ class Rank:
             self._process.refused(chunk, reason)
         elif chunk.group == self._device.groups:
             return self._device.deliver(chunk)
-        elif chunk.group == self._background.twins.number:
+        else:
             self._background.twins.deliver(chunk)
-            return self._process.is_parked
+            return chunk.group == self._background.twins.number
         return False
 
     def _reset(self, reset: Reset) -> None:

@@ -47,6 +47,7 @@ class Process:
         self.gpu = sender.rank % job.ranks_per_host
         self.printer = Printer(host, sender.rank, self.gpu, pid=1000 + sender.process % 4_000_000)
         self.step = self.weights = 0
+        self.copied_step = -1  # at which it last took its state from twins
         self.gradient = self.total = 0  # its own, and the latest sum over replicas
         self.effects: list[Effect] = []
         self.wake_at = now.mono_s

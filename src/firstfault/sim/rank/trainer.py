@@ -34,6 +34,7 @@ class Trainer:
         self._operations: StepOperations | None = None
         self._attempts = 0  # from which sequence numbers count
         self._paused_after = 0  # the latest step whose pauses are over
+        self._joined_at = -1  # the latest step that it has begun on a copy
         self._stored: Reply | None = None
         self._began_s = self._due_s = self._computed_before_s = 0.0
         self._pace = 1.0  # the share of their times that its passes take
@@ -90,7 +91,10 @@ class Trainer:
         else:
             self._pace = 1 - costs.reduce_s / step_s
             process.become("running")
-            process.effects.append(Computing(process.sender.rank, step))
+            if step != self._joined_at:  # or its first copy for this step was in vain
+                process.effects.append(Computing(process.sender.rank, step))
+            if step == process.copied_step:  # it has missed the pauses that came before this step
+                self._paused_after = self._joined_at = step
 
     def _run_unchanged(self) -> Work[None]:
         process, device, routes = self._process, self._device, self._driver.routes

@@ -16,6 +16,7 @@ from firstfault.sim.rank.process import Process
 from firstfault.sim.rank.workload import Costs
 
 NCCL_ID = bytes(128)  # only a group's first rank has anything to tell the rest
+ABORT_SHARE = 0.5  # of the time to form a group goes on ending the last, before twins can meet
 
 _Job = Generator[float, None, None]  # yields when it next wants to run
 _Key = tuple[str, int]  # a channel and a seq
@@ -30,6 +31,7 @@ class Twins:
         self.is_mismatched = False  # it has entered another operation than its twins
         self._jobs: list[_Job] = []
         self._inbox: dict[_Key, dict[int, int]] = {}
+        self._early: list[Chunk] = []  # of a copy, for a group that it has yet to begin
         self._resets: dict[int, float] = {}  # twin -> when its reset shows
 
     def take(self, effect: effects.Effect) -> None:
@@ -37,8 +39,10 @@ class Twins:
         match effect:
             case effects.Form():
                 self.number, self.view = effect.group, driver.view
-                is_first = effect.ranks[0] == process.sender.rank
-                process.asked += driver.introduce(effect.group, NCCL_ID if is_first else b"")
+                self._jobs.append(self._introduce(effect))
+                early, self._early = self._early, []
+                for chunk in early:
+                    self.deliver(chunk)
             case effects.Connect():
                 self._jobs.append(self._connect(effect))
             case effects.Reduce():
@@ -55,9 +59,13 @@ class Twins:
     def deliver(self, chunk: Chunk) -> None:
         if chunk.group == self.number:
             self._inbox.setdefault((chunk.channel, chunk.seq), {})[chunk.sender.rank] = chunk.value
+            self.wake_at = self._process.now.mono_s if self._jobs else inf
+        elif label(chunk.channel) == "copy" and chunk.group > (self.number or 0):
+            self._early.append(chunk)
 
     def reset_by(self, twin: int) -> None:
-        self._resets.setdefault(twin, self._process.now.mono_s + self._process.cascade_s)
+        if self.number is not None:  # or it has no connection to reset
+            self._resets.setdefault(twin, self._process.now.mono_s + self._process.cascade_s)
 
     def advance(self) -> None:
         if self._resets and not self._jobs and self.number is not None:
@@ -67,13 +75,18 @@ class Twins:
             self._jobs = [job for job, wake_at in due if wake_at is not None]
             self.wake_at = min([at for _, at in due if at is not None], default=inf)
 
+    def _introduce(self, asked: effects.Form) -> _Job:
+        yield from self._spend(ABORT_SHARE * self._costs.form_s)
+        is_first = asked.ranks[0] == self._process.sender.rank
+        self._process.asked += self._driver.introduce(asked.group, NCCL_ID if is_first else b"")
+
     def _connect(self, asked: effects.Connect) -> _Job:
-        yield from self._spend(self._costs.form_s)
+        yield from self._spend((1 - ABORT_SHARE) * self._costs.form_s)
         self._process.asked += self._driver.formed(asked.group)
 
     def _reduce(self, asked: effects.Reduce) -> _Job:
         process, route = self._process, self._driver.routes.data
-        key, total = (route.channel, asked.step + 1), process.gradient if asked.contributes else 0
+        key, total = (route.channel, asked.step + 1), process.gradient
         self.is_mismatched = process.mismatches and bool(route.gather or route.up)
         while self.is_mismatched:
             yield inf
@@ -94,24 +107,36 @@ class Twins:
         process.asked += self._driver.reduced(asked.group, digest)
 
     def _serve(self, asked: effects.Serve) -> _Job:
-        process = self._process
-        yield from self._spend(self._costs.copy_s)
-        while process.device_dead:
-            yield inf
+        """The weights go first. The toy model has no other state, so the rest is only time."""
+        process, costs = self._process, self._costs
         to = address(process.topology, self.view, asked.to)
-        key = pair_channel("copy", process.sender.rank, asked.to), asked.step
-        self._send(asked.group, (to,), key, process.weights if asked.share == 0 else 0)
+        channel = pair_channel("copy", process.sender.rank, asked.to)
+        weights = process.weights if asked.share == 0 else 0
+        parts = (costs.weights_s, weights), (costs.copy_s - costs.weights_s, 0)
+        for seq, (takes_s, value) in enumerate(parts):
+            yield from self._spend(takes_s)
+            while process.device_dead:
+                yield inf
+            self._send(asked.group, (to,), (channel, seq), value)
         process.asked += self._driver.served(asked.group, asked.to)
 
     def _fetch(self, asked: effects.Fetch) -> _Job:
-        process, weights = self._process, 0
-        yield from self._spend(self._costs.copy_s)
-        for donor in asked.donors:
-            key = pair_channel("copy", donor, process.sender.rank), asked.step
-            weights += yield from self._receive(asked.group, key, (donor,))
-            del self._inbox[key]
-        process.load(asked.step, weights)
+        process = self._process
+        yield from self._spend(self._costs.weights_s)
+        process.load(asked.step, (yield from self._from_donors(asked, 0)))
+        process.copied_step = asked.step
+        process.asked += self._driver.loaded(asked.group)
+        yield from self._spend(self._costs.copy_s - self._costs.weights_s)
+        yield from self._from_donors(asked, 1)
         process.asked += self._driver.fetched(asked.group)
+
+    def _from_donors(self, asked: effects.Fetch, seq: int) -> Generator[float, None, int]:
+        total = 0
+        for donor in asked.donors:
+            key = pair_channel("copy", donor, self._process.sender.rank), seq
+            total += yield from self._receive(asked.group, key, (donor,))
+            del self._inbox[key]
+        return total
 
     def _watch_votes(self, group: int) -> _Job:
         """A vote that lacks a dead peer fails as a reduction would."""

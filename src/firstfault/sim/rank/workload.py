@@ -25,7 +25,8 @@ OVERLAP_SHARE = 0.75  # of a pass, for which communication can run behind withou
 FORM_S, MAX_FORM_SHARE = 0.7, 0.35
 # A rank of a 405-billion-parameter job with 10 s steps has 6 GB of gradients and 44 GB of state.
 # At 400 Gbit/s, a ring's two passes over the first take 0.24 s, and a copy of the second 0.88 s.
-REDUCE_SHARE, COPY_SHARE = 0.024, 0.088
+# Its weights, without which a joiner cannot start, are 6 GB of that state.
+REDUCE_SHARE, COPY_SHARE, WEIGHTS_SHARE = 0.024, 0.088, 0.012
 
 _FORWARD: tuple[Direction, ...] = ("forward",)
 _BACKWARD: tuple[Direction, ...] = ("backward",)
@@ -37,6 +38,7 @@ class Costs(NamedTuple):
     form_s: float
     reduce_s: float  # a part of `step_s`
     copy_s: float
+    weights_s: float  # the first part of `copy_s`
 
 
 class Workload:
@@ -46,7 +48,8 @@ class Workload:
         self._first_workers = _first_workers(scenario) if self._recording else {}
         step_s, passes = self._timing.step_s, self._timing.passes
         reduce_s = 0.0 if self._recording else REDUCE_SHARE * step_s  # a trace's steps stand
-        self.costs = Costs(min(FORM_S, MAX_FORM_SHARE * step_s), reduce_s, COPY_SHARE * step_s)
+        form_s = min(FORM_S, MAX_FORM_SHARE * step_s)
+        self.costs = Costs(form_s, reduce_s, COPY_SHARE * step_s, WEIGHTS_SHARE * step_s)
         self._even = _even_schedule(passes), (self._timing.step_s / passes,) * passes
         # A traced pass starts only when its input has come, so the pipeline has its real bubbles.
         self.traced = self._recording is not None

@@ -40,7 +40,7 @@ def acts(
     effects: list[Effect] = []
     if "join" in actions:
         claim = Claim(
-            replica, (view.regroup,), far_ahead, NOTHING, True, False, 0, False, 0, 0, 0, None
+            replica, (view.regroup,), far_ahead, NOTHING, True, 0, 0, False, 0, 0, 0, None
         )
         claims = Claims(frozenset([claim]))
         messages += [

@@ -1,52 +1,83 @@
 """The shell around a production agent core."""
 
-from __future__ import annotations
-
+from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
-from typing import TYPE_CHECKING, Any
+from math import inf
+from random import Random
+from typing import Any
 
-from firstfault.agent.core import contract
+from firstfault.agent.core import contract, stand_in
 from firstfault.effects import Broadcast, Send
-from firstfault.sim.virtual.scheduler import Process
+from firstfault.evidence.batch import Batch
+from firstfault.job.spec import timing_before
+from firstfault.job.view import View
+from firstfault.rank.progress import Progress
+from firstfault.sim.virtual.ground import Ground
+from firstfault.sim.virtual.network import ManagedProcess
+from firstfault.sim.virtual.scheduler import Machine
 
-if TYPE_CHECKING:
-    from firstfault.sim.virtual.host import Host
+
+class AgentHost(Machine, ABC):
+    """What an agent needs of its host."""
+
+    world: Ground
+    rng: Random
+    memory: contract.Memory | None
+    synced_memory: contract.Memory | None
+    spool: dict[tuple[int, str, int], Batch]
+
+    @abstractmethod
+    def progress(self, rank: int, generation: int) -> Progress | None: ...
+    @abstractmethod
+    def announce(self, view: View) -> None: ...
+    @abstractmethod
+    def start_rank(self, rank: int, generation: int) -> None: ...
+    @abstractmethod
+    def stop_rank(self, rank: int, generation: int) -> None: ...
 
 
-class AgentProcess(Process):
-    def __init__(self, host: Host) -> None:
+class AgentProcess(ManagedProcess):
+    def __init__(self, host: AgentHost, alive: list[tuple[int, int]]) -> None:
         super().__init__(host, host.name)
         self._host = host
         self._world = world = host.world
         self._regroup = 0
-        # Those that have left a trace since the boot.
-        remembered = host.memory.started if host.memory else ()
-        keys = ((started.rank, started.generation) for started in remembered)
-        self.adopted = {key: host.started[key] for key in keys if key in host.started}
-        spare = host.name not in world.job.hosts
         self.core = world.cores.agent(
-            contract.Settings(
-                host=host.name, coordinators=world.scenario.coordinators, spare=spare
-            ),
+            self._settings(),
             host.rng.getrandbits(62),
             host.progress,
             host.now(),
-            memory=host.memory,
-            alive=list(self.adopted),
+            memory=self._memory(),
+            alive=alive,
             spooled=list(host.spool.values()),
         )
+
+    def _settings(self) -> contract.Settings:
+        world, spare = self._world, self.name not in self._world.job.hosts
+        return contract.Settings(
+            host=self.name,
+            coordinators=world.scenario.coordinators,
+            spare=spare,
+            timing=timing_before(world.job),
+        )
+
+    def _memory(self) -> contract.Memory | None:
+        return self._host.memory
 
     def tick(self) -> None:
         self.carry_out(self.core.tick(self._host.now()))
 
-    def receive(self, coordinator: str, message: Any, sent: int) -> None:
-        self._world.trace.message(coordinator, sent, self.name)
-        self.carry_out(self.core.on_message(coordinator, message, self._host.now()))
+    def receive(self, sender: str, message: Any, sent: int) -> None:
+        self._world.trace.message(sender, sent, self.name)
+        self.carry_out(self.core.on_message(sender, message, self._host.now()))
 
     def connected(self, coordinators: Sequence[str]) -> None:
         for coordinator in coordinators:
             self.carry_out(self.core.on_connected(coordinator, "urgent", self._host.now()))
             self.carry_out(self.core.on_connected(coordinator, "bulk", self._host.now()))
+
+    def answered(self, host: str) -> None:
+        self.carry_out(self.core.on_answer(host, self._host.now()))
 
     def look(self) -> None:
         self.carry_out(self.core.on_progress(self._host.now()))
@@ -61,6 +92,8 @@ class AgentProcess(Process):
                     world.network.report(self.name, (effect.to,), effect.message)
                 case contract.Datagram():
                     world.network.probe(self.name, effect.to, effect.message)
+                case contract.Knock():
+                    world.network.knock(self, effect.to, self.answered)
                 case contract.Spool(batch=batch):
                     host.spool[batch.incarnation, batch.lane, batch.first] = batch
                     world.observer.spooled(batch)
@@ -82,3 +115,22 @@ class AgentProcess(Process):
                     host.stop_rank(effect.rank, effect.generation)
                     world.observer.cue(world.injector.told, self.name)
         self.arm(self.core.wake_at)
+
+
+class StandInProcess(AgentProcess):
+    _needed_until_s = inf
+
+    def _settings(self) -> contract.Settings:
+        return stand_in.settings_of(super()._settings())
+
+    def _memory(self) -> contract.Memory | None:
+        return self._host.memory and stand_in.memory_of(self._host.memory)
+
+    def carry_out(self, effects: Iterable[contract.Effect]) -> None:
+        now_s, effects = self._host.scheduler.now_s, list(effects)
+        made = (effect.batch for effect in effects if isinstance(effect, contract.Spool))
+        self._world.trace.sealed += [(now_s, batch) for batch in made]
+        super().carry_out(stand_in.permitted(effects))
+        if self.core.idle:
+            self._needed_until_s = min(self._needed_until_s, now_s + stand_in.LINGER_S)
+        self.alive = now_s < self._needed_until_s

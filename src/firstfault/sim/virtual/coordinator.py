@@ -3,38 +3,42 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import Any
 from zlib import crc32
 
 from firstfault.coordinator.core import CoordinatorCore, Effect
 from firstfault.effects import Broadcast, Send
 from firstfault.ledger import memory
 from firstfault.ledger.messages import Write
+from firstfault.recovery.records import Request
 from firstfault.sim.faults import CoordCrash
 from firstfault.sim.history import Accepted, Coordinator
 from firstfault.sim.virtual.disk import Disk, File
-from firstfault.sim.virtual.scheduler import Machine, Process
-from firstfault.store.core import Load, Store
-
-if TYPE_CHECKING:
-    from firstfault.sim.virtual.world import World
+from firstfault.sim.virtual.ground import Ground
+from firstfault.sim.virtual.network import ManagedProcess
+from firstfault.sim.virtual.scheduler import Machine
+from firstfault.store.core import LoadPage, Store
 
 BLOCKED_POLL_S = 0.02  # how soon a blocked write goes on once the disk does
 
 
 class CoordinatorMachine(Machine):
-    def __init__(self, world: World, name: str) -> None:
+    def __init__(self, world: Ground, name: str) -> None:
         self.rng = world.random(name)
         super().__init__(world.scheduler, name, self.rng.uniform(100, 10_000))
         self.world = world
         self.disk = Disk(self.rng)
         self.process: CoordinatorProcess | None = None
 
+    @property
+    def listener(self) -> ManagedProcess | None:
+        return self.process
+
     def start(self) -> None:
         self.world.observer.add(Coordinator, self.name, "up")
         self.process = CoordinatorProcess(self)
         self.process.soon(self.process.tick)
-        self.world.reconnect(self.world.hosts, [self.name])
+        self.world.network.reconnect(self.world.network.hosts, [self.name])
 
     def kill(self, fault: CoordCrash) -> None:
         if self.process:
@@ -43,7 +47,7 @@ class CoordinatorMachine(Machine):
         self.disk.crash(fault, self.scheduler.now_s)
 
 
-class CoordinatorProcess(Process):
+class CoordinatorProcess(ManagedProcess):
     def __init__(self, machine: CoordinatorMachine) -> None:
         super().__init__(machine, machine.name)
         self._world = world = machine.world
@@ -63,10 +67,16 @@ class CoordinatorProcess(Process):
     def tick(self) -> None:
         self._carry_out(self.core.tick(self.machine.now()))
 
+    def request(self, request: Request, request_id: str) -> None:
+        self._carry_out(self.core.request(request, request_id, "operator", self.machine.now()))
+
     def receive(self, sender: str, message: Any, sent: int) -> None:
         self._world.trace.message(sender, sent, self.name)
-        handle = self.core.on_peer if sender in self._world.coordinators else self.core.on_host
-        self._carry_out(handle(sender, message, self.machine.now()))
+        now = self.machine.now()
+        if sender in self._world.network.coordinators:
+            self._carry_out(self.core.on_peer(sender, message, now))
+        elif self.core.decider.sift([(sender, message)], now):
+            self._carry_out(self.core.on_host(sender, message, now))
 
     def _carry_out(self, effects: Iterable[Effect]) -> None:
         network = self._world.network
@@ -81,7 +91,7 @@ class CoordinatorProcess(Process):
                 case Store():
                     file = self._disk.lanes[effect.batches[0].lane]
                     self._write(file, effect.batches, self._stored, effect)
-                case Load():
+                case LoadPage():
                     self.after(self._disk.sync_s(), self._loaded, effect)
         entries = self.core.entries
         while self._learned < len(entries):
@@ -114,6 +124,6 @@ class CoordinatorProcess(Process):
     def _stored(self, store: Store, error: str) -> None:
         self._carry_out(self.core.on_stored(store, not error, self.machine.now()))
 
-    def _loaded(self, load: Load) -> None:
+    def _loaded(self, load: LoadPage) -> None:
         batches = self._disk.lanes[load.fetch.lane].read()
         self._carry_out(self.core.on_loaded(load, batches, None, self.machine.now()))

@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Callable
-from functools import partial
-from typing import TYPE_CHECKING
+from collections.abc import Sequence
+from math import inf
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -13,23 +13,31 @@ from firstfault.agent.core.contract import Memory, Ping, Pong
 from firstfault.evidence.batch import Batch
 from firstfault.job.view import View
 from firstfault.rank.progress import Progress
+from firstfault.sim import faults, lines
 from firstfault.sim import history as seen
-from firstfault.sim import lines
 from firstfault.sim.physical.physics import EVERY_GPU, Act
 from firstfault.sim.physical.storm import Noise
 from firstfault.sim.rank.messages import Message
-from firstfault.sim.virtual.agent import AgentProcess
-from firstfault.sim.virtual.rank import RankProcess
-from firstfault.sim.virtual.scheduler import Machine, Process
+from firstfault.sim.virtual.agent import AgentHost, AgentProcess, StandInProcess
+from firstfault.sim.virtual.ground import Ground
+from firstfault.sim.virtual.network import ManagedProcess
+from firstfault.sim.virtual.rank import RankHost, RankProcess
+from firstfault.sim.virtual.scheduler import Process
 
-if TYPE_CHECKING:
-    from firstfault.sim.virtual.world import World
-
+BOOT_S = 0.2  # agents start at different times within this
 CONNECT_S = 0.5  # a sender keeps trying this long to reach a rank that is not up yet
 MAX_EARLY_MESSAGES = 4096  # that wait on one host for such ranks
+STAND_IN_S = 1.0  # for an interpreter to start
 NOISE_TICK_S = 0.05  # noise is printed in lumps at most this often
 # Linux limits the ICMP errors that it sends to each peer: `icmp_ratelimit` and XRLIM_BURST_FACTOR.
 REFUSAL_EVERY_S, REFUSAL_BURST = 1.0, 6
+
+
+class _Printed(NamedTuple):
+    text: list[str]
+    by: RankProcess | None
+    epoch: int | None
+    symptom: int | None
 
 
 class Kernel(Process):
@@ -55,8 +63,8 @@ class Kernel(Process):
         self.arm(max(host.noise.wake_at, now_s + NOISE_TICK_S) - host.booted_s)
 
 
-class Host(Machine):
-    def __init__(self, world: World, name: str, storm_share: int) -> None:
+class Host(AgentHost, RankHost):
+    def __init__(self, world: Ground, name: str, storm_share: int) -> None:
         self.rng = world.random(name)
         super().__init__(world.scheduler, name, self.rng.uniform(100, 10_000))
         self.world = world
@@ -64,6 +72,8 @@ class Host(Machine):
         self.noise = Noise(world.scenario, name, storm_share, world.scheduler.now_s)
         self.kernel = Kernel(self)
         self.agent: AgentProcess | None = None
+        self._stand_in: StandInProcess | None = None
+        self._stand_in_at_s = inf
         self.ranks: dict[int, RankProcess] = {}  # that are alive
         self.started: dict[tuple[int, int], RankProcess] = {}  # by the agent, since the boot
         self._codes: dict[tuple[int, int], int] = {}  # of those, as their waiters record them
@@ -74,24 +84,61 @@ class Host(Machine):
         self.synced_memory: Memory | None = None
         self.spool: dict[tuple[int, str, int], Batch] = {}
         self._settings: list[tuple[int, int, View]] = []  # of the ranks that ran at a power loss
-        self._unread: list[Callable[[], None]] = []  # log lines that wait for an agent
+        self._unread: list[_Printed] = []  # log lines that wait for an agent
         self._early: deque[tuple[float, int, Message, str, int]] = deque(maxlen=MAX_EARLY_MESSAGES)
-        self._frozen_s = 0.0
+        self._frozen_s = self._thawed_s = -inf
         self._nudged: AgentProcess | None = None
+
+    @property
+    def listener(self) -> ManagedProcess | None:
+        return self.agent
+
+    @property
+    def _reader(self) -> AgentProcess | None:
+        """Whichever reads the ranks' boards and logs, and answers probes."""
+        return self.agent or (self._stand_in if self._stand_in and self._stand_in.alive else None)
 
     def start_agent(self) -> None:
         if self.agent is None:
-            self.agent = AgentProcess(self)
+            self.kill_agent()
+            self.agent = AgentProcess(self, self._traces())
             unread, self._unread = self._unread, []
-            for read in unread:
-                read()
-            for key, process in self.agent.adopted.items():
-                if not process.alive:
-                    self._reap(*key)
-            self.agent.soon(self.agent.tick)
+            self._catch_up(self.agent, unread)
             self.kernel.soon(self.kernel.tick)
 
-    def kill_agent(self) -> None:
+    def _start_stand_in(self, at_s: float) -> None:
+        """It reads the end of each rank's log, and the kernel's from now on."""
+        if at_s == self._stand_in_at_s and self.ranks:
+            self._stand_in = StandInProcess(self, self._traces())
+            self._catch_up(self._stand_in, [printed for printed in self._unread if printed.by])
+
+    def _traces(self) -> list[tuple[int, int]]:
+        """The remembered ranks that have left a trace since the boot."""
+        remembered = self.memory.started if self.memory else ()
+        keys = ((started.rank, started.generation) for started in remembered)
+        return [key for key in keys if key in self.started]
+
+    def _catch_up(self, reader: AgentProcess, unread: list[_Printed]) -> None:
+        traces = self._traces()
+        for printed in unread:
+            self._read(reader, printed)
+        for key in traces:
+            if not self.started[key].alive:
+                self._reap(*key)
+        reader.soon(reader.tick)
+
+    def reconnect(self, coordinators: Sequence[str]) -> None:
+        if self.agent:
+            self.agent.after(self.rng.uniform(0, BOOT_S), self.agent.connected, coordinators)
+
+    def kill_agent(self, stand_in: bool = False) -> None:
+        if self.agent and stand_in:
+            self._stand_in_at_s = self.scheduler.now_s + STAND_IN_S
+            self.kernel.after(STAND_IN_S, self._start_stand_in, self._stand_in_at_s)
+        elif not stand_in:
+            self._stand_in_at_s = inf
+            if self._stand_in:
+                self._stand_in.alive, self._stand_in = False, None
         if self.agent:
             self.agent.alive, self.agent = False, None
 
@@ -120,6 +167,11 @@ class Host(Machine):
         for settings in self._settings:
             self._spawn(*settings)
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether it is frozen, or has yet to go through what came while it was."""
+        return self.backlog is not None or self._thawed_s == self.scheduler.now_s
+
     def freeze(self) -> None:
         self._frozen_s = self.scheduler.now_s
         super().freeze()
@@ -127,7 +179,7 @@ class Host(Machine):
     def thaw(self) -> None:
         if self.backlog is not None:
             super().thaw()
-            paused_s = self.scheduler.now_s - self._frozen_s
+            paused_s, self._thawed_s = self.scheduler.now_s - self._frozen_s, self.scheduler.now_s
             for process in list(self.ranks.values()):
                 process.carry_out(process.core.resumed(paused_s, self.now()))
 
@@ -138,6 +190,18 @@ class Host(Machine):
         else:
             for process in struck:
                 process.suffer(act, next_step)
+
+    def struck_by(self, fault: faults.Fault) -> list[RankProcess]:
+        gpu = fault.gpu if isinstance(fault, faults.RankFault) else None
+        return [process for process in self.ranks.values() if gpu in (None, process.gpu)]
+
+    def hold(self) -> None:
+        """Makes a rank stop at the phase that the first armed fault waits for."""
+        for fault in self.world.pending.armed_on(self.name):
+            if fault.step_phase:
+                for process in self.struck_by(fault)[:1]:
+                    process.carry_out(process.core.hold(fault.step_phase, self.now()))
+                return
 
     def set_pace(self, factor: float) -> None:
         for process in list(self.ranks.values()):
@@ -180,7 +244,7 @@ class Host(Machine):
                 self._early.append((self.scheduler.now_s, rank, message, sender, sent))
 
     def on_datagram(self, source: str, message: Ping | Pong | None, sent: int) -> None:
-        if agent := self.agent:
+        if agent := self._reader:
             if message is None:
                 agent.carry_out(agent.core.on_refused(source, self.now()))
             else:
@@ -199,17 +263,21 @@ class Host(Machine):
         """`symptom` is the position in the trace of a line that is one."""
         if by and self.started.get((by.rank, by.generation)) is not by:
             return  # no agent follows a stray's log
+        printed = _Printed(text, by, epoch, symptom)
         if self.agent is None:
-            self._unread.append(partial(self.print, text, by, epoch, symptom))
-            return
-        now, trace = self.now(), self.world.trace
+            self._unread.append(printed)
+        if reader := self._reader:
+            self._read(reader, printed)
+
+    def _read(self, reader: AgentProcess, printed: _Printed) -> None:
+        (text, by, epoch, symptom), now, trace = printed, self.now(), self.world.trace
         if by and symptom is not None:
             trace.symptoms.setdefault((self.name, now.wall_ns, text[0]), []).append(
                 (by.name, symptom)
             )
             trace.message(by.name, symptom + 1, self.name)
         source = (by.rank, by.generation) if by else None
-        self.agent.carry_out(self.agent.core.on_lines(text, now, source, epoch))
+        reader.carry_out(reader.core.on_lines(text, now, source, epoch))
 
     def nudge_agent(self) -> None:
         """A rank has news for the agent. One look serves all that have it at this instant."""
@@ -220,15 +288,15 @@ class Host(Machine):
     def exited(self, process: RankProcess, code: int) -> None:
         if self._bury(process):
             self._codes[process.rank, process.generation] = code
-            if self.agent:
-                self.agent.soon(self._reap, process.rank, process.generation)
+            if reader := self._reader:
+                reader.soon(self._reap, process.rank, process.generation)
 
     def _look(self, agent: AgentProcess) -> None:
         self._nudged = None
         agent.look()
 
     def _reap(self, rank: int, generation: int) -> None:
-        if agent := self.agent:
+        if agent := self._reader:
             code = self._codes.get((rank, generation))
             agent.carry_out(agent.core.on_exit(rank, generation, code, self.now()))
 
@@ -249,7 +317,7 @@ class Host(Machine):
 
     def _boot(self, process: RankProcess) -> None:
         process.boot()
-        self.world.nature.hold(self)
+        self.hold()
         since_s, to = self.scheduler.now_s - CONNECT_S, [(self.name, process.rank)]
         for at_s, rank, message, sender, sent in list(self._early):
             if rank == process.rank and at_s >= since_s:

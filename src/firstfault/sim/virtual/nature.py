@@ -1,10 +1,5 @@
 """Carries out the injector's changes, and the physical model's acts, in virtual time."""
 
-from __future__ import annotations
-
-from collections.abc import Iterator
-from typing import TYPE_CHECKING
-
 from firstfault.rank import checkpoints
 from firstfault.sim import faults
 from firstfault.sim import history as seen
@@ -12,29 +7,14 @@ from firstfault.sim.physical import stale
 from firstfault.sim.physical.injector import Arrival, Change
 from firstfault.sim.physical.physics import Act
 from firstfault.sim.rank import effects, zombie
-from firstfault.sim.virtual.scheduler import Machine, Process
-
-if TYPE_CHECKING:
-    from firstfault.sim.virtual.host import Host
-    from firstfault.sim.virtual.rank import RankProcess
-    from firstfault.sim.virtual.world import World
+from firstfault.sim.virtual.host import Host
+from firstfault.sim.virtual.world import VirtualWorld
 
 
-class Nature(Process):
-    def __init__(self, world: World) -> None:
-        super().__init__(Machine(world.scheduler, "nature"), "nature")
+class Nature:
+    def __init__(self, world: VirtualWorld) -> None:
         self._world = world
-        self._armed: dict[str, Change] = {}  # faults that wait for a step phase
-        self._last_act_s = 0.0
-        self._job_wide: dict[str, tuple[Act, int, int]] = {}  # with its epoch, and its step
-
-    @property
-    def busy(self) -> bool:
-        """Whether a fault that has begun has yet to do all that it does."""
-        return self._world.scheduler.now_s <= self._last_act_s
-
-    def recheck(self) -> None:
-        self.arm(self._world.injector.wake_at)
+        world.timer.on_tick = self.tick
 
     def tick(self) -> None:
         for change in self._world.injector.due(self._world.scheduler.now_s):
@@ -43,55 +23,16 @@ class Nature(Process):
                 self._world.observer.disturbed_s = self._world.scheduler.now_s
             else:
                 self._apply(change)
-        self.recheck()
-
-    def awaiting(self, host: str, gpu: int, lineage: int) -> Iterator[tuple[Act, int]]:
-        """What a rank that starts now will suffer, and from which step.
-
-        Until the next full restart, a job-wide cause meets it at the same step as all the others.
-        """
-        steps = {}
-        for name, (act, epoch, step) in self._job_wide.items():
-            if lineage <= epoch:
-                steps[name] = step
-                if act.what == "raise":
-                    yield act, step
-        for act in self._world.physics.standing(host, gpu):
-            yield act, steps.get(act.fault.id, 0)
-
-    def hold(self, host: Host) -> None:
-        """Makes the host's rank stop at the phase that the first armed fault waits for."""
-        for change in self._armed.values():
-            fault = self._world.scenario.fault(change.fault)
-            if fault.step_phase and host.name in change.targets:
-                for process in self._struck(fault, host)[:1]:
-                    process.carry_out(process.core.hold(fault.step_phase, host.now()))
-                return
-
-    def reached(self, host: Host, process: RankProcess, phase: str) -> None:
-        world = self._world
-        for change in list(self._armed.values()):
-            if (
-                host.name in change.targets
-                and world.scenario.fault(change.fault).step_phase == phase
-            ):
-                del self._armed[change.fault]
-                world.injector.reached(change.fault, world.scheduler.now_s)
-        self.tick()
-        process.soon(process.release)
-
-    def _struck(self, fault: faults.Fault, host: Host) -> list[RankProcess]:
-        gpu = fault.gpu if isinstance(fault, faults.RankFault) else None
-        return [process for process in host.ranks.values() if gpu in (None, process.gpu)]
+        self._world.timer.arm(self._world.injector.wake_at)
 
     def _apply(self, change: Change) -> None:
         world, fault = self._world, self._world.scenario.fault(change.fault)
         hosts = [world.hosts[name] for name in change.targets if name in world.hosts]
         world.observer.disturbed_s = world.scheduler.now_s
         if change.stage == "arm":
-            self._armed[change.fault] = change
+            world.pending.armed[change.fault] = change
             for host in hosts:
-                host.kernel.soon(self.hold, host)
+                host.kernel.soon(host.hold)
             return
         if change.stage == "begin":
             world.observer.add(seen.Fired, change.fault, change.targets)
@@ -106,16 +47,16 @@ class Nature(Process):
         next_step = world.observer.next_step()
         for act in world.physics.apply(change):
             if isinstance(fault, faults.CommonCause):
-                self._job_wide.setdefault(fault.id, (act, change.epoch, next_step))
+                world.pending.job_wide.setdefault(fault.id, (act, change.epoch, next_step))
             if act.after_s:
-                self._last_act_s = max(self._last_act_s, world.scheduler.now_s + act.after_s)
-                self.after(act.after_s, self._act, act, next_step)
+                world.last_act_s = max(world.last_act_s, world.scheduler.now_s + act.after_s)
+                world.timer.after(act.after_s, self._act, act, next_step)
             else:
                 self._act(act, next_step)
         self._conditions_changed(change, fault, hosts)
 
     def _processes(self, fault: faults.Fault, host: Host) -> tuple[str, ...]:
-        ranks = tuple(process.name for process in self._struck(fault, host))
+        ranks = tuple(process.name for process in host.struck_by(fault))
         return ranks if isinstance(fault, faults.RankFault) else (host.name, *ranks)
 
     def _conditions_changed(self, change: Change, fault: faults.Fault, hosts: list[Host]) -> None:
@@ -128,7 +69,7 @@ class Nature(Process):
         if change.stage == "end":
             world.network.release()
             if isinstance(fault, faults.MgmtPartition | faults.SwitchDown):
-                world.reconnect(change.targets, world.scenario.coordinators)
+                world.network.reconnect(change.targets, world.scenario.coordinators)
 
     def _act(self, act: Act, next_step: int) -> None:
         world = self._world
@@ -145,15 +86,15 @@ class Nature(Process):
                 world.hosts[act.on].power_off()
             case "power_on":
                 world.hosts[act.on].power_on()
-            case "kill_agent":
-                world.hosts[act.on].kill_agent()
+            case "kill_agent" if isinstance(act.fault, faults.ReporterCrash):
+                world.hosts[act.on].kill_agent(act.fault.stand_in)
             case "start_agent":
                 world.hosts[act.on].kernel.soon(world.hosts[act.on].start_agent)
             case "rejoin" if isinstance(act.fault, faults.StaleRejoin):
                 self._rejoin(world.hosts[act.on], act.fault)
             case _:
                 host = world.hosts[act.on]
-                if host.kernel.alive and host.backlog is None:
+                if host.kernel.alive and not host.is_behind:
                     host.suffer(act, next_step)
                 else:
                     host.kernel.soon(host.suffer, act, next_step)
@@ -175,7 +116,7 @@ class Nature(Process):
                 world.job, old.core.sender, host.name, view, step, fault.actions
             ):
                 if isinstance(act, effects.Post):
-                    world.network.post(host, old.name, act.to, act.message)
+                    world.network.post(host.name, old.name, act.to, act.message)
                 elif isinstance(act, checkpoints.Save):
                     # A store that nobody has told yet cannot fence. No vote completes that save.
                     told = world.stored_view.generation(act.replica) > old.generation

@@ -2,29 +2,45 @@
 
 from __future__ import annotations
 
+from abc import ABC, abstractmethod
 from collections.abc import Iterable
-from typing import TYPE_CHECKING
+from random import Random
 
 from firstfault.effects import Now
 from firstfault.evidence.events import SYMPTOM_ROLES
 from firstfault.evidence.logs.classify import classify
 from firstfault.job.view import View
 from firstfault.rank import checkpoints
+from firstfault.rank.driver.messages import Checked
 from firstfault.sim import history as seen
 from firstfault.sim.physical.ailments import afflict
 from firstfault.sim.physical.physics import Act
 from firstfault.sim.rank import effects
 from firstfault.sim.rank.messages import Message
-from firstfault.sim.virtual.scheduler import Process
-
-if TYPE_CHECKING:
-    from firstfault.sim.virtual.host import Host
+from firstfault.sim.virtual.ground import Ground
+from firstfault.sim.virtual.scheduler import Machine, Process
 
 STORAGE_S = 0.005  # one request to the checkpoint store
 
 
+class RankHost(Machine, ABC):
+    """What a rank needs of its host."""
+
+    world: Ground
+    rng: Random
+
+    @abstractmethod
+    def print(self, text: list[str], by: RankProcess, epoch: int, symptom: int | None) -> None: ...
+    @abstractmethod
+    def nudge_agent(self) -> None: ...
+    @abstractmethod
+    def hold(self) -> None: ...
+    @abstractmethod
+    def exited(self, process: RankProcess, code: int) -> None: ...
+
+
 class RankProcess(Process):
-    def __init__(self, host: Host, rank: int, generation: int, view: View) -> None:
+    def __init__(self, host: RankHost, rank: int, generation: int, view: View) -> None:
         super().__init__(host, f"{host.name}/{rank}")
         self._host = host
         self._world = world = host.world
@@ -42,6 +58,7 @@ class RankProcess(Process):
             cascade_s=world.scenario.clock.cascade_ms / 1000,
         )
         self._state = self.core.state
+        self.checked_by: set[int] = set()  # the twins that have answered it, for the oracle
         self._noticed_s = -1.0
         self._applied_view = self._computing = -1
 
@@ -49,7 +66,7 @@ class RankProcess(Process):
         """Takes on whatever already ails this host."""
         world, host = self._world, self._host
         self.carry_out(self.core.slow(world.physics.slowdown(host.name), host.now()))
-        for act, step in world.nature.awaiting(host.name, self.gpu, self.core.latest.lineage):
+        for act, step in world.pending.awaiting(host.name, self.gpu, self.core.latest.lineage):
             self.suffer(act, step)
 
     def suffer(self, act: Act, next_step: int) -> None:
@@ -60,6 +77,8 @@ class RankProcess(Process):
         self.carry_out(self.core.tick(self._host.now()))
 
     def receive(self, message: Message, now: Now) -> None:
+        if isinstance(message, Checked):
+            self.checked_by.add(message.sender.rank)
         self.carry_out(self.core.on_message(message, now))
 
     def learn(self, view: View, sent: int) -> None:
@@ -69,7 +88,7 @@ class RankProcess(Process):
 
     def release(self) -> None:
         self.carry_out(self.core.release(self._host.now()))
-        self._world.nature.hold(self._host)
+        self._host.hold()
 
     def kill(self) -> None:
         """SIGKILL. The kernel resets its connections."""
@@ -78,7 +97,7 @@ class RankProcess(Process):
     def carry_out(self, todo: Iterable[effects.Effect]) -> None:
         for effect in todo:
             if type(effect) is effects.Post:
-                self._world.network.post(self._host, self.name, effect.to, effect.message)
+                self._world.network.post(self._host.name, self.name, effect.to, effect.message)
             else:
                 self._do(effect)
         core = self.core
@@ -106,12 +125,21 @@ class RankProcess(Process):
                 replica = world.topology.replica(self.rank)
                 world.observer.cue(world.injector.resync, replica, self.generation)
             case effects.Reached():
-                world.nature.soon(world.nature.reached, host, self, effect.phase)
+                world.timer.soon(self._reached, effect.phase)
             case effects.Exit():
                 self.alive = False
                 host.exited(self, effect.code)
             case checkpoints.Save() | checkpoints.Load() | checkpoints.Learn():
                 self.after(STORAGE_S, self._stored, world.store(effect))
+
+    def _reached(self, phase: str) -> None:
+        world = self._world
+        for fault in world.pending.armed_on(self._host.name):
+            if fault.step_phase == phase:
+                del world.pending.armed[fault.id]
+                world.injector.reached(fault.id, world.scheduler.now_s)
+        world.timer.tick()
+        self.soon(self.release)
 
     def _stored(self, reply: checkpoints.Reply) -> None:
         self.carry_out(self.core.on_stored(reply, self._host.now()))

@@ -4,6 +4,7 @@ import gc
 import hashlib
 import traceback
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
@@ -11,7 +12,10 @@ from firstfault.sim import history as seen
 from firstfault.sim.history import History
 from firstfault.sim.oracle.judge import objections
 from firstfault.sim.scenario import Scenario
-from firstfault.sim.virtual.world import Cores, World
+from firstfault.sim.virtual.ground import Cores
+from firstfault.sim.virtual.inspector import Inspector
+from firstfault.sim.virtual.nature import Nature
+from firstfault.sim.virtual.world import VirtualWorld
 
 STRIDE_S = 0.25  # how often the run looks at whether it is over
 START_LIMIT_S = 120.0  # beyond the job's own times, for its first step
@@ -25,15 +29,18 @@ def run(scenario: Scenario, cores: Cores | None = None) -> History:
 
 
 def play(
-    scenario: Scenario, cores: Cores | None = None, over: Callable[[World], bool] | None = None
-) -> World:
+    scenario: Scenario,
+    cores: Cores | None = None,
+    over: Callable[[VirtualWorld], bool] | None = None,
+) -> VirtualWorld:
     """The same, but returns the whole world as the run left it. `over` can end it sooner."""
-    world = World(scenario, cores)
-    observer = world.observer
+    world = VirtualWorld(scenario, cores)
+    Nature(world)
+    observer, inspector = world.observer, Inspector(world)
     thresholds = gc.get_threshold()
     gc.set_threshold(1_000_000)  # a large job is millions of live objects, and few cycles
     try:
-        _live(world, over or (lambda _: False))
+        _live(world, inspector, over or (lambda _: False))
     except Exception:  # a core that raises is a finding of the run, with a seed that repeats it
         observer.add(seen.Trouble, f"at {world.scheduler.now_s:.6f} s: {traceback.format_exc()}")
     finally:
@@ -51,19 +58,18 @@ def digest(history: History) -> str:
     return hashlib.sha256(msgspec.msgpack.encode(list(history))).hexdigest()
 
 
-def _live(world: World, over: Callable[[World], bool]) -> None:
+def _live(world: VirtualWorld, inspector: Inspector, over: Callable[[VirtualWorld], bool]) -> None:
     timing, hosts = world.scenario.timing, world.hosts.values()
+    run_while = partial(_run_while, world, inspector)
     patience_s = START_LIMIT_S + 10 * (
         timing.resync_s + timing.step_s + timing.collective_timeout_s
     )
-    _run_while(world, lambda: world.injector.origin_s is None and not over(world), patience_s)
+    run_while(lambda: world.injector.origin_s is None and not over(world), patience_s)
     if world.injector.origin_s is None:
         return
     left_s = world.injector.origin_s + world.scenario.duration_s - world.scheduler.now_s
-    _run_while(world, lambda: not over(world), left_s)
-    _run_while(
-        world, lambda: any(h.noise.storming and h.kernel.alive for h in hosts), STORM_LIMIT_S
-    )
+    run_while(lambda: not over(world), left_s)
+    run_while(lambda: any(h.noise.storming and h.kernel.alive for h in hosts), STORM_LIMIT_S)
     world.scheduler.run_until(world.scheduler.now_s + STRIDE_S)  # open batches are sealed
     owed = [(host, key) for host in hosts for key in host.spool]
 
@@ -71,18 +77,20 @@ def _live(world: World, over: Callable[[World], bool]) -> None:
         reachable = (pair for pair in owed if world.physics.management_open(pair[0].name))
         return any(host.agent and host.backlog is None and k in host.spool for host, k in reachable)
 
-    _run_while(world, draining, DRAIN_LIMIT_S)
+    run_while(draining, DRAIN_LIMIT_S)
 
 
-def _run_while(world: World, unfinished: Callable[[], bool], limit_s: float) -> None:
+def _run_while(
+    world: VirtualWorld, inspector: Inspector, unfinished: Callable[[], bool], limit_s: float
+) -> None:
     scheduler = world.scheduler
     end_s = scheduler.now_s + limit_s
     while scheduler.now_s < end_s and unfinished():
         scheduler.run_until(min(scheduler.now_s + STRIDE_S, end_s))
-        world.observer.ask_status()
+        inspector.ask_status()
 
 
-def _read_back(world: World) -> None:
+def _read_back(world: VirtualWorld) -> None:
     """From the coordinators that are up, unless a majority is not: then from every disk."""
     everyone = list(world.coordinators.values())
     up = [machine for machine in everyone if machine.process]

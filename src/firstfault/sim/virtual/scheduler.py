@@ -109,3 +109,14 @@ class Process:
         self._spins = self._spins + 1 if behind else 0
         if self._spins > MAX_SPINS:
             raise RuntimeError(f"{self.name} spins: its wake_at never moves past the present")
+
+
+class Timer(Process):
+    """A process on no real machine, so that no fault can stop it."""
+
+    def __init__(self, scheduler: Scheduler, name: str) -> None:
+        super().__init__(Machine(scheduler, name), name)
+        self.on_tick: Callable[[], None] = lambda: None
+
+    def tick(self) -> None:
+        self.on_tick()

@@ -66,6 +66,9 @@ export function seconds(value) {
 export const time = (wallNs) =>
   `${new Date(wallNs / 1e6).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
+// The server marks commands with backticks.
+export const prose = (text) => text.split("`").map((part, i) => (i % 2 ? el("code", {}, part) : part));
+
 export const pill = (text, kind = text) => el("span", { class: `pill ${kind}` }, text);
 
 export const route = () => new URLSearchParams(location.hash.slice(1));

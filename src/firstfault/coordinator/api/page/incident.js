@@ -1,7 +1,6 @@
 // One incident: what broke, why we believe it, what was done, and what it cost.
 
-import { count, el, hostLink, hostLinks, incidentLink, more, number, pill, seconds, svg, time } from "./dom.js";
-import { costLine } from "./report.js";
+import { count, el, hostLink, hostLinks, incidentLink, more, number, pill, prose, seconds, svg, time } from "./dom.js";
 
 const MAX_FINDINGS = 6;
 const MAX_STORM_KINDS = 6;
@@ -16,13 +15,11 @@ const RELATIONS = {
   later: "a later symptom",
   unrelated: "not a root",
 };
+// Only these are in the ledger, and so the same on every coordinator.
 const STAGES = {
   notice: "noticing on the host",
   acknowledge: "syncing the evidence",
   decide: "applying the rules",
-  commit: "committing the verdict",
-  deliver: "reaching every host",
-  regroup: "training on, to the next step",
 };
 
 export function incidentView(detail, ordering) {
@@ -35,6 +32,7 @@ export function incidentView(detail, ordering) {
     el("p", { class: "verdict" }, verdict.summary),
     verdict.refines && el("p", {}, "It refines ", incidentLink(verdict.refines, {}, `incident ${verdict.refines}`), "."),
     incident.closing && el("p", {}, `Closed as ${incident.closing}.`),
+    detail.advice.map((text) => el("p", {}, el("b", {}, "To do: "), prose(text))),
     el("h3", {}, "Why we believe it"),
     verdict.findings.slice(0, MAX_FINDINGS).map((one) => finding(one, verdict.findings.length > 1, detail.storm)),
     hidden > 0 && el("p", { class: "dim" }, `${count(hidden, "more finding")}: `,
@@ -77,13 +75,14 @@ function chain({ hosts, outcome, rule, chain: links, waiting_ranks: waiting, sym
       return hop(via + (op ? `${op[2]} #${op[1]}` : "blocks"),
         node("waiter", hostLink(host), note), branches(link));
     }));
+  const needs = links.some((link) => link.kind === "needs");
   const total = (counts) => counts.reduce((sum, [, each]) => sum + each, 0);
   const logged = total(Object.entries(symptoms));
   const stored = total(Object.entries(storm).filter(([kind]) => kind.startsWith("symptom/")));
   return el("div", { class: "chain" },
     node(outcome, hosts.length ? hostLinks(hosts, 3) : "no host", `rule: ${rule}`),
     branches(undefined),
-    waiting > 0 && hop("in all", node("crowd", `${count(waiting, "rank")} waiting`,
+    waiting > 0 && hop("in all", node("crowd", `${count(waiting, "rank")} ${needs ? "need it" : "affected"}`,
       logged ? `${count(logged, "symptom")} in evidence` : "as far as is known")),
     stored > logged &&
       hop("then", node("crowd storm", count(stored, "symptom"), "stored in its epoch so far")));
@@ -146,13 +145,13 @@ function bars(entries, spell) {
   return el("div", { class: "bars" }, entries.map(bar));
 }
 
-function spent({ incident, spent_s: stages, sat_out_s: satOut }) {
-  const entries = Object.entries(stages).map(([stage, value]) => [STAGES[stage] ?? stage, value]);
+function spent({ incident, spent_s: stages, sat_out_s: satOut, sat_out_because: because }) {
+  const entries = Object.keys(STAGES).filter((stage) => stage in stages).map((stage) => [STAGES[stage], stages[stage]]);
   return [
-    el("p", { id: "cost" }, el("b", {}, costLine(incident.cost))),
+    el("p", { id: "cost" }, el("b", {}, incident.cost.text)),
     satOut !== null &&
-      el("p", { class: "dim" }, `Its replica sat out ${seconds(satOut)} before the verdict, and the others trained on.`),
-    entries.length > 0 && [el("p", { class: "dim" }, "How long the response took:"), bars(entries, seconds)],
+      el("p", { class: "dim" }, `Its replica sat out ${seconds(satOut)} before the verdict (${because}), and the others trained on.`),
+    entries.length > 0 && [el("p", { class: "dim" }, "How long the verdict took:"), bars(entries, seconds)],
   ];
 }
 

@@ -2,7 +2,7 @@
 // actions are for the command line, which asks before it does harm.
 
 import {
-  address, byId, count, el, hostLink, hostLinks, incidentLink, number, pill, route, seconds, show, time,
+  address, byId, count, el, hostLink, hostLinks, incidentLink, number, pill, prose, route, show, time,
 } from "./dom.js";
 import { Grid } from "./grid.js";
 import { incidentView } from "./incident.js";
@@ -14,7 +14,7 @@ const UNCONFIRMED_MS = 3000; // a busy coordinator misses a confirmation now and
 const MORE_ROWS = 50;
 
 const grid = new Grid(byId("grid"));
-const orderings = new Map();
+const orderings = new Map(); // by ledger and incident
 const rows = { incidents: 30, history: 14 };
 let confirmedAt = performance.now();
 let chosenBefore = new URLSearchParams();
@@ -49,15 +49,15 @@ async function section(path, view) {
 }
 
 // The two orders take a search of the store, so the rest of the page never waits for them.
-async function order(incident) {
+async function order(incident, key) {
   if (searching) return;
   searching = true;
   try {
-    const first = !orderings.has(incident);
+    const first = !orderings.has(key);
     let found;
     do found = await get(`incidents/${incident}/ordering`);
     while (found.more);
-    orderings.set(incident, found);
+    orderings.set(key, found);
     if (first) refresh();
   } catch {
     // The next poll asks again, and reports any outage.
@@ -79,29 +79,31 @@ async function refresh() {
 }
 
 async function load(chosen) {
+  const hours = /^[1-9]\d{0,4}$/.test(chosen.get("hours")) ? chosen.get("hours") : "";
   const [status, cells, incidents, history, report] = await Promise.all([
-    "status", "grid", `incidents?last=${rows.incidents}`, `history?last=${rows.history}&routine=false`, "report",
+    "status", "grid", `incidents?last=${rows.incidents}`, `history?last=${rows.history}&routine=false`,
+    hours ? `report?last_s=${hours * 3600}` : "report",
   ].map(get));
   const sameJob = cells.begun === grid.layout.begun && cells.ledger === grid.layout.ledger;
-  if (!sameJob) orderings.clear();
   const [asked, host] = [chosen.get("incident"), chosen.get("host")];
   const shown = asked === null ? status.incidents : /^\d{1,9}$/.test(asked) && Number(asked);
-  if (shown) order(shown);
+  const key = `${cells.ledger}/${shown}`;
+  if (shown) order(shown, key);
   const [layout, incident, why] = await Promise.all([
     sameJob ? grid.layout : get("layout"),
-    shown ? section(`incidents/${shown}`, (detail) => incidentView(detail, orderings.get(shown)))
+    shown ? section(`incidents/${shown}`, (detail) => incidentView(detail, orderings.get(key)))
       : el("p", { class: "dim" }, asked === null ? "There has been no incident." : `There is no incident ${asked}.`),
     // A browser would read a name of dots or slashes as a step in the path.
     host && (/^\.*$|\//.test(host) ? el("p", {}, `no job has had the host ${host}`)
-      : section(`hosts/${encodeURIComponent(host)}`, whyView)),
+      : section(`hosts/${encodeURIComponent(host)}${asked && shown ? `?incident=${shown}` : ""}`, whyView)),
   ]);
-  return { status, cells, incidents, history, report, layout, shown, incident, why, chosen };
+  return { status, cells, incidents, history, report, hours, layout, shown, incident, why, chosen };
 }
 
 // Says why the page is old, on the page and in its tab. An empty reason says that it is current.
 function markOld(reason, title) {
   byId("offline").hidden = !reason;
-  byId("offline").textContent = reason && `${reason} Any other coordinator serves the same page.`;
+  byId("offline").textContent = reason && `${reason} Each coordinator serves the same page.`;
   document.body.classList.toggle("old", Boolean(reason));
   document.title = `${reason ? "OLD" : title} - firstfault`;
 }
@@ -118,21 +120,21 @@ function fail(error) {
   byId("offline").textContent = "That token was refused.";
 }
 
-function render({ status, cells, incidents, history, report, layout, shown, incident, why, chosen }) {
+function render({ status, cells, incidents, history, report, hours, layout, shown, incident, why, chosen }) {
   const unconfirmed = !status.quorum.has_quorum || performance.now() - confirmedAt > UNCONFIRMED_MS;
   markOld(unconfirmed ? "No majority confirms this coordinator's view, so it may lack incidents and plans." : "",
     status.attention.length ? "ACT NOW" : status.condition);
   byId("login").hidden = true;
   byId("app").hidden = false;
   byId("why").hidden = !why;
-  byId("report").hidden = !report.trained_s;
+  byId("report").hidden = !report.trained_s && !hours;
   show(byId("job"), status.job && jobLine(status));
   show(byId("quorum"), quorumView(status.quorum));
   byId("banner").className = status.attention.length ? "urgent" : status.condition;
   show(byId("banner"), bannerView(status));
   show(byId("why"), why);
   show(byId("incident"), incident);
-  show(byId("report"), reportView(report));
+  show(byId("report"), reportView(report, hours));
   show(byId("incidents"), incidentsView(incidents, shown));
   show(byId("pool"), poolView(status));
   show(byId("history"), historyView(history));
@@ -161,9 +163,6 @@ const quorumView = ({ has_quorum: ok, members, name }) => [
       (member.state === "voting" ? "" : ` ${member.state.replace("_", " ")}`), member.state)),
 ];
 
-// The server marks commands with backticks.
-const prose = (text) => text.split("`").map((part, i) => (i % 2 ? el("code", {}, part) : part));
-
 const bannerView = ({ condition, headline, attention, suspects, notes }) => [
   el("h1", {}, headline, el("span", {}, attention.length ? "Act now:"
     : !["stalled", "unheard"].includes(condition) && "Nothing needs you now.")),
@@ -172,7 +171,7 @@ const bannerView = ({ condition, headline, attention, suspects, notes }) => [
   notes.map((text) => el("p", { class: "dim" }, prose(text))),
 ];
 
-const whyView = ({ host, answer, mentions, logged }) => [
+const whyView = ({ host, answer, mentions, logged, unsearched }) => [
   el("h2", {}, host.host, pill(host.standing), el("span", { class: "dim" }, host.doing),
     el("a", { class: "close", href: address("host", "") }, "close")),
   el("p", {}, el("b", {}, answer)),
@@ -185,6 +184,7 @@ const whyView = ({ host, answer, mentions, logged }) => [
   ]),
   mentions.map(({ incident, part, because }) =>
     el("p", {}, incidentLink(incident, {}, `Incident ${incident}`), `, ${part}: ${because}`)),
+  unsearched > 0 && el("p", { class: "dim" }, `For its errors in incident ${unsearched} or before, choose that incident.`),
 ];
 
 const older = (list, shown) =>
@@ -196,9 +196,9 @@ function incidentsView(incidents, shown) {
       el("b", {}, `${one.number}. ${one.hosts.slice(0, 2).join(", ") || one.outcome}`),
       one.hosts.length > 2 && ` +${one.hosts.length - 2}`, pill(one.status),
       one.closed && pill(one.cleared_by ? "cleared" : one.closed),
-      el("small", {}, time(one.wall_ns), one.cost.lost_s !== null && ` · ${seconds(one.cost.lost_s)} lost`));
+      el("small", {}, time(one.wall_ns), one.cost.brief && ` · ${one.cost.brief} lost`));
   return [
-    el("h2", {}, "Incidents"),
+    el("h2", {}, "Incidents", incidents.length > 0 && el("span", { class: "dim" }, `${number(incidents.at(-1).number)} in all`)),
     el("div", { class: "scroll" }, incidents.length ? incidents.toReversed().map(row) : "None.",
       older("incidents", incidents)),
   ];
@@ -207,6 +207,7 @@ function incidentsView(incidents, shown) {
 const poolView = ({ spares, ready_spares: ready, aside }) => [
   el("h2", {}, "Spares", el("span", { class: "dim" }, `${ready.length} of ${spares.length} ready`)),
   el("p", {}, spares.length ? hostLinks(spares) : "None."),
+  ready.length < spares.length && el("p", { class: "dim" }, "Not ready: ", hostLinks(spares.filter((host) => !ready.includes(host)))),
   el("h2", {}, "Out of the pool", el("span", { class: "dim" }, count(aside.length, "host"))),
   el("div", { class: "scroll" }, aside.map(({ host, standing, reason }) =>
     el("p", { title: reason }, hostLink(host), pill(standing), el("small", { class: "line" }, reason)))),

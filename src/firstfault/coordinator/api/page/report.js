@@ -1,38 +1,33 @@
 // What faults have cost: step times with each disturbance on them, and the totals.
 
-import { count, el, hostLink, incidentLink, number, seconds, svg, time } from "./dom.js";
+import { address, count, el, hostLink, incidentLink, number, seconds, svg, time } from "./dom.js";
 
 const WIDTH = 1000;
 const HEIGHT = 70;
 const MAX_ROWS = 5;
+const PERIODS = { "": "all", 1: "hour", 24: "day", 168: "week" }; // by hours
 
-export function costLine(cost) {
-  if (cost.lost_s === null) return "Not measured by the release that recorded it";
-  const dropped = cost.replica_steps_dropped;
-  return [
-    `${seconds(cost.lost_s)} lost`,
-    dropped ? ` and ${count(dropped, "replica-step")} dropped` : "",
-    cost.settled ? "" : " so far",
-    cost.shared ? ", as its share of what overlapping faults cost" : "",
-    cost.counts_redone ? "" : ", and any work that the script redid",
-  ].join("");
-}
-
-export function reportView(report) {
-  const { goodput, trained_s: trained, lost_s: lost, replica_steps_dropped: dropped } = report;
-  const row = (label, note, { lost_s: cost }) =>
-    el("li", {}, label, el("span", { class: "dim" }, note), el("span", { class: "figure" }, seconds(cost)));
+export function reportView(report, hours) {
+  const { goodput, trained_s: trained, brief: lost, replica_steps_dropped: dropped } = report;
+  const row = (label, note, { brief }) =>
+    el("li", {}, label, el("span", { class: "dim" }, note), el("span", { class: "figure" }, brief));
   return [
     el("h2", {}, `Goodput ${(100 * goodput).toFixed(2)}%`, el("span", { class: "dim" },
-      `over ${seconds(trained)} of training: ${seconds(lost)} lost, ${count(dropped, "replica-step")} dropped`)),
+      `over ${seconds(trained)} of training: ${lost} lost, ` +
+      `${count(dropped, "replica-step")} dropped`)),
+    el("p", { class: "dim" }, "Period: ", Object.entries(PERIODS).map(([value, label]) =>
+      [value === hours ? el("b", {}, label) : el("a", { href: address("hours", value) }, label), " "])),
     report.steps.length > 1 && timeline(report),
     report.causes.length > 0 && el("div", { class: "panels" },
       el("div", {}, el("h3", {}, "Lost time by cause"), el("ol", { class: "totals" },
         report.causes.slice(0, MAX_ROWS).map((one) =>
-          row(el("span", {}, one.cause.replace("_", " ")), count(one.times, "time"), one)))),
+          row(el("span", {}, one.label), count(one.times, "time"), one)))),
       el("div", {}, el("h3", {}, "Hosts with incidents"), el("ol", { class: "totals" },
         report.offenders.slice(0, MAX_ROWS).map((one) =>
           row(hostLink(one.host), count(one.incidents.length, "incident"), one))))),
+    report.slow.length > 0 && [el("h3", {}, "Slow hosts, and what each adds to a step"), el("ol", { class: "totals" },
+      report.slow.slice(0, MAX_ROWS).map(({ host, ratio, delay_s: delay }) =>
+        row(hostLink(host), `${ratio.toFixed(2)} times its twins`, { brief: seconds(delay) })))],
   ];
 }
 
@@ -52,7 +47,7 @@ function timeline({ steps, disturbances, to_ns: to }) {
     el("span", {
       class: incident ? "mark bad" : "mark wait",
       style: { left: `${100 * share(at)}%` },
-      title: `${cause.replace("_", " ")} at ${time(at)}: ${costLine(cost)}`,
+      title: `${cause.replace("_", " ")} at ${time(at)}: ${cost.text}`,
     }, incident ? incidentLink(incident, {}, incident) : "");
   return [
     el("div", { class: "timeline" },

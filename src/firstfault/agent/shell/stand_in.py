@@ -1,0 +1,159 @@
+"""The process that answers probes while a host's agent is down. See `agent.core.stand_in`.
+
+While the agent runs, its stand-in is only a shell that waits on a pipe. When the agent ends, for
+whatever reason, the shell writes its number in the run folder and becomes this module. The next
+agent ends it, since both need the probe port. An agent that leaves no rank removes the run folder,
+and so has no stand-in.
+"""
+
+import asyncio
+import os
+import secrets
+import select
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, closing, suppress
+from functools import partial
+from pathlib import Path
+
+import psutil
+import uvloop
+
+from firstfault.agent.core import stand_in
+from firstfault.agent.core.agent import Agent
+from firstfault.agent.core.contract import Effect, Ping, Pong
+from firstfault.agent.shell.datagrams import ProbeSocket
+from firstfault.agent.shell.follow import Cursor, follow
+from firstfault.agent.shell.inventory import HostInventory
+from firstfault.agent.shell.launch import Subprocesses
+from firstfault.agent.shell.rank_processes import Key, RankProcesses
+from firstfault.agent.shell.recall import recall
+from firstfault.agent.shell.setup import Paths, classifier_for, settings_for
+from firstfault.agent.shell.spawn import Pid
+from firstfault.agent.shell.spool import read_memory
+from firstfault.config.cluster import Config, load_config
+from firstfault.effects import Now
+from firstfault.store.disk import open_private
+
+PID_FILE = "stand-in.pid"
+LOG_TAIL_BYTES = 64 << 10  # of each rank's log from before it began, for a rank's last words
+LOOK_S = 0.05
+END_WAIT_S = 5.0
+
+_WAIT_THEN_RUN = 'read -r _; [ -d "${0%/*}" ] && echo $$ >"$0" && exec "$@" "$0"'
+
+
+def post(config_path: Path, host: str, paths: Paths) -> subprocess.Popen[bytes]:
+    """Keep the result: the stand-in takes over once its standard input is closed."""
+    command = [sys.executable, "-P", "-m", __name__, str(config_path.absolute()), host]
+    with open_private(paths.logs / "stand-in.log", "wb") as log:
+        return subprocess.Popen(
+            ["/bin/sh", "-c", _WAIT_THEN_RUN, paths.run / PID_FILE, *command],
+            stdin=subprocess.PIPE,
+            stdout=log,
+            stderr=log,
+            start_new_session=True,
+        )
+
+
+def relieve(paths: Paths) -> None:
+    """Ends an earlier agent's stand-in, and waits until it has let go of the port."""
+    path = paths.run / PID_FILE
+    with suppress(OSError, ValueError, psutil.Error):
+        process = psutil.Process(int(path.read_text()))
+        if str(path) in process.cmdline() and (ended := Pid.of(process.pid).open()) is not None:
+            process.send_signal(signal.SIGKILL)
+            select.select([ended], [], [], END_WAIT_S)
+            os.close(ended)
+
+
+class StandIn:
+    def __init__(self, config: Config, host: str, paths: Paths) -> None:
+        self._config, self._host, self._paths = config, host, paths
+        launcher = Subprocesses(config, ())
+        self._rank_processes = RankProcesses(
+            host, paths.run, paths.logs, launcher, self._on_lines, self._on_exit
+        )
+
+    async def run(self) -> None:
+        """Returns when there is nothing more to tell."""
+        with ExitStack() as cleanup:
+            self._start(cleanup)
+            needed_until_s = 0.0 if self._core.idle else float("inf")
+            while time.monotonic() < needed_until_s and (self._paths.run / PID_FILE).exists():
+                if self._core.wake_at <= time.monotonic():
+                    self._apply(self._core.tick)
+                if self._core.idle:
+                    needed_until_s = min(needed_until_s, time.monotonic() + stand_in.LINGER_S)
+                await asyncio.sleep(min(LOOK_S, self._core.wake_at - time.monotonic()))
+
+    def _start(self, cleanup: ExitStack) -> None:
+        config, paths, assignments = self._config, self._paths, self._rank_processes
+        cleanup.callback(assignments.close)
+        memory, tails = read_memory(paths.state) or recall(paths.run), _tails(paths.logs)
+        keys = [(started.rank, started.generation) for started in memory.started]
+        self._core = Agent(
+            stand_in.settings_of(settings_for(config, self._host, spare=False)),
+            secrets.randbits(63), assignments.progress, _now(), memory=stand_in.memory_of(memory),
+            alive=[key for key in keys if memory.job and assignments.adopt(key, memory.job, tails)],
+            classify=classifier_for(config), inventory=HostInventory(assignments.pids),
+        )  # fmt: skip
+        handlers = self._on_datagram, self._on_refused, self._on_answer
+        probes = ProbeSocket(config, self._host, None, *handlers)
+        self._probes = cleanup.enter_context(closing(probes))
+        is_monitor = dict.fromkeys(config.agent.logs, True)
+        if paths.kernel_log:
+            is_monitor.setdefault(paths.kernel_log, False)
+        self._logs = [
+            cleanup.enter_context(closing(follow(path, partial(self._on_host_lines, each), None)))
+            for path, each in is_monitor.items()
+        ]
+
+    def _apply(self, step: Callable[[Now], list[Effect]]) -> None:
+        for datagram in stand_in.permitted(step(_now())):
+            self._probes.send(datagram.to, datagram.message)
+
+    def _on_datagram(self, host: str, message: Ping | Pong) -> None:
+        self._apply(partial(self._core.on_datagram, host, message))
+
+    def _on_refused(self, host: str) -> None:
+        self._apply(partial(self._core.on_refused, host))
+
+    def _on_answer(self, host: str) -> None:
+        self._apply(partial(self._core.on_answer, host))
+
+    def _on_host_lines(self, monitor: bool, lines: list[str], epoch: int | None) -> None:
+        self._apply(lambda now: self._core.on_lines(lines, now, None, epoch, monitor=monitor))
+
+    def _on_lines(self, key: Key, lines: list[str], epoch: int | None) -> None:
+        self._apply(lambda now: self._core.on_lines(lines, now, key, epoch))
+
+    def _on_exit(self, key: Key, code: int | None) -> None:
+        for log in self._logs:
+            log.drain()
+        self._rank_processes.drain(key)
+        self._apply(partial(self._core.on_exit, *key, code))
+
+
+def _tails(folder: Path) -> dict[str, Cursor]:
+    found = {str(path): path.stat() for path in folder.glob("rank-*.log")}
+    return {
+        path: Cursor(file.st_ino, max(0, file.st_size - LOG_TAIL_BYTES))
+        for path, file in found.items()
+    }
+
+
+def _now() -> Now:
+    return Now(time.monotonic(), time.time_ns())
+
+
+async def _serve(config_path: str, host: str) -> None:
+    config = load_config(Path(config_path))
+    await StandIn(config, host, Paths.of(config, host)).run()
+
+
+if __name__ == "__main__":
+    uvloop.run(_serve(*sys.argv[1:3]))

@@ -1,0 +1,76 @@
+"""An incident as plain text for a hardware vendor, who knows the host and nothing of the job."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from firstfault.cli import render
+from firstfault.cli.connect import stamp
+from firstfault.coordinator.api import words
+from firstfault.coordinator.api.models import EventQuery, EventRow, IncidentDetail
+
+if TYPE_CHECKING:
+    from firstfault.cli.read import Source
+
+MAX_HOSTS = 16  # that get a section of their own
+MAX_RECORDS = 20  # for each host
+RECORD_ROLES = ("hardware", "link", "software")
+
+_CLAIMS = {
+    "attributed": "The evidence shows that the fault began on {hosts}.",
+    "ambiguous": "The fault began on one of {hosts}, or on the network between them.",
+    "unattributed": "The evidence points at no host, so this may be no matter for a vendor.",
+}
+
+
+def write(source: Source, found: IncidentDetail) -> list[str]:
+    row, verdict = found.incident, found.completed
+    lines = [
+        f"Subject: {row.summary}",
+        "",
+        f"A training job was disturbed, and firstfault found the cause at {stamp(row.wall_ns)}.",
+        _CLAIMS[row.outcome].format(hosts=render.hosts(row.hosts)),
+    ]
+    if row.cleared_by:
+        lines.append(f"Incident {row.cleared_by} has since shown that the host was not at fault.")
+    lines.append(f"Closed as {row.closing}." if row.closing else "It has not been confirmed yet.")
+    if row.cost:
+        lines.append(f"Cost to the job: {row.cost.text}.")
+    for host in row.hosts[:MAX_HOSTS]:
+        lines += ["", *_host(source, found, host)]
+    lines += ["", *render.verdict_lines(verdict, full=True)[1:]]
+    lines += [line for text in found.advice for line in ("", f"Suggested: {text}")]
+    lines += ["", f"The evidence is in the bundle that `firstfault export {row.number}` writes."]
+    return [render.inert(line) for line in lines]
+
+
+def _host(source: Source, found: IncidentDetail, host: str) -> Iterator[str]:
+    why = source.why(host, found.incident.number)
+    yield f"Host {host}"
+    yield f"  now      {why.answer}"
+    named = (each for each in why.mentions if each.part in ("root", "candidate"))
+    others = [each for each in named if each.incident != found.incident.number]
+    yield f"  history  named in {words.count(len(others), 'other incident')}"
+    yield from (f"           incident {each.incident}: {each.because}" for each in others)
+    latest_first = sorted(_records(source, host, found.arose_in), key=lambda each: -each.hlc)
+    firsts = {each.text: each for each in latest_first}  # an exit quotes the kernel's record again
+    records = sorted(firsts.values(), key=lambda each: each.hlc)[:MAX_RECORDS]
+    yield from (f"  logged   {stamp(r.wall_ns, 'milliseconds')} {r.text}" for r in records)
+    if records:
+        yield "           (each time is when firstfault read the line)"
+    else:
+        yield "  logged   no hardware, link or software error was found for that time"
+
+
+def _records(source: Source, host: str, epoch: int) -> Iterator[EventRow]:
+    """A host sends its first errors of an epoch in the urgent lane, which holds no storm."""
+    query = EventQuery(hosts=host, epoch=epoch, lane="urgent")
+    while True:
+        page = source.events(query)
+        yield from (each for each in page.events if each.role in RECORD_ROLES)
+        if not page.more:
+            return
+        query = replace(query, cursor=page.cursor)

@@ -1,0 +1,132 @@
+"""Which record comes next. Each part of recovery may have one, and the first in this order goes.
+
+1. A fatal record that gets no verdict, since a verdict's plan might otherwise place its host.
+2. The job's end, a verdict or its plan, the restart of a failed job, and then a sit-out.
+3. An operator's request.
+4. Whatever can wait: notes, admissions and refills, slow hosts, and the job's pace.
+
+While the rules are slow, the decider drafts a sit-out without coming here.
+"""
+
+from functools import partial
+
+from msgspec.structs import replace
+
+from firstfault.coordinator.decider.bookkeeper import Bookkeeper
+from firstfault.coordinator.decider.investigation import Investigation
+from firstfault.coordinator.decider.stopwatch import Stopwatch
+from firstfault.effects import Now
+from firstfault.job.spec import Job
+from firstfault.recovery import records
+from firstfault.recovery.ending import JobEnd
+from firstfault.recovery.fatal_records import FatalRecords
+from firstfault.recovery.incidents import Incidents
+from firstfault.recovery.laggards import Laggards
+from firstfault.recovery.planner import Planner
+from firstfault.recovery.records import Entry, Record, Request
+from firstfault.recovery.requests import Refused, resolve
+from firstfault.recovery.roster import Roster
+from firstfault.recovery.sit_out.core import SitOuts
+from firstfault.recovery.state import JobState
+from firstfault.recovery.upkeep import Upkeep
+
+MAX_REQUESTS = 1000
+
+
+class Drafter:
+    def __init__(
+        self,
+        state: JobState,
+        roster: Roster,
+        incidents: Incidents,
+        investigation: Investigation,
+        first_job: Job | None,
+    ) -> None:
+        self._state, self._roster = state, roster
+        self._incidents, self._investigation = incidents, investigation
+        self.fatal_records = FatalRecords(state)
+        self.ending = JobEnd(state, roster)
+        self.sit_outs = SitOuts(state, roster)
+        self.laggards = Laggards(state, roster)
+        self.upkeep = Upkeep(state, roster, first_job)
+        self.stopwatch = Stopwatch()
+        self.bookkeeper = Bookkeeper(state)
+        self._requests: dict[str, tuple[Request, str]] = {}  # by id, each with who asked
+        self._refusals: dict[str, Refused] = {}
+
+    def next_entry(self, by: str, now: Now) -> Entry | None:
+        if record := self._urgent_record(now):
+            return Entry(record=self._with_closings(record, now), by=by, wall_ns=0)
+        for request_id, (request, actor) in list(self._requests.items()):
+            try:
+                record = self._with_closings(self._resolve(request, now), now)
+                return Entry(record=record, by=by, wall_ns=0, actor=actor, request_id=request_id)
+            except Refused as refusal:
+                self._refusals[request_id] = refusal
+                del self._requests[request_id]
+        if record := self._routine_record(now):
+            return Entry(record=record, by=by, wall_ns=0)
+        return None
+
+    def request(self, request: Request, request_id: str, actor: str, now: Now) -> None:
+        """Raises Refused if it would be refused now. It is checked again when its turn comes."""
+        if len(self._requests) + len(self._refusals) >= MAX_REQUESTS:
+            raise Refused(f"{MAX_REQUESTS} requests are already waiting")
+        self._resolve(request, now)
+        self._requests[request_id] = request, actor
+
+    def take_refusal(self, request_id: str) -> Refused | None:
+        return self._refusals.pop(request_id, None)
+
+    def cancel(self, request_id: str) -> None:
+        self._requests.pop(request_id, None)
+        self._refusals.pop(request_id, None)
+
+    def forget_recorded_requests(self) -> None:
+        recorded = self._state.requests
+        self._requests = {key: each for key, each in self._requests.items() if key not in recorded}
+
+    def _urgent_record(self, now: Now) -> Record | None:
+        case = self._investigation.case
+        record: Record | None = self.fatal_records.next_record(now.wall_ns)
+        if record or not self._state.running:  # what a finished job's processes do is no fault
+            return record
+        record = (
+            self.ending.end(now.mono_s)
+            or self._incidents.next_record(case, now)
+            or self._end_without_a_verdict(now)
+            or self.sit_outs.next_record()
+        )
+        if case and isinstance(record, records.Ruling):
+            spent_s = self.stopwatch.until_decided(case, record.verdict, now.mono_s)
+            return replace(record, spent_s=spent_s)
+        return record
+
+    def _routine_record(self, now: Now) -> Record | None:
+        case = self._investigation.case
+        claimed = {host for claim in case.claims for host in claim.hosts} if case else set()
+        return (
+            self.fatal_records.next_note()
+            or self.upkeep.next_record(self._investigation.suspected | claimed, now)
+            or self.laggards.next_record(now)
+            or self.bookkeeper.next_record(now)
+        )
+
+    def _end_without_a_verdict(self, now: Now) -> Record | None:
+        if self._incidents.blocked:  # the job is held, for an operator
+            return None
+        inquiring = self._investigation.may_yet_rule(now.mono_s)
+        return self.ending.last_resort(partial(self._planner, now), inquiring, now.mono_s)
+
+    def _resolve(self, request: Request, now: Now) -> Record:
+        planner = partial(self._planner, now)
+        return resolve(request, self._state, self._roster, self.upkeep, planner, now.mono_s)
+
+    def _planner(self, now: Now) -> Planner:
+        return self._incidents.planner(self._investigation.case, now)
+
+    def _with_closings(self, record: Record, now: Now) -> Record:
+        if not isinstance(record, records.End):
+            return record
+        closings = self._incidents.last_closings(self._investigation.case, now)
+        return replace(record, closings=closings)

@@ -1,0 +1,111 @@
+"""The deciding process's end of its fronts. It tells them all, and each picks out its own hosts.
+
+What they pass on is taken in short slices, so the ledger's messages never wait behind it. Only a
+fault's own record is taken on the spot. A front that is too far ahead is not read, and so keeps
+only its hosts' latest heartbeats.
+"""
+
+import asyncio
+import socket
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+
+from firstfault.coordinator.agenda import Agenda, is_routine
+from firstfault.coordinator.calls import Disconnect, FromHosts, FrontStatus, Tell, ToHosts
+from firstfault.coordinator.core import FromHost
+from firstfault.coordinator.endpoint import refusal
+from firstfault.coordinator.front import IDLE_ROUND_S
+from firstfault.evidence.batch import Batch
+from firstfault.wire.frames import frame
+from firstfault.wire.members import Members
+from firstfault.wire.pipe import Pipe
+
+MAX_WAITING_RUNS = 8  # of one front
+
+
+class FrontLinks:
+    """`on_host` raises to refuse a message, which ends the host's connection.
+
+    `sift` sees each run of heartbeats first, and returns those for `on_host`. `on_taken` follows
+    each slice.
+    """
+
+    def __init__(
+        self,
+        count: int,
+        sift: Callable[[list[tuple[str, FromHost]]], list[tuple[str, FromHost]]],
+        on_host: Callable[[str, FromHost], None],
+        on_taken: Callable[[], None],
+        on_lost: Callable[[str], None],
+    ) -> None:
+        self._sift, self._on_host, self._on_taken = sift, on_host, on_taken
+        self._pipes = [
+            Pipe(
+                FromHosts | FrontStatus,
+                partial(self._on_front, index),
+                partial(on_lost, f"front {index}"),
+            )
+            for index in range(count)
+        ]
+        self._statuses = [FrontStatus(0, 0)] * count
+        self._read_to_s = [0.0] * count
+        self._waiting_runs = [0] * count
+        self._agenda = Agenda(after_slice=on_taken)
+        self._tells: list[Tell] = []
+
+    @property
+    def status(self) -> FrontStatus:
+        statuses = self._statuses
+        return FrontStatus(sum(s.hosts for s in statuses), sum(s.refusals for s in statuses))
+
+    @property
+    def read_to_s(self) -> float:
+        """All that arrived before this has been taken, but for the usual gap between rounds."""
+        return min(self._read_to_s) + IDLE_ROUND_S
+
+    async def open(self, socks: list[socket.socket]) -> None:
+        await asyncio.gather(*map(Pipe.open, self._pipes, socks))
+
+    def tell(self, hosts: tuple[str, ...], message: object, *, can_wait: bool = False) -> None:
+        """Nothing leaves until `flush`. Whoever is absent or not reading misses it."""
+        self._tells.append(Tell(hosts, msgspec.Raw(msgspec.msgpack.encode(message)), can_wait))
+
+    def announce(self, members: Members) -> None:
+        """Every host is told, now and whenever it connects. The file's list needs no telling."""
+        for pipe in self._pipes if members.number else ():
+            pipe.send(frame(members))
+
+    def flush(self) -> None:
+        if self._tells:
+            data, self._tells = frame(ToHosts(self._tells)), []
+            for pipe in self._pipes:
+                pipe.send(data)
+
+    def _on_front(self, index: int, news: FromHosts | FrontStatus) -> None:
+        if isinstance(news, FrontStatus):
+            self._statuses[index] = news
+            return
+        beats = [each for each in news.messages if not isinstance(each[1], Batch)]
+        self._agenda.add(partial(self._take_run, index, beats, news.read_to_s))
+        self._waiting_runs[index] += 1
+        if self._waiting_runs[index] == MAX_WAITING_RUNS:
+            self._pipes[index].hold()
+        for host, message in news.messages if len(beats) < len(news.messages) else ():
+            if isinstance(message, Batch) and is_routine(message):
+                self._agenda.add(partial(self._take, index, host, message), first=message.telling)
+            elif isinstance(message, Batch):
+                self._take(index, host, message)
+
+    def _take_run(self, index: int, beats: list[tuple[str, FromHost]], read_to_s: float) -> None:
+        for host, beat in self._sift(beats):
+            self._take(index, host, beat)
+        self._read_to_s[index] = max(self._read_to_s[index], read_to_s)
+        self._waiting_runs[index] -= 1
+        if self._waiting_runs[index] == MAX_WAITING_RUNS - 1:
+            self._pipes[index].release()
+
+    def _take(self, index: int, host: str, message: FromHost) -> None:
+        if reason := refusal(self._on_host, host, message):
+            self._pipes[index].send(frame(Disconnect(host, reason)))

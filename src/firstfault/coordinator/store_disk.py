@@ -1,0 +1,99 @@
+"""Carries out a store's disk effects on its segments, and applies retention."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from functools import partial
+
+import structlog
+
+from firstfault.coordinator.calls import StoreStatus
+from firstfault.coordinator.machine import DiskThread
+from firstfault.evidence.batch import Batch
+from firstfault.store.core import EvidenceStore
+from firstfault.store.holdings import Holdings
+from firstfault.store.messages import LoadPage, Store
+from firstfault.store.segments import Segments
+
+EXPIRY_GAP_S = 1.0
+SLOW_WRITE_S = 2.0
+
+_log = structlog.get_logger()
+
+
+class StoreDisk:
+    def __init__(
+        self,
+        segments: Segments,
+        store: EvidenceStore,
+        on_stored: Callable[[Store, bool], None],
+        on_loaded: Callable[[LoadPage, list[Batch], int | None], None],
+    ) -> None:
+        self._segments, self._store = segments, store
+        self._on_stored, self._on_loaded = on_stored, on_loaded
+        self._thread = DiskThread()
+        self._loading: set[str] = set()  # peers; each has at most one read queued
+        self._writing_since_s: float | None = None
+        self._trouble = ""
+        self._note_size()
+        self._expire()
+
+    def store(self, effect: Store) -> None:
+        self._writing_since_s = time.monotonic()
+        append = partial(self._segments.append, effect.batches)
+        self._thread.run(append, partial(self._stored, effect))
+
+    def load(self, effect: LoadPage) -> None:
+        if effect.peer not in self._loading:
+            self._loading.add(effect.peer)
+            read = partial(self._segments.page, effect.fetch.page)
+            self._thread.run(read, partial(self._loaded, effect))
+
+    def status(self, hosts: int, refusals: int) -> StoreStatus:
+        waited_s = time.monotonic() - (self._writing_since_s or time.monotonic())
+        slow = f"a write has taken {waited_s:.0f} s so far" if waited_s > SLOW_WRITE_S else ""
+        full = "the retention limit is reached" if self._store.full else ""
+        return StoreStatus(
+            folder=self._segments.folder.name,
+            size_bytes=self._segments.size_bytes,
+            limit_bytes=self._segments.limit_bytes,
+            trouble=slow or self._trouble or full,
+            stored_events=self._store.stored_events,
+            missing_events=self._store.gaps.missing,
+            deferred_batches=self._store.deferred_batches,
+            hosts=hosts,
+            refusals=refusals,
+        )
+
+    def _stored(self, effect: Store, error: OSError | None) -> None:
+        trouble = f"writes fail: {error.strerror or error}" if error else ""
+        if trouble != self._trouble:
+            _log.warning(trouble or "writes succeed again", folder=str(self._segments.folder))
+        self._trouble, self._writing_since_s = trouble, None
+        self._note_size()
+        self._on_stored(effect, error is None)
+
+    def _note_size(self) -> None:
+        if (full := self._segments.full) and not self._store.full:
+            _log.warning("the retention limit is reached", folder=str(self._segments.folder))
+        self._store.full = full
+
+    def _loaded(self, effect: LoadPage, page: tuple[list[Batch], int | None] | OSError) -> None:
+        self._loading.remove(effect.peer)
+        if isinstance(page, OSError):
+            _log.warning("cannot read evidence for a peer", error=str(page))
+        else:
+            self._on_loaded(effect, *page)
+
+    def _expire(self) -> None:
+        self._thread.run(partial(self._segments.expire, time.monotonic()), self._expired)
+
+    def _expired(self, held: Holdings | OSError | None) -> None:
+        if isinstance(held, Holdings):
+            self._store.forget(held, self._segments.keep_s)
+            self._note_size()
+            self._expire()
+            return
+        if held is not None:
+            _log.warning("cannot apply retention", error=str(held))
+        asyncio.get_running_loop().call_later(EXPIRY_GAP_S, self._expire)

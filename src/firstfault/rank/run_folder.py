@@ -1,0 +1,117 @@
+"""Where a rank and its agent meet: files in the host's run folder, which outlive both.
+
+job, view               the latest announced, each replaced whole
+store                   the process that serves an unchanged script's store, on rank 0's host
+bell                    a FIFO that a rank writes to, to make the agent look now
+rank-R-gG.board         the rank's progress (see firstfault.rank.board)
+rank-R-gG.bell          a FIFO that the agent writes to when there is a new view
+rank-R-gG.pid           written by the launcher, so that the agent's successor can adopt it
+rank-R-gG.exit          its exit status, written by its waiter
+"""
+
+import os
+from contextlib import suppress
+from functools import lru_cache
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from firstfault.files import replace_file
+from firstfault.job.spec import Job
+from firstfault.job.view import View
+
+FORMAT = 1
+VARIABLE = "FIRSTFAULT_SEAT"
+STORE_VARIABLE = "FIRSTFAULT_STORE_PORT"  # MASTER_PORT as the agent gave it
+AGENT_BELL = "bell"
+# In a followed log, this prefix and a number give the epoch of the lines after it. A log and a
+# board are read at different moments, so only the log itself can say which lines came first.
+EPOCH_PREFIX = "firstfault: epoch "
+
+
+class Assignment(Struct, frozen=True, kw_only=True):
+    """All that a rank's process needs to find its agent."""
+
+    host: str
+    rank: int
+    local_rank: int
+    generation: int
+    run_dir: str
+    log_path: str
+
+    def path(self, suffix: str) -> Path:
+        return Path(self.run_dir, f"{stem(self.rank, self.generation)}.{suffix}")
+
+    def environment(self) -> dict[str, str]:
+        return {VARIABLE: msgspec.json.encode(self).decode()}
+
+    @classmethod
+    def from_environment(cls) -> "Assignment":
+        if VARIABLE not in os.environ:
+            raise RuntimeError(
+                f"{VARIABLE} is not set: start this with `firstfault run` or `firstfault agent`"
+            )
+        return msgspec.json.decode(os.environ[VARIABLE], type=cls)
+
+
+def stem(rank: int, generation: int) -> str:
+    return f"rank-{rank}-g{generation}"
+
+
+def announce(run_dir: Path, value: Job | View) -> None:
+    name = "job" if isinstance(value, Job) else "view"
+    replace_file(run_dir / name, _encode(value))
+
+
+def read_job(run_dir: Path) -> Job:
+    return _decode_job((run_dir / "job").read_bytes())
+
+
+def read_view(run_dir: Path) -> View:
+    return _decode_view((run_dir / "view").read_bytes())
+
+
+def open_bell(path: Path) -> int:
+    """Open for writing too, so that it never reads as closed and ringing it never fails."""
+    with suppress(FileExistsError):
+        os.mkfifo(path, 0o600)
+    return os.open(path, os.O_RDWR | os.O_NONBLOCK)
+
+
+def ring(path: Path) -> None:
+    """Does nothing if nobody listens, or if the bell is ringing already."""
+    with suppress(OSError):
+        bell = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
+        try:
+            os.write(bell, b"!")
+        finally:
+            os.close(bell)
+
+
+def silence(bell: int) -> bool:
+    """Whether it was ringing."""
+    try:
+        return bool(os.read(bell, 1 << 16))
+    except BlockingIOError:
+        return False
+
+
+def _encode(value: Job | View) -> bytes:
+    return bytes([FORMAT]) + msgspec.msgpack.encode(value)
+
+
+def _body(data: bytes) -> bytes:
+    if data[0] != FORMAT:
+        raise ValueError(f"the agent writes format {data[0]}, and this release reads {FORMAT}")
+    return data[1:]
+
+
+@lru_cache(maxsize=2)
+def _decode_job(data: bytes) -> Job:
+    return msgspec.msgpack.decode(_body(data), type=Job)
+
+
+@lru_cache(maxsize=4)
+def _decode_view(data: bytes) -> View:
+    return msgspec.msgpack.decode(_body(data), type=View)

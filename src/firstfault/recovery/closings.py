@@ -1,0 +1,101 @@
+"""How each verdict that a record answers is closed, and which of its hosts that touches.
+
+A record answers the verdicts that are *due*. Other held verdicts are *waiting*, and a plan that
+happens to end their processes answers them too. `sanctions` says what a closing means for a host.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from firstfault.attribution.verdict import Finding, Trouble, Verdict
+from firstfault.recovery.records import Closing, How
+from firstfault.recovery.sanctions import Sanctions, has_record, is_away
+from firstfault.recovery.state import ENDED_FIRST, JobState
+from firstfault.recovery.supply import Supply
+
+RESTARTED_ANYWAY = "its ranks were restarted for another reason"
+
+
+class Closings:
+    def __init__(self, state: JobState, supply: Supply, due: Mapping[int, Verdict]) -> None:
+        self._state, self._supply = state, supply
+        settled = {*due, *narrowed(state, due.values())}
+        self.waiting = {i.number: i.verdict for i in state.held() if i.number not in settled}
+
+    def of(
+        self, verdicts: Mapping[int, Verdict], spared: set[str], *, ending: bool = False
+    ) -> tuple[Closing, ...]:
+        """Hosts that are `spared` stay in service. With `ending`, the record ends the job."""
+        sanctions = Sanctions(self._state, self._supply.wall_ns, self._supply.unreachable)
+        return tuple(
+            sanctions.close(
+                number,
+                verdict,
+                *self._how(number, verdict, ending),
+                spared=spared | self._released_since(number, verdict),
+            )
+            for number, verdict in verdicts.items()
+        )
+
+    def hosts_waiting(self, *troubles: Trouble) -> set[str]:
+        """The hosts that waiting verdicts name for these troubles."""
+        return {
+            host
+            for number, verdict in self.waiting.items()
+            for finding in verdict.findings
+            if finding.trouble in troubles
+            for host in set(finding.hosts) - self._released_since(number, verdict)
+        }
+
+    def _how(self, number: int, verdict: Verdict, ending: bool) -> tuple[How, str]:
+        if any(map(has_record, verdict.findings)):
+            return "confirmed", "a log or a process's exit shows the fault"
+        if number in self._supply.timed_out:
+            return "confirmed", "the fault lasted past the job's time-out"
+        if ending:
+            return "ended", ENDED_FIRST
+        if number in self.waiting:
+            return "replaced", RESTARTED_ANYWAY
+        if number in self._supply.hopeless:
+            return "replaced", "unconfirmed, but the job could not go on without a restart"
+        return "replaced", "unconfirmed, but a restart cost less than waiting"
+
+    def _released_since(self, number: int, verdict: Verdict) -> set[str]:
+        """These of its hosts were released after it, or came back from the absence it names."""
+        state, slot = self._state, self._state.slot_of(number)
+        hosts = {host for host in verdict.hosts if state.released.get(host, 0) > slot + 1}
+        if number <= len(state.incidents):
+            ruled_ns, back_ns = state.incidents[number - 1].wall_ns, state.standings.returned_at_ns
+            away = (host for each in verdict.findings if is_away(each) for host in each.hosts)
+            idle = (host for host in away if host not in state.places)
+            hosts.update(host for host in idle if back_ns.get(host, 0) > ruled_ns)
+        return hosts
+
+
+def narrowed(state: JobState, verdicts: Iterable[Verdict]) -> list[int]:
+    """The held verdicts that only suspected several hosts, of which one of these names the root."""
+    refined = {each.refines for each in verdicts if each.outcome == "attributed"}
+    return [
+        incident.number
+        for incident in state.held()
+        if incident.number in refined
+        and [each.outcome for each in incident.verdict.findings] == ["ambiguous"]
+    ]
+
+
+def without_the_busy(verdict: Verdict) -> Verdict:
+    """A root that is between steps is not killed for another's trouble. It is named again alone."""
+    others = tuple(each for each in verdict.findings if each.trouble != "between_steps")
+    return verdict if len(others) in (0, len(verdict.findings)) else part_of(verdict, others)
+
+
+def part_of(verdict: Verdict, findings: Sequence[Finding]) -> Verdict:
+    """What a plan answers, if that is only some of a verdict's roots."""
+    return replace(
+        verdict,
+        hosts=tuple(dict.fromkeys(host for each in findings for host in each.hosts)),
+        ranks=tuple(sorted({rank for each in findings for rank in each.ranks})),
+        summary="; ".join(each.summary for each in findings),
+        findings=tuple(findings),
+    )

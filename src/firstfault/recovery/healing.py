@@ -1,0 +1,112 @@
+"""Restarts a replica that fails to heal, when no verdict is going to say why.
+
+| The replica | Is restarted |
+|---|---|
+| Has a rank that exited | After a short wait for a verdict, with or without a spare |
+| Has a host that is unheard | At its deadline, if there is a spare |
+| Is only slow | After `SLOW_HEALING` deadlines, if there is a spare |
+
+A rank that exits on a network error is a victim, and may get no verdict. It will never heal, so it
+needs neither a deadline nor a spare to be worth starting again. `retries` limits the tries.
+"""
+
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+
+from firstfault.recovery.ending import INQUIRY_WAIT_S, VERDICT_WAIT_S, phases_of
+from firstfault.recovery.planner import Planner
+from firstfault.recovery.records import Plan
+from firstfault.recovery.retries import MAX_HEALING_RETRIES, Hold, healing_retries
+from firstfault.recovery.roster import Roster
+from firstfault.recovery.state import JobState
+from firstfault.recovery.supply import Supply
+
+SLOW_HEALING = 3  # a replica whose hosts are all in touch gets this many deadlines
+
+
+@dataclass
+class _Attempt:
+    """One replica's healing, from the view in which it last left, on this coordinator's clock."""
+
+    view: int
+    began_s: float
+    exited_s: float | None = None  # since when a rank of it has been gone
+
+
+class StalledHealing:
+    def __init__(self, state: JobState, roster: Roster) -> None:
+        self._state, self._roster = state, roster
+        self._attempts: dict[int, _Attempt] = {}  # by replica
+
+    def look(self, now_s: float) -> None:
+        earlier, self._attempts = self._attempts, {}
+        for replica in self._state.view.healing:
+            view, attempt = self._state.since.get(replica, 0), earlier.get(replica)
+            if attempt is None or attempt.view != view:
+                attempt = _Attempt(view, now_s)
+            if not self._hosts_down(replica):
+                attempt.exited_s = None
+            elif attempt.exited_s is None:
+                attempt.exited_s = now_s
+            self._attempts[replica] = attempt
+
+    def plan(self, suspected: Collection[str], supply: Supply, now_s: float) -> Plan | None:
+        retries = (self._retry(replica, suspected, supply, now_s) for replica in self._attempts)
+        return next((each for each in retries if isinstance(each, Plan)), None)
+
+    def _retry(
+        self, replica: int, suspected: Collection[str], supply: Supply, now_s: float
+    ) -> Plan | Hold | None:
+        attempt = self._attempts[replica]
+        healing_s = now_s - attempt.began_s
+        may_get_a_verdict = self._may_get_a_verdict(replica, healing_s, suspected)
+        wait_s = INQUIRY_WAIT_S if may_get_a_verdict else VERDICT_WAIT_S
+        if attempt.exited_s is not None and now_s - attempt.exited_s >= wait_s:
+            down = self._movable(self._hosts_down(replica))
+            return Planner(self._state, supply, {}).for_dead_healing(replica, down)
+        stuck = self._stuck_hosts(replica, healing_s, now_s)
+        if stuck and supply.spares and not may_get_a_verdict:
+            return Planner(self._state, supply, {}).for_stalled_healing(replica, stuck)
+        return None
+
+    def _may_get_a_verdict(
+        self, replica: int, healing_s: float, suspected: Collection[str]
+    ) -> bool:
+        """A suspicion that has long come to nothing never will, since the job trains on."""
+        patience_s = SLOW_HEALING * (self._deadline_s + self._state.job.timing.collective_timeout_s)
+        is_suspected = any(host in suspected for host in self._phases(replica))
+        is_waited_on = replica in self._state.sitting
+        return (is_suspected or is_waited_on) and healing_s < patience_s
+
+    @property
+    def _deadline_s(self) -> float:
+        timing = self._state.job.timing
+        return 2 * (timing.resync_s + timing.stall_limit_s)
+
+    def _phases(self, replica: int) -> dict[str, str]:
+        return phases_of(replica, self._state, self._roster)
+
+    def _stuck_hosts(self, replica: int, healing_s: float, now_s: float) -> list[str]:
+        """Hosts that keep a replica from healing without any fault that the rules can see."""
+        state, deadline_s = self._state, self._deadline_s
+        if healing_s < deadline_s or healing_retries(state, replica) >= MAX_HEALING_RETRIES:
+            return []
+        late = self._movable(h for h, phase in self._phases(replica).items() if phase != "ready")
+        lost = [host for host in late if self._roster.silent_s(host, now_s) >= deadline_s]
+        return lost or (late if healing_s >= SLOW_HEALING * deadline_s else [])
+
+    def _hosts_down(self, replica: int) -> list[str]:
+        """An exit counts in whichever view it is reported, as a rank that heals acts in none."""
+        beats, current = self._roster.beats, (replica, self._state.view.generation(replica))
+        return [
+            host
+            for host in self._phases(replica)
+            for duty in (beats[host].duties if host in beats else ())
+            if duty.phase == "down" and (duty.replica, duty.generation) == current
+        ]
+
+    def _movable(self, hosts: Iterable[str]) -> list[str]:
+        """Replacing a host that also serves a live replica would restart that one too."""
+        state = self._state
+        healing, replicas_at = set(state.view.healing), state.topology.replicas_at
+        return [host for host in hosts if replicas_at(state.places[host]) <= healing]

@@ -1,0 +1,56 @@
+"""When the replicas that train are lost, one that sits out may be newer than the checkpoint.
+
+It is asked to save, and the full restart waits for that checkpoint and then names it. So there is
+still one way to start a lineage, and the lost replicas are fenced like any others. The wait is
+never longer than the work that it could save, nor than the job's time-out.
+"""
+
+from collections.abc import Collection
+
+from firstfault.attribution.verdict import Verdict
+from firstfault.job.view import Checkpoint
+from firstfault.recovery import records
+from firstfault.recovery.roster import Roster
+from firstfault.recovery.state import JobState
+
+
+class Rescues:
+    def __init__(self, state: JobState, roster: Roster) -> None:
+        self._state, self._roster = state, roster
+        self._since_s: dict[tuple[int, int], float] = {}  # by lineage and the step to be saved
+
+    def wanted(
+        self, verdicts: Collection[Verdict], checkpoint: Checkpoint | None, now_s: float
+    ) -> records.Rescue | None:
+        """The save that a plan for these verdicts should wait for, if there is one."""
+        state, timing = self._state, self._roster.timing
+        named = state.replicas_on(host for verdict in verdicts for host in verdict.hosts)
+        lost = state.topology.closure(named)
+        if not lost.issuperset(state.holders_of_state()):
+            return None
+        held = (
+            (self._step_held(replica, now_s), replica) for replica in state.sitting.keys() - lost
+        )
+        step, replica = max(held, default=(0, 0))
+        gain_s = (step - (checkpoint.step if checkpoint else 0)) * self._roster.motion.step_s(
+            timing
+        )
+        if gain_s <= timing.settle_s:
+            return None
+        key = state.view.lineage, step
+        self._since_s = {key: self._since_s.get(key, now_s)}
+        is_worth_it = now_s - self._since_s[key] < min(gain_s, timing.collective_timeout_s)
+        return records.Rescue(replica, step) if is_worth_it else None
+
+    def _step_held(self, replica: int, now_s: float) -> int:
+        """0 unless all its ranks have applied one step, and have not stopped in the next."""
+        state, roster = self._state, self._roster
+        steps = set()
+        for place in state.topology.places_of(replica):
+            host = state.view.holder(state.job, place)
+            duty = roster.duty(host, replica, state)
+            if not duty or roster.silent_s(host, now_s) > roster.patience_s:
+                return 0
+            can_save = duty.phase == "ready" or all(late.doing == "across" for late in duty.late)
+            steps.add(duty.step if can_save and duty.phase in ("loading", "ready") else 0)
+        return steps.pop() if len(steps) == 1 else 0

@@ -1,0 +1,286 @@
+"""Should the others go on without a replica? Answered from heartbeats alone, and blaming nobody.
+
+A replica *sits out* as soon as one of these holds, whether or not anyone waits on it yet.
+
+| It is | When |
+|---|---|
+| Dead | A process of its has ended |
+| Suspended | The kernel has stopped running a process of its, and most replicas have none such |
+| Gone | The kernel of one of its hosts does not answer (`reach`) |
+| Cut off | A host of its seems to be out of reach, and ranks are late for want of it |
+| Unformed | It has just been admitted, and its twins have long waited to form a group with it |
+| Stopped | A rank has been still for well over what it needed, and most twins got past that point |
+
+What a rank *needed* is the longest of what its own latest steps took and what its twins have just
+taken at the same point, so a pause that all replicas share drops nobody. A rank that waits in an
+operation may be waiting for one that moves. So a wait inside a replica counts only when all that it
+leads to have stopped, and a wait across replicas only when no other replica could be its cause.
+
+Replicas sit out all together or not at all, and only if `min_replicas` others hold the state.
+Hearing a heartbeat takes constant time. Only the replicas that have a late rank are looked at.
+"""
+
+from math import inf
+from typing import NamedTuple
+
+from firstfault.effects import Send
+from firstfault.job import channels
+from firstfault.recovery import records
+from firstfault.recovery.roster import Roster
+from firstfault.recovery.sit_out.heard import Heard, Part, Trouble
+from firstfault.recovery.sit_out.limits import Limits, widened_s
+from firstfault.recovery.sit_out.reach import Reach
+from firstfault.recovery.sit_out.twins import Twins
+from firstfault.recovery.state import JobState
+from firstfault.wire.messages import Duty, Heartbeat, Late
+
+LOOK_EVERY_S = 0.02  # at most, however many heartbeats bring news
+REST_S_PER_HOST = 3e-5  # with a late rank; several times what a look spends on it
+REASONS_GIVEN = 3
+UNFORMED = "the group across replicas does not form with it"
+
+
+class Cause(NamedTuple):
+    host: str
+    why: str
+
+
+class SitOuts:
+    def __init__(self, state: JobState, roster: Roster) -> None:
+        self._state, self._roster = state, roster
+        self._reach = Reach(state, roster)
+        self.hear_again = self._reach.hear_again
+        self._heard = Heard(state, roster, self._reach)
+        self._limits, self._twins = Limits(roster.timing), Twins(state, self._heard)  # of a look
+        self._has_news = False
+        self._looked_at_s = self._most_suspended_at_s = -inf
+        self._behind: tuple[int, int, float] | None = None  # a replica, its step, and since when
+        self._causes: dict[int, Cause] = {}
+        self._joiners: set[int] = set()  # admitted, and not yet seen to have decided a step
+
+    @property
+    def wake_at(self) -> float:
+        if not self._is_allowed():
+            return inf
+        rest_s = max(LOOK_EVERY_S, REST_S_PER_HOST * len(self._heard))
+        due_s = -inf if self._has_news else self._reach.wake_at
+        return max(due_s, self._looked_at_s + rest_s)
+
+    def hear(self, host: str, beat: Heartbeat, now_s: float) -> bool:
+        """Returns whether it calls for a look."""
+        is_news = self._reach.hear(host, beat, now_s) | self._heard.take(host, beat.duties, now_s)
+        for other in beat.overheard:
+            if not self._reach.is_heard(other.host) and other.host in self._state.places:
+                is_news |= self._heard.take(other.host, other.duties, now_s - other.age_s)
+        self._has_news |= is_news
+        return is_news
+
+    def on_record(self, now_s: float) -> None:
+        """The state has changed, so whatever was concluded from the last one is void."""
+        self._reach.expect(self._state.places, now_s)
+        self._heard.on_record(now_s)
+        self._causes, self._has_news = {}, True
+        state, view = self._state, self._state.view
+        unproven = state.unproven & view.returned.keys()
+        earlier = self._joiners & view.returned.keys()  # which leaves out those of an earlier job
+        joiners = {*view.admitted, *unproven, *filter(self._is_joining, earlier)}
+        self._joiners = set(filter(view.trains, joiners))
+
+    def look(self, now_s: float) -> list[Send]:
+        """Works out who should sit out. Returns the asks for the probes that would tell more."""
+        self._looked_at_s, self._has_news = now_s, False
+        self._limits, self._twins = Limits(self._roster.timing), Twins(self._state, self._heard)
+        asks = self._reach.look(now_s)
+        self._causes = self._find(self._heard.troubles(now_s))
+        return asks
+
+    def next_record(self) -> records.SitOut | None:
+        state, causes = self._state, self._causes
+        if not causes or not self._is_allowed() or self._is_held_for_its_data():
+            return None
+        replicas = state.topology.closure(causes)
+        if len(state.holders_of_state() - replicas) < state.job.min_replicas:
+            return None
+        named = list(dict.fromkeys(causes[replica] for replica in sorted(causes)))
+        reason = "; ".join(f"{host}: {why}" for host, why in named[:REASONS_GIVEN])
+        hosts = tuple(dict.fromkeys(cause.host for cause in named))
+        is_lone_outage = len(hosts) == 1 and hosts == tuple(self._reach.away)
+        upset = hosts[0] if is_lone_outage or [cause.why for cause in named] == [UNFORMED] else ""
+        return records.SitOut(tuple(sorted(replicas)), reason, hosts=hosts, upset=upset)
+
+    def _is_joining(self, replica: int) -> bool:
+        """Its hosts tell of no points until it has decided a step."""
+        return any(not part.duty.points for part in self._heard.parts_of(replica))
+
+    def _is_allowed(self) -> bool:
+        job = self._state.job
+        acts = job.policy.sit_out and not job.policy.observe_only
+        return acts and job.elastic and self._state.running
+
+    def _find(self, troubles: dict[int, Trouble]) -> dict[int, Cause]:
+        state, reach = self._state, self._reach
+        cut_off = {
+            replica: Cause(host, why)
+            for host, why in sorted(reach.cut_off.items(), key=lambda each: each[0] in reach.gone)
+            for replica in state.replicas_on([host])
+            if state.view.trains(replica)
+        }
+        causes = self._suspended(troubles)
+        for replica, trouble in troubles.items():
+            if cause := self._own_trouble(replica, trouble, cut_off.get(replica)):
+                causes[replica] = cause
+        if cut_off and self._all_wait_for(cut_off, troubles):
+            causes = cut_off | causes
+        causes = {r: cause for r, cause in cut_off.items() if cause.host in reach.gone} | causes
+        found = set(causes.values())  # a host that is cut off takes all of its replicas with it
+        causes = {replica: cause for replica, cause in cut_off.items() if cause in found} | causes
+        is_explained = bool(causes or cut_off or reach.in_doubt)
+        unexplained = {} if is_explained else troubles
+        return causes | self._left_behind(unexplained) | self._unformed(unexplained)
+
+    def _suspended(self, troubles: dict[int, Trouble]) -> dict[int, Cause]:
+        """A scheduler may suspend the whole job, and wake it, though not all in one instant."""
+        found = [each for trouble in troubles.values() for each in trouble.late("suspended")]
+        replicas = {part.duty.replica for part, _ in found}
+        if found and 2 * len(replicas) > len(self._state.view.members(self._state.job)):
+            self._most_suspended_at_s = self._looked_at_s
+        return {
+            part.duty.replica: Cause(
+                part.host, f"rank {late.rank} was stopped by a signal or a debugger"
+            )
+            for part, late in found
+            if min(late.for_s, part.heard_at_s - self._most_suspended_at_s)
+            >= self._limits.suspended_s
+        }
+
+    def _own_trouble(self, replica: int, trouble: Trouble, cut_off: Cause | None) -> Cause | None:
+        """Why this replica has stopped, if it waits on no other."""
+        if trouble.down:
+            return Cause(trouble.down[0].host, "a process has ended")
+        for part, late in trouble.late("idle", self._twins.may_be_behind):
+            if self._twins.is_behind(part, late) and self._has_stopped(part, late):
+                return Cause(part.host, f"rank {late.rank} has not moved for {late.for_s:.1f} s")
+        if cut_off and any(self._is_held_up(*each) for each in trouble.late("inside")):
+            return cut_off
+        if any(self._twins.is_behind(*each) for each in trouble.first_late("inside")):
+            return self._deadlock(replica, trouble)
+        return None
+
+    def _deadlock(self, replica: int, trouble: Trouble) -> Cause | None:
+        """Ranks that have stopped in operations whose other members will not come to their help.
+
+        A GPU rank shows an operation as pending while it still computes, so each gets its own time.
+        """
+        state = self._state
+        stopped = {
+            late.rank: (part, late)
+            for part, late in trouble.late("inside")
+            if channels.is_within(late.channel, state.job.ranks) and self._has_stopped(part, late)
+        }
+        active: set[int] = set()  # ranks that may yet move
+        waited_s = max((late.for_s for _, late in stopped.values()), default=0.0)
+        for place in state.topology.places_of(replica) if stopped else ():
+            if self._may_move(replica, place, waited_s):
+                active.update(state.topology.ranks_at(place))
+        # A rank that has long waited across replicas has done its share.
+        active -= stopped.keys() | {late.rank for _, late in trouble.late("across")}
+        while freed := [
+            rank
+            for rank, (_, late) in stopped.items()
+            if not active.isdisjoint(channels.members(late.channel))
+        ]:
+            active.update(freed)
+            stopped = {rank: each for rank, each in stopped.items() if rank not in active}
+        for part, late in stopped.values():
+            if self._twins.is_behind(part, late):
+                where = f"a {channels.label(late.channel)} operation for {late.for_s:.1f} s"
+                return Cause(part.host, f"rank {late.rank} has been stuck in {where}")
+        return None
+
+    def _may_move(self, replica: int, place: int, waited_s: float) -> bool:
+        """Ranks that no agent has told of for a while get as long as their twins might need."""
+        topology, limits = self._state.topology, self._limits
+        if self._heard.unseen_s(replica, place) < limits.stopped_s(0.0):
+            return True
+        rank = next(each for each in topology.ranks_at(place) if topology.replica(each) == replica)
+        return waited_s < limits.stopped_s(self._twins.usual_s(rank))
+
+    def _all_wait_for(self, cut_off: dict[int, Cause], troubles: dict[int, Trouble]) -> bool:
+        """Whether every other replica has come to an operation across replicas, and one is late."""
+        state, limits, heard = self._state, self._limits, self._heard
+        absent = state.topology.closure(cut_off)
+        others = [replica for replica in state.view.members(state.job) if replica not in absent]
+        waiting = (each for r in others if r in troubles for each in troubles[r].late("across"))
+        return any(
+            heard.still_s(part, late)
+            >= limits.late_s(limits.warm_up_s if late.needed_s is None else late.needed_s)
+            for part, late in waiting
+        ) and all(part.duty.waits_across for replica in others for part in heard.parts_of(replica))
+
+    def _left_behind(self, troubles: dict[int, Trouble]) -> dict[int, Cause]:
+        """The one replica that is stuck in an operation across replicas that the rest completed."""
+        behind = {
+            replica: (part, late)
+            for replica, trouble in troubles.items()
+            if replica not in self._state.unproven  # one that joins has run no passes
+            for part, late in trouble.first_late("across")
+            if self._twins.is_behind(part, late)
+        }
+        if len(behind) != 1:
+            self._behind = None
+            return {}
+        ((replica, (part, late)),) = behind.items()
+        if not self._behind or self._behind[:2] != (replica, part.duty.step):
+            self._behind = replica, part.duty.step, self._looked_at_s
+        # Until they got through, it was waiting for the slowest of them.
+        if min(late.for_s, part.heard_at_s - self._behind[2]) < self._limits.stopped_s(0.0):
+            return {}
+        return {replica: Cause(part.host, f"rank {late.rank} is stuck where its twins got through")}
+
+    def _unformed(self, troubles: dict[int, Trouble]) -> dict[int, Cause]:
+        """Joiners with which the group across replicas does not form, as it did a step ago."""
+        state, topology, heard = self._state, self._state.topology, self._heard
+        joiners = list(filter(self._is_joining, sorted(self._joiners))) if troubles else []
+        limit_s = self._roster.timing.stall_limit_s / 2  # a first communicator can be slow to make
+        waits = [
+            (part.duty, topology.shard(late.rank))
+            for trouble in (troubles.values() if joiners else ())
+            for part, late in trouble.late("across")
+            if late.channel and heard.still_s(part, late) >= limit_s
+        ]
+        causes = {}
+        for replica in joiners if waits else ():
+            steps = {part.duty.step for part in heard.parts_of(replica)}
+            if shards := [shard for duty, shard in waits if self._has_let_in(duty, replica, steps)]:
+                place = topology.place(topology.rank(replica, min(shards)))
+                causes[replica] = Cause(state.view.holder(state.job, place), UNFORMED)
+        return causes
+
+    def _has_let_in(self, member: Duty, joiner: int, joiners_steps: set[int]) -> bool:
+        """After a regroup a joiner may stand by, so only its step shows that it is in the group."""
+        view = self._state.view
+        if (admitted_in := view.returned[joiner]) > view.regroup:
+            return member.view >= admitted_in
+        return member.step in joiners_steps
+
+    def _has_stopped(self, part: Part, late: Late) -> bool:
+        limits, still_s = self._limits, self._heard.still_s(part, late)
+        needed_s = max(self._twins.needed_s(part, late), self._twins.unmatched_s(part, late))
+        if late.needed_s is None:
+            if still_s < limits.warm_up_s:
+                return False
+            needed_s = max(needed_s, limits.lull_s)  # twins tell of nothing shorter
+            state, duty = self._state, part.duty
+            if duty.generation == state.view.lineage and duty.replica in state.unproven:
+                needed_s = max(widened_s(needed_s, steps=1), limits.warm_up_s)  # the job's first
+        return still_s >= limits.stopped_s(needed_s)
+
+    def _is_held_up(self, part: Part, late: Late) -> bool:
+        limit_s = self._limits.late_s(self._twins.needed_s(part, late))
+        return self._twins.is_passed(part, late) and self._heard.still_s(part, late) >= limit_s
+
+    def _is_held_for_its_data(self) -> bool:
+        """Each replica that left would hand the same batch to the next."""
+        rootless = (incident for incident in self._state.held() if not incident.verdict.hosts)
+        failures = (each for incident in rootless for each in incident.failures())
+        return any(each.repeats and not each.followed_rank for each in failures)

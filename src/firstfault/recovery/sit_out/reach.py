@@ -1,0 +1,271 @@
+"""Which of the view's hosts cannot be reached on the training network, going by heartbeats.
+
+A missed heartbeat proves nothing: the agent may be dead, or cut off from the coordinators, or this
+coordinator may be behind. It only makes other hosts probe that one. A host is *cut off* if
+
+- it says that a port of its is down; or
+- two hosts' probes of it go unanswered, and no host's is answered or refused; or
+- it is the chosen end of a dead path between two hosts that exchange data.
+
+A stalled agent is silent on both networks too, and a port may be one that the job does not use. So
+none of these shows that the ranks are cut off, until some are late for want of them. And an unheard
+host is no longer taken to be cut off once the job has taken steps that needed its ranks.
+
+A host is *gone*, with no such doubt, if its kernel answers the knocks of neither of two others.
+"""
+
+from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Iterable, Iterator
+from itertools import filterfalse, islice
+from math import inf
+from zlib import crc32
+
+from firstfault.effects import Send
+from firstfault.evidence.positions import Probe
+from firstfault.recovery.roster import Roster
+from firstfault.recovery.state import JobState
+from firstfault.wire.messages import Ask, Heartbeat
+
+OVERDUE_BEATS = 1.5  # probing starts this many periods after a host's last heartbeat
+WITNESSES = 3  # one more than are needed
+WITNESSES_NEEDED = 2  # one failed probe may be one dead path
+MAX_TARGETS = 256  # at a time; more would bury a coordinator that is merely behind
+MAX_TRIES = 64  # hosts looked at for each witness
+STEPS_TO_SERVE = 2  # the first may have been decided before the host fell silent
+FALSE_ALARMS = 16  # in one heartbeat period; so many show that heartbeats are being held up
+MAX_SLACK_S = 8.0
+SLACK_HALF_LIFE_S = 5.0
+
+
+class _Slack:
+    """How much longer to wait for a heartbeat, while overdue hosts keep turning out to be there.
+
+    Probing is work too. Without this, a coordinator that is behind would keep itself behind.
+    """
+
+    def __init__(self) -> None:
+        self.extra_s = 0.0
+        self._alarms = 0
+        self._counted_from_s = self._changed_at_s = -inf
+
+    def on_false_alarm(self, period_s: float, now_s: float) -> None:
+        if now_s - self._counted_from_s > period_s:
+            self._alarms, self._counted_from_s = 0, now_s
+        self._alarms += 1
+        if self._alarms == FALSE_ALARMS:
+            self.extra_s, self._changed_at_s = min(2 * self.extra_s + period_s, MAX_SLACK_S), now_s
+
+    def relax(self, period_s: float, now_s: float) -> None:
+        if now_s - self._changed_at_s > SLACK_HALF_LIFE_S:
+            self.extra_s, self._changed_at_s = max(0.0, (self.extra_s - period_s) / 2), now_s
+
+
+class Reach:
+    def __init__(self, state: JobState, roster: Roster) -> None:
+        self._state, self._roster = state, roster
+        self._heard_at_s: OrderedDict[str, float] = OrderedDict()  # longest silent first
+        self._unheard: dict[str, int] = {}  # host -> the job's step when it last gave any sign
+        self._back_at_s: dict[str, float] = {}  # of hosts that have just been heard again
+        self._slack = _Slack()
+        self._unplugged: dict[str, None] = {}
+        self._probes: dict[str, tuple[Probe, ...]] = {}  # by prober
+        self._unanswered: dict[str, tuple[str, ...]] = {}  # by the host that knocks
+        self._asked_at_s: dict[str, float] = {}  # by target
+        self.cut_off: dict[str, str] = {}  # host -> why
+        self.away: list[str] = []  # those of them that are silent or unplugged, and no path's end
+        self.reached: set[str] = set()  # hosts that respond to a probe
+        self.in_doubt = False  # a host is being probed, and may turn out to be cut off
+        self.gone: set[str] = set()  # among those that are away
+
+    @property
+    def wake_at(self) -> float:
+        """When the next heartbeat will be overdue, once it cannot be waiting in a queue."""
+        first_s = next(iter(self._heard_at_s.values()), inf)
+        due_s = first_s + OVERDUE_BEATS * self._roster.timing.heartbeat_s + self._slack.extra_s
+        return due_s if due_s <= self._roster.read_to_s else inf
+
+    @property
+    def is_quiet(self) -> bool:
+        return not (self._unheard or self._unplugged or self._probes or self.cut_off)
+
+    def expect(self, hosts: Iterable[str], now_s: float) -> None:
+        """Starts the clock of hosts that have never been heard."""
+        for host in filterfalse(self._heard_at_s.__contains__, hosts):
+            if host not in self._unheard:
+                self._heard_at_s.setdefault(host, now_s)
+
+    def hear(self, host: str, beat: Heartbeat, now_s: float) -> bool:
+        """Returns whether it tells of a host that cannot be reached."""
+        self._heard_at_s[host] = now_s
+        self._heard_at_s.move_to_end(host)
+        if self._unheard.pop(host, None) is not None:
+            self._back_at_s[host] = now_s
+            self._slack.on_false_alarm(self._roster.timing.heartbeat_s, now_s)
+        if beat.unplugged:
+            self._unplugged[host] = None
+        elif self._unplugged:
+            self._unplugged.pop(host, None)
+        if beat.unanswered:
+            self._unanswered[host] = beat.unanswered
+        elif self._unanswered:
+            self._unanswered.pop(host, None)
+        if beat.probes:
+            self._probes[host] = beat.probes
+            return bool(beat.unanswered) or any(probe.result == "silent" for probe in beat.probes)
+        if self._probes:
+            self._probes.pop(host, None)
+        return beat.unplugged or bool(beat.unanswered)
+
+    def hear_again(self, host: str, now_s: float) -> bool:
+        """For a heartbeat that is like the last. Returns False if the host had been missed."""
+        if host not in self._heard_at_s:
+            return False
+        self._heard_at_s[host] = now_s
+        self._heard_at_s.move_to_end(host)
+        return True
+
+    def is_heard(self, host: str) -> bool:
+        return host in self._heard_at_s
+
+    def look(self, now_s: float) -> list[Send]:
+        """Brings `cut_off` up to date, and returns the asks for the probes that it needs."""
+        self._slack.relax(self._roster.timing.heartbeat_s, now_s)
+        while self.wake_at <= now_s:
+            host, _ = self._heard_at_s.popitem(last=False)
+            self._unheard[host] = self._roster.step
+            self._unanswered.pop(host, None)
+            self._probes.pop(host, None)
+            self._unplugged.pop(host, None)
+        # Probers take this long to tell that a host answers again.
+        since_s = now_s - self._roster.timing.probe_timeout_s
+        self._back_at_s = {
+            host: at_s
+            for host, at_s in self._back_at_s.items()
+            if at_s > since_s and self.is_heard(host)
+        }
+        if self.is_quiet:
+            self.reached = set()
+            self.in_doubt = False
+            return []
+        failed, reached = self._results()
+        self.reached, step, trains = reached, self._roster.step, self._trains
+        for host, since in self._unheard.items():
+            if host in reached or since > step or not trains(host):
+                self._unheard[host] = step
+        unheard = [host for host in reversed(self._unheard) if trains(host)]
+        served = {host for host in unheard if step - self._unheard[host] >= STEPS_TO_SERVE}
+        cut = dict.fromkeys(filter(trains, self._unplugged), "its training port is down")
+        self.gone = self._gone({*cut, *unheard} - reached - served)
+        for host in sorted(self.gone):
+            cut.setdefault(host, "it has gone silent on both networks")
+        needed = min(WITNESSES_NEEDED, len(self._heard_at_s))
+        for host, probers in failed.items():
+            if host not in reached and host not in served and trains(host):
+                if not self.is_heard(host) and len(probers) >= needed:
+                    cut.setdefault(host, "it has gone silent on both networks")
+                elif len(probers) >= WITNESSES_NEEDED:
+                    cut.setdefault(host, "no probe reaches it")
+        paths = list(self._dead_paths(failed, reached, cut))
+        self.away, self.cut_off = list(cut), cut | self._ends_of(paths)
+        open_ends = [host for ends, _ in paths for host in ends]
+        self.in_doubt = bool(paths or set(unheard) - reached - served)
+        first = self._one_of_each_replica(unheard, reached)
+        unplugged = filter(trains, self._unplugged)
+        probed = {*open_ends, *unheard}
+        targets = list(dict.fromkeys([*first, *unplugged, *open_ends, *unheard]))
+        return self._ask(targets, probed, now_s)
+
+    def _gone(self, suspects: set[str]) -> set[str]:
+        knocks = Counter(host for hosts in self._unanswered.values() for host in hosts)
+        return {host for host in suspects if knocks[host] >= WITNESSES_NEEDED}
+
+    def _trains(self, host: str) -> bool:
+        state = self._state
+        return host in state.places and any(map(state.view.trains, state.replicas_on([host])))
+
+    def _results(self) -> tuple[dict[str, dict[str, float]], set[str]]:
+        """Each host's failed probes, by prober, with their ages; and the hosts that responded."""
+        failed: dict[str, dict[str, float]] = {}
+        reached = set()
+        for prober, probes in self._probes.items():
+            for probe in probes:
+                if probe.result != "silent":
+                    reached.add(probe.host)
+                elif prober not in self._unplugged and probe.host not in self._back_at_s:
+                    failed.setdefault(probe.host, {})[prober] = probe.for_s
+        return failed, reached
+
+    def _dead_paths(
+        self, failed: dict[str, dict[str, float]], reached: set[str], cut: dict[str, str]
+    ) -> Iterator[tuple[tuple[str, str], bool]]:
+        """Their ends, and whether others reach both, so that neither host is itself to blame."""
+        alone = len(self._state.known) <= WITNESSES_NEEDED
+        # If a host has just died, other probes of it take this long to fail as well.
+        settled_s = 2 * self._roster.timing.probe_timeout_s
+        for host, probers in failed.items():
+            if host in cut or not self._trains(host):
+                continue
+            if host not in reached and not self.is_heard(host):
+                continue
+            for prober, for_s in probers.items():
+                if prober not in cut and self._trains(prober) and self._talk(host, prober):
+                    others_reach = alone or (host in reached and prober in reached)
+                    yield (prober, host), others_reach and for_s >= settled_s
+
+    def _talk(self, *hosts: str) -> bool:
+        topology = self._state.topology
+        ours, theirs = (topology.ranks_at(self._state.places[host]) for host in hosts)
+        return any(
+            not set(map(axis, ours)).isdisjoint(map(axis, theirs))
+            for axis in (topology.replica, topology.shard)
+        )
+
+    def _ends_of(self, paths: list[tuple[tuple[str, str], bool]]) -> dict[str, str]:
+        """One end of each is enough: an unheard one, or else the one that is on more paths."""
+        known = sorted({(min(ends), max(ends)) for ends, is_known in paths if is_known})
+        count = Counter(host for ends in known for host in ends)
+        chosen: dict[str, str] = {}
+        for one, other in known:
+            if one not in chosen and other not in chosen:
+                far, end = sorted((one, other), key=lambda h: (not self.is_heard(h), count[h]))
+                chosen[end] = f"no probe passes between it and {far}"
+        return chosen
+
+    def _one_of_each_replica(self, unheard: list[str], reached: set[str]) -> list[str]:
+        """One is enough to drop it, so these come first if there are too many to probe."""
+        covered: set[int] = set()
+        chosen = []
+        for host in sorted(unheard, key=reached.__contains__):
+            if not (replicas := self._state.replicas_on([host])) <= covered:
+                covered |= replicas
+                chosen.append(host)
+        return chosen
+
+    def _ask(self, targets: list[str], probed: set[str], now_s: float) -> list[Send]:
+        asked_at_s, again_s = self._asked_at_s, self._roster.timing.settle_s / 2
+        self._asked_at_s = {host: asked_at_s.get(host, -inf) for host in targets[:MAX_TARGETS]}
+        due = [host for host, at_s in self._asked_at_s.items() if now_s - at_s >= again_s]
+        hosts = list(self._state.known) if due else []
+        checks, knocks = defaultdict[str, list[str]](list), defaultdict[str, list[str]](list)
+        for target in due:
+            witnesses = list(islice(self._witnesses(target, hosts), WITNESSES))
+            for witness, control in zip(witnesses, witnesses[1:] + witnesses[:1], strict=True):
+                checks[witness] += [target] if target in probed else []
+                if control != witness and target not in self.reached:
+                    knocks[witness] += [control, target]
+                self._asked_at_s[target] = now_s
+        return [
+            Send(witness, Ask(check=tuple(checks[witness]), knock=tuple(knocks[witness])))
+            for witness in checks
+        ]
+
+    def _witnesses(self, target: str, hosts: list[str]) -> Iterator[str]:
+        """They are spread over the job, and every coordinator picks the same ones."""
+        start, stride = crc32(target.encode()), len(hosts) // WITNESSES
+        offsets = (leg * stride + n for n in range(MAX_TRIES) for leg in range(WITNESSES))
+        taken = {target}
+        for host in (hosts[(start + offset) % len(hosts)] for offset in offsets):
+            unfit = host in self.cut_off or host in self._unplugged or host in self._state.aside
+            if host not in taken and self.is_heard(host) and not unfit:
+                taken.add(host)
+                yield host

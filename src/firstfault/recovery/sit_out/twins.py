@@ -1,0 +1,122 @@
+"""What a late rank's twins say of the point where it stands: have they passed it, and how fast?
+
+Only replicas that have trained in the view count, since one that has just joined skips the step's
+pauses. Each shard's twins are gathered once for a look, however many of them are late.
+"""
+
+from bisect import bisect_left, bisect_right
+from functools import cached_property
+from typing import NamedTuple
+
+from firstfault.recovery.sit_out.heard import Heard, Part
+from firstfault.recovery.state import JobState
+from firstfault.wire.messages import PAST_STEP, Duty, Late
+
+Spot = tuple[int, int]  # a step, and a point in it
+MAX_TWINS = 48  # spread evenly over the view, so that a look does not grow with the job
+
+
+class _Shard(NamedTuple):
+    spots: list[Spot]  # in order
+    replicas: set[int]
+    lulls_s: dict[Spot, float]
+    usual_s: float
+
+
+class Twins:
+    def __init__(self, state: JobState, heard: Heard) -> None:
+        self._state, self._heard = state, heard
+        self._shards: dict[int, _Shard] = {}
+        self._trails: dict[tuple[int, int, tuple[int, ...]], bool] = {}  # by shard, step and points
+
+    @cached_property
+    def _sample(self) -> list[int]:
+        members = self._state.view.members(self._state.job)
+        return members[:: -(-len(members) // MAX_TWINS) or 1]
+
+    def may_be_behind(self, part: Part) -> bool:
+        """Whether any of its ranks may. Twins that stand alike share one answer."""
+        duty = part.duty
+        key = self._state.topology.shard(duty.first_rank), duty.step, duty.points
+        if key not in self._trails:
+            ranks = range(duty.first_rank, duty.first_rank + len(duty.points))
+            self._trails[key] = not ranks or any(self._is_outnumbered(duty, each) for each in ranks)
+        return self._trails[key]
+
+    def is_passed(self, part: Part, late: Late) -> bool:
+        spots = self._shard(late.rank).spots
+        return bool(spots) and spots[-1] > _spot(part.duty, late.rank)
+
+    def is_behind(self, part: Part, late: Late) -> bool:
+        """Whether at least as many replicas have passed its point as stand at it."""
+        is_sampled = part.duty.replica in self._shard(late.rank).replicas
+        return self._is_outnumbered(part.duty, late.rank, unsampled=not is_sampled)
+
+    def _is_outnumbered(self, duty: Duty, rank: int, unsampled: bool = False) -> bool:
+        spots, spot = self._shard(rank).spots, _spot(duty, rank)
+        if not spots or spots[-1] <= spot:
+            return False
+        end = bisect_right(spots, spot)
+        return len(spots) - end >= end - bisect_left(spots, spot) + unsampled
+
+    def needed_s(self, part: Part, late: Late) -> float:
+        """By its own history, or by theirs if it has none, or by what they took at this point."""
+        shard = self._shard(late.rank)
+        if late.needed_s is None:  # they may have no history either, beyond this step's lulls
+            return max([shard.usual_s, *shard.lulls_s.values()])
+        return max(late.needed_s, shard.lulls_s.get(_spot(part.duty, late.rank), 0.0))
+
+    def usual_s(self, rank: int) -> float:
+        """The longest that this rank's twins hold still in a typical step."""
+        return self._shard(rank).usual_s
+
+    def unmatched_s(self, part: Part, late: Late) -> float:
+        """The longest of their like lulls in this step, but for those that its host has had too.
+
+        Any may be this one, since replicas can count a few operations more or less.
+        """
+        step, point = _spot(part.duty, late.rank)
+        had = {lull.point for lull in part.duty.lulls if lull.step == step}
+        return max(
+            (
+                lasted_s
+                for (at_step, at_point), lasted_s in self._shard(late.rank).lulls_s.items()
+                if at_step == step and at_point % 2 == point % 2 and at_point not in had
+            ),
+            default=0.0,
+        )
+
+    def _shard(self, rank: int) -> _Shard:
+        if (number := self._state.topology.shard(rank)) not in self._shards:
+            self._shards[number] = self._gather(number)
+        return self._shards[number]
+
+    def _gather(self, number: int) -> _Shard:
+        state, topology = self._state, self._state.topology
+        spots, replicas, usual_s = [], set(), 0.0
+        lulls_s: dict[Spot, float] = {}
+        for replica in self._sample:
+            rank = topology.rank(replica, number)
+            part = self._heard.part_at(replica, topology.place(rank))
+            if part is None or not _has_a_say(state, part.duty, rank):
+                continue
+            spots.append(_spot(part.duty, rank))
+            replicas.add(replica)
+            usual_s = max(usual_s, part.duty.usual_s)
+            for lull in part.duty.lulls:
+                key = lull.step, lull.point
+                lulls_s[key] = max(lull.lasted_s, lulls_s.get(key, 0.0))
+        return _Shard(sorted(spots), replicas, lulls_s, usual_s)
+
+
+def _has_a_say(state: JobState, duty: Duty, rank: int) -> bool:
+    has_joined_late = duty.replica in state.unproven and state.view.under_way
+    is_listed = 0 <= rank - duty.first_rank < len(duty.points)
+    is_current = duty.view >= state.view.regroup
+    return is_listed and is_current and duty.phase != "down" and not has_joined_late
+
+
+def _spot(duty: Duty, rank: int) -> Spot:
+    index = rank - duty.first_rank
+    point = duty.points[index] if 0 <= index < len(duty.points) else 0
+    return (duty.step + 1, 0) if point == PAST_STEP else (duty.step, point)

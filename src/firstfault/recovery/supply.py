@@ -1,0 +1,18 @@
+"""What a plan is made from, beyond the ledger: one coordinator's sight of the hosts right now."""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+from firstfault.job.view import Checkpoint
+
+
+@dataclass(frozen=True)
+class Supply:
+    spares: Sequence[str] = ()  # in the pool, healthy and idle; best first
+    unreachable: Collection[str] = ()
+    checkpoint: Checkpoint | None = None  # the latest that is complete
+    suspected: Collection[str] = ()  # hosts that may soon need a spare of their own
+    away: Collection[str] = ()  # hosts that are known to be off the training network
+    timed_out: Collection[int] = ()  # incidents whose trouble has outlasted the time-out
+    hopeless: Collection[int] = ()  # those that the job cannot get over, whether timed out or not
+    wall_ns: int = 0

@@ -1,0 +1,69 @@
+"""A knock tells a host that is gone from one whose agent has only stalled."""
+
+import asyncio
+import socket
+
+import uvloop
+
+from firstfault.agent.core.knocks import Knocker
+from firstfault.agent.shell.datagrams import ProbeSocket
+from firstfault.config.cluster import Config
+from firstfault.config.loading import validate
+from firstfault.job.spec import CAUTIOUS_TIMING
+
+
+def knock_until(end_s, answering, stalled_s=0.0):
+    out = []
+    knocker, now_s = Knocker(out), 0.0
+    knocker.timing = CAUTIOUS_TIMING
+    for host in ("control", "target"):
+        knocker.ask(host, now_s)
+    while now_s <= end_s:
+        knocker.tick(now_s)
+        for knock in out:
+            if knock.to in answering:
+                knocker.on_answer(knock.to, now_s)
+        out.clear()
+        now_s, stalled_s = knocker.wake_at + stalled_s, 0.0
+    return knocker.unanswered
+
+
+def test_a_host_is_unanswered_after_three_quarters_of_a_second():
+    assert knock_until(0.7, {"control"}) == ()
+    assert knock_until(0.75, {"control"}) == ("target",)
+    assert knock_until(3.0, {"control", "target"}) == ()
+
+
+def test_nothing_is_told_where_no_knock_is_answered():
+    assert knock_until(3.0, set()) == ()
+
+
+def test_the_time_for_which_the_knocking_agent_stalls_does_not_count():
+    assert knock_until(2.5, {"control"}, stalled_s=2.0) == ()
+
+
+def test_a_real_kernel_answers_with_no_agent_and_a_dropped_knock_is_no_answer():
+    async def main():
+        with socket.socket() as own, socket.socket() as bare, socket.socket() as full:
+            addresses = {}
+            for name, sock in {"own": own, "bare": bare, "full": full}.items():
+                sock.bind(("127.0.0.1", 0))
+                addresses[name] = f"127.0.0.1:{sock.getsockname()[1]}"
+            full.listen(0)  # once its queue is full, Linux drops what comes
+            with socket.create_connection(full.getsockname()):
+                tables = {
+                    "coordinator": [{"name": "c0", "host": "127.0.0.1"}],
+                    "network": {"addresses": addresses},
+                }
+                answers = asyncio.Queue()
+                probes = ProbeSocket(
+                    validate(tables, Config), "own", None, print, print, answers.put_nowait
+                )
+                for host in ("full", "bare"):
+                    probes.knock(host)
+                first = await asyncio.wait_for(answers.get(), 10)
+                await asyncio.sleep(0.1)
+                probes.close()
+                return first, answers.empty()
+
+    assert uvloop.run(main()) == ("bare", True)

@@ -1,0 +1,31 @@
+"""When the replicas that train are lost, the job restarts from the newest state that is left."""
+
+import pytest
+
+from firstfault.job.view import Checkpoint
+from tests.policy.real_timings import play
+from tests.virtual.scenes import fault
+
+TWO = {"dp": 2, "spares": 2}
+OUT = fault("host_freeze", "h0", at_s=55, for_s=30)  # in step 7; the checkpoint is due at step 10
+
+
+@pytest.mark.parametrize(
+    "loss", [fault("host_crash", "h2", at_s=75), fault("gpu_fatal", "h2", at_s=87)]
+)
+def test_a_replica_that_sits_out_saves_its_state_for_the_restart(loss):
+    job = play(OUT, loss, job=TWO, duration_s=320)
+    (plan,) = job.state.plans
+    assert (plan.escalation, plan.restore) == ("no_live_holder", Checkpoint(0, 6))
+    assert job.outcome.final.replicas == 2
+
+
+def test_a_restart_does_not_wait_for_a_replica_that_is_still_stopped():
+    job = play(OUT, fault("gpu_fatal", "h2", at_s=75), job=TWO, duration_s=200)
+    assert job.outcome.plans[0].at_s < 76 and job.state.plans[0].restore is None
+
+
+def test_a_restart_waits_for_a_save_no_longer_than_the_work_at_stake(monkeypatch):
+    monkeypatch.setattr("firstfault.rank.driver.rescue.Rescue.advance", lambda _: None)
+    job = play(OUT, fault("gpu_fatal", "h2", at_s=87), job=TWO, duration_s=260)
+    assert job.outcome.plans[0].at_s == pytest.approx(87 + 6 * 10, abs=2)

@@ -1,0 +1,17 @@
+"""Runs $SCRIPT, with its gradients crossing replicas over the stand-in for NCCL."""
+
+import os
+import runpy
+
+import stand_in_nccl
+import torch
+
+from firstfault.torch import state, world
+
+stream = stand_in_nccl.Stream()
+stand_in_nccl.install(setattr, lambda _: stream)
+world.World.reduces_over_nccl = property(lambda _: True, lambda *_: None)
+state.State.devices = lambda _: {torch.device("cpu")}
+# Even the first call waits for the sums, as a script's own `torch.cuda.synchronize()` would.
+state.State.settle = lambda *_, **__: stream.work.join()
+runpy.run_path(os.environ["SCRIPT"])

@@ -1,0 +1,150 @@
+"""Sums that begin in the backward pass give the mean, whatever each twin does after it."""
+
+import random
+import threading
+from contextlib import nullcontext
+from functools import partial
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from firstfault.torch import buckets, threads  # noqa: E402
+from firstfault.torch.averaging import Averager, Offer  # noqa: E402
+from firstfault.torch.clipping import Change  # noqa: E402
+from firstfault.torch.groups import Aborted, Group, Needs, end_threads  # noqa: E402
+from firstfault.torch.twins import Twins  # noqa: E402
+
+TWINS, LAYERS = 3, 6
+
+
+class Twin:
+    def __init__(self):
+        self.weights = [torch.zeros(5 + layer, requires_grad=True) for layer in range(LAYERS)]
+        self.averager = Averager()
+        for weight in self.weights:
+            weight.register_post_accumulate_grad_hook(self.averager.after_backward)
+
+    def begin(self):
+        self.averager.expect(self.weights)
+        for weight in self.weights:
+            weight.grad = None
+
+    def backward(self, unused=()):
+        used = [weight for layer, weight in enumerate(self.weights) if layer not in unused]
+        sum((weight * torch.randn_like(weight)).sum() for weight in used).backward()
+
+    def reduce(self):
+        offer = Offer(self.weights, [], Change(), b"", {})
+        self.averager.average(self.twins, offer, int).put_back()
+
+
+class Job(list):
+    """It stands in for the driver, which tells each twin of the others."""
+
+    def form(self):
+        self.cards, self.has_formed = {}, threading.Semaphore(0)
+        self.have_met = threading.Barrier(TWINS + 1)
+        ranks, form = range(TWINS), partial(Needs().form, "127.0.0.1")
+        for rank, twin in enumerate(self):
+            twin.twins = Twins(Group(0, ranks, rank, form, self), nullcontext)
+        self.have_met.wait()
+        for twin in self:
+            twin.twins.group.connect(self.cards)
+        assert all(self.has_formed.acquire(timeout=60) for _ in self)
+
+    def introduce(self, _, card):
+        self.cards[card] = card
+        self.have_met.wait()
+
+    def formed(self, _):
+        self.has_formed.release()
+
+    def failed(self, *_):
+        pass
+
+    def end(self):
+        end_threads([twin.twins.group for twin in self])
+
+    def reduce_and_check(self):
+        columns = zip(*([weight.grad for weight in twin.weights] for twin in self), strict=True)
+        given = [[each for each in column if each is not None] for column in columns]
+        means = [sum(column) / TWINS if column else None for column in given]
+        threads.side_by_side(Twin.reduce, self, TWINS)
+        for twin in self:
+            torch.testing.assert_close([weight.grad for weight in twin.weights], means)
+
+    def plain_step(self):
+        for twin in self:
+            twin.begin()
+            twin.backward()
+        self.reduce_and_check()
+
+
+@pytest.fixture
+def job(monkeypatch):
+    monkeypatch.setattr(buckets, "BUCKET_BYTES", 64)
+    monkeypatch.setattr(buckets, "ROUNDS_AFTER_A_WRONG_GUESS", 1)
+    job = Job(Twin() for _ in range(TWINS))
+    job.form()
+    yield job
+    job.end()
+
+
+def test_a_backward_pass_sends_every_bucket_and_waits_for_no_twin(job, monkeypatch):
+    job.plain_step()
+    sent, reduce = [], Group.reduce
+    monkeypatch.setattr(Group, "reduce", lambda g, t: (sent.append(len(t)), reduce(g, t))[1])
+    for count, twin in enumerate(job, 1):  # one after another, so none could wait
+        twin.begin()
+        twin.backward()
+        assert sum(sent) == count * sum(map(len, twin.weights))
+    before = len(sent)
+    job.reduce_and_check()
+    assert len(sent) == before
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_mean_is_right_whatever_a_twin_does_that_it_did_not_the_step_before(job, seed):
+    draw = random.Random(seed)
+
+    def attempt_again(twin, weight):
+        twin.begin()
+        twin.backward()
+
+    def leave_one_out(twin, weight):
+        twin.begin()
+        twin.backward(unused=[draw.randrange(LAYERS)])
+
+    surprises = [
+        attempt_again,
+        leave_one_out,
+        lambda twin, weight: twin.backward(),
+        lambda twin, weight: twin.begin(),
+        lambda twin, weight: weight.grad.mul_(2),
+        lambda twin, weight: weight.grad.data[3:4].zero_(),
+        lambda twin, weight: setattr(weight, "grad", weight.grad + 1),
+    ]
+    for _ in range(60):
+        for twin in job:
+            twin.begin()
+            twin.backward()
+            if draw.random() < 0.2:
+                draw.choice(surprises)(twin, draw.choice(twin.weights))
+        job.reduce_and_check()
+
+
+def test_a_group_that_is_aborted_in_the_backward_pass_costs_no_gradient(job):
+    job.plain_step()
+    for twin in job[:2]:
+        twin.begin()
+        twin.backward()
+    for twin in job:
+        twin.twins.group.abort()
+    job[2].begin()
+    job[2].backward()
+    with pytest.raises(Aborted):
+        job[0].reduce()
+    job.form()
+    job.reduce_and_check()
+    job.plain_step()

@@ -1,0 +1,64 @@
+"""Runs examples/titan.py, or torchtitan alone: faulty_titan.py plain|healthy|kill OPTION...
+
+Each rank says which batches it has trained on, and at the end saves its stage's weights.
+With `kill`, the second replica's last rank dies in the passes of its third step.
+"""
+
+# ruff: noqa: E402
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+import torch
+import torch.distributed as dist
+
+mode = sys.argv.pop(1)  # torchtitan reads the rest as it is imported
+os.environ.update(  # so that ranks can share a GPU
+    LOCAL_RANK="0", NCCL_HOSTID=os.environ["RANK"], NCCL_SOCKET_IFNAME="lo", NCCL_IB_DISABLE="1"
+)
+if not torch.cuda.is_available():  # torchtitan knows only accelerators, and logs their memory
+    torch._utils._get_available_device_type = lambda: "cpu"
+    dist._make_nccl_premul_sum = {1.0: dist.ReduceOp.SUM}.__getitem__  # which Gloo lacks
+    vars(torch.cpu).update(
+        dict.fromkeys(["reset_peak_memory_stats", "empty_cache", "current_device"], int),
+        get_device_name=str,
+        get_device_properties=lambda _: SimpleNamespace(total_memory=1 << 30),
+        memory_stats=lambda _: {},
+    )
+
+from torchtitan.models import llama3
+from torchtitan.train import Trainer, main
+
+sys.path[0] = str(Path(__file__).parents[2] / "examples")
+from titan import ElasticTrainer
+
+llama3.llama3_args["debugmodel"] = llama3.TransformerModelArgs(
+    dim=32, n_layers=2, n_heads=2, vocab_size=256, multiple_of=32
+)
+
+
+class Observed(Trainer if mode == "plain" else ElasticTrainer):
+    def forward_backward_step(self, **batch):
+        if mode == "kill" and (self.job.rank, self.job.generation, self.step) == (3, 0, 3):
+            os.kill(os.getpid(), signal.SIGKILL)
+        self.read.append(hash(tuple(batch["labels"].flatten().tolist())))
+        return super().forward_backward_step(**batch)
+
+    def train_step(self, batches):
+        self.read = []
+        super().train_step(batches)
+        if mode != "plain" and self.job._point.holds_state:  # and does not only warm up
+            print(f"rank {self.job.rank} trained on {self.read}", flush=True)
+            time.sleep(3 * (len(self._attempt.members) == 1))  # leaves a replacement time to start
+
+    def train(self):
+        super().train()
+        weights = [each.full_tensor() for part in self.model_parts for each in part.parameters()]
+        rank = dist.get_rank() if mode == "plain" else self.job.rank
+        torch.save(weights, Path(self.job_config.job.dump_folder, f"weights-{rank}"))
+
+
+main(Observed)
