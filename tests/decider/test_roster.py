@@ -3,7 +3,8 @@
 import pytest
 
 from firstfault.evidence.positions import Probe
-from firstfault.recovery.roster import Roster
+from firstfault.job.spec import Timing
+from firstfault.recovery.roster import RECONNECT_S, Roster
 from firstfault.wire.messages import Heartbeat
 
 BEAT = Heartbeat(1, 1, 1, 0, (), True)
@@ -56,3 +57,30 @@ def test_the_first_heartbeats_after_a_cut_may_be_old():
     roster.hear("h1", BEAT, 0, 10.0)
     assert (roster.may_be_backlog("h1", 10.1), roster.may_be_backlog("h0", 10.1)) == (True, False)
     assert not roster.may_be_backlog("h1", 11.0)
+
+
+def roster_that_heard_h0_until(until_s, *, from_s=0.0):
+    roster = Roster("c0", 1, 0.0)
+    roster.set_timing(Timing(step_s=0.5, collective_timeout_s=3.0))
+    roster.expect(["h0", "s0"], 0.0)
+    if from_s:  # it heard both, and was then cut off or paused
+        roster.hear("s0", BEAT, 0, 0.1)
+    for tenth in range(round(10 * from_s), round(10 * until_s) + 1):
+        roster.hear("h0", BEAT, 0, tenth / 10)
+    return roster
+
+
+@pytest.mark.parametrize("from_s", [0.0, 30.0], ids=["started", "woken"])
+def test_a_spare_that_reconnects_in_time_was_not_away(from_s):
+    now_s = from_s + 0.95 * RECONNECT_S
+    roster = roster_that_heard_h0_until(now_s, from_s=from_s)
+    roster.hear("s0", BEAT, 0, now_s)
+    assert roster.has_heard_enough(["h0", "s0"], now_s)
+    assert roster.is_ready_spare("s0", "", now_s)
+
+
+def test_a_spare_that_took_longer_than_a_reconnection_was_away():
+    now_s = 3 * RECONNECT_S
+    roster = roster_that_heard_h0_until(now_s)
+    roster.hear("s0", BEAT, 0, now_s)
+    assert not roster.is_ready_spare("s0", "", now_s)

@@ -42,6 +42,7 @@ class Roster:
         self._heard_at_s: dict[str, float] = {}  # longest silent first
         self._heard_any_at_s = now_s
         self._back_at_s: dict[str, float] = {}  # when each host's latest silence ended
+        self._away_until_s: dict[str, float] = {}  # the same, if the silence was the host's own
         self._alive_until_s: dict[str, float] = {}  # by probes, since its last heartbeat
         self._peers: dict[str, tuple[float, dict[str, float]]] = {}
 
@@ -64,8 +65,11 @@ class Roster:
             for other in heard_at_s:
                 heard_at_s[other] = min(now_s, heard_at_s[other] + deaf_s)
         self._heard_any_at_s = now_s
-        if now_s - heard_at_s.pop(host, now_s) > self.patience_s:
+        last_s = heard_at_s.pop(host, now_s)
+        if now_s - last_s > self.patience_s:
             self._back_at_s[host] = now_s
+            if now_s - last_s - self._reconnecting_s(last_s, now_s) > self.patience_s:
+                self._away_until_s[host] = now_s
         heard_at_s[host] = now_s
         self._alive_until_s.pop(host, None)
         if (
@@ -93,6 +97,11 @@ class Roster:
         if found and found.lineage == lineage and (not self.checkpoint or found > self.checkpoint):
             self.checkpoint, self.checkpoint_folder = found, beat.checkpoint_folder
         return previous
+
+    def _reconnecting_s(self, from_s: float, to_s: float) -> float:
+        """How much of that time agents may have needed to find this coordinator again."""
+        since_s = self.listening_since_s
+        return max(0.0, min(to_s, since_s + RECONNECT_S) - max(from_s, since_s))
 
     def hear_again(self, host: str, beat: Heartbeat, now_s: float) -> bool:
         """Takes a calm heartbeat if it is like the host's last, and in time. Returns whether."""
@@ -214,7 +223,7 @@ class Roster:
             and not beat.duties
             and code in ("", beat.code)
             # Reports that say that it cannot be reached outlast its absence by a moment.
-            and now_s - self._back_at_s.get(host, -inf) >= self.timing.settle_s
+            and now_s - self._away_until_s.get(host, -inf) >= self.timing.settle_s
             and self.silent_s(host, now_s) <= self.timing.settle_s
         )
 
