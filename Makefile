@@ -13,7 +13,7 @@ TORCH_VENV := $(VENV)/torch-$(TORCH)
 TORCH_EXTRAS := $(if $(filter 2.11.%,$(TORCH)),torchtitan==0.2.2 "tokenizers<1")
 TORCH_TESTS ?= tests/pytorch tests/run tests/titan
 
-.PHONY: demo test test-torch test-slurm lint
+.PHONY: demo test test-bugs test-torch test-slurm lint
 
 demo: $(VENV)/.installed
 	$(BIN)/firstfault demo
@@ -21,9 +21,14 @@ demo: $(VENV)/.installed
 # Clusters of real processes keep real time, so they run one at a time, after the rest.
 # Jobs whose outcome does not depend on timing run side by side.
 test: $(VENV)/.installed-test
-	$(BIN)/pytest -q -n auto --maxprocesses 16 -m "not processes and not job"
+	$(BIN)/pytest -q -n auto --maxprocesses 16 -m "not processes and not job and not script"
 	$(BIN)/pytest -q -n $(JOBS) --dist worksteal -m "job and not processes"
 	$(BIN)/pytest -q -m processes
+	$(BIN)/pytest -q -n $(JOBS) --dist worksteal -m open_bug
+
+# Every script that has shown a bug on real processes. A fixed bug has a quicker test above.
+test-bugs: $(VENV)/.installed-test
+	$(BIN)/pytest -q -n $(JOBS) --dist worksteal tests/bugs
 
 test-torch: $(TORCH_VENV)/.installed
 	$(TORCH_VENV)/bin/pytest -q -n $(JOBS) --dist worksteal -m "not processes" $(TORCH_TESTS)

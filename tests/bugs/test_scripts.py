@@ -1,0 +1,93 @@
+"""Runs the scripts that cases.txt lists. Each once showed a bug on real processes.
+
+A script exits 0 if the product is right, 1 if the bug shows, and otherwise says nothing of the
+product. With `--control` it leaves out its trigger. Each gets a network, processes and /dev/shm of
+its own, so scripts share no port and leave nothing running.
+"""
+
+import os
+import subprocess
+import sys
+import tempfile
+from functools import cache
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).parent
+LIMIT_S = 850
+ISOLATED = [
+    *("env", "--default-signal=INT,QUIT"),
+    *("unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"),
+    *("sh", "-c"),
+    # Slurm resolves its own name only if loopback has a second address.
+    "ip link set lo up && ip address add 127.0.0.2/8 dev lo && mount -t tmpfs shm /dev/shm"
+    ' || exit 2; "$@"; exit $?',
+    "sh",
+]
+
+
+class BugShown(AssertionError):
+    pass
+
+
+# Not strict, since some of these bugs are races.
+MARKS = {
+    "open": [pytest.mark.open_bug, pytest.mark.xfail(raises=BugShown, reason="a known issue")],
+    "fixed": [],
+}
+
+
+def cases():
+    for line in (HERE / "cases.txt").read_text().splitlines():
+        if not line.startswith("#"):
+            state, name, script, *flags = line.split()
+            label = "-".join([name, Path(script).stem, *(flag.lstrip("-") for flag in flags)])
+            yield pytest.param(HERE / script, flags, id=label, marks=MARKS[state])
+
+
+@cache
+def why_not_isolated():
+    result = subprocess.run([*ISOLATED, "true"], capture_output=True, text=True)
+    return f"needs root and iproute2: {result.stderr.strip()}" if result.returncode else ""
+
+
+def run(script, flags):
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
+        os.chmod(scratch, 0o1777)  # Slurm's cases run as ordinary users
+        settings = {
+            "PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}",
+            "REPO": str(HERE.parents[1]),
+            "TMPDIR": scratch,
+            "OMP_NUM_THREADS": "1",
+        }
+        command = [*ISOLATED, sys.executable, HERE / "launch.py", script, *flags]
+        status = subprocess.run(
+            command, env=os.environ | settings, stdin=subprocess.DEVNULL, timeout=LIMIT_S
+        ).returncode
+    if status == 1:
+        raise BugShown
+    assert status == 0, "the script's set-up failed"
+
+
+@pytest.fixture(autouse=True)
+def isolation():
+    if reason := why_not_isolated():
+        pytest.skip(reason)
+
+
+@pytest.mark.script
+@pytest.mark.parametrize(("script", "flags"), list(cases()))
+def test_script(script, flags):
+    run(script, flags)
+
+
+@pytest.mark.parametrize(
+    ("text", "shows_a_bug"),
+    [("raise SystemExit(1)", True), ("raise SystemExit(2)", False), ("raise KeyError", False)],
+)
+def test_a_failed_set_up_is_not_the_expected_failure(tmp_path, text, shows_a_bug):
+    (script := tmp_path / "script.py").write_text(text)
+    with pytest.raises(AssertionError) as failure:
+        run(script, [])
+    assert (failure.type is BugShown) == shows_a_bug
