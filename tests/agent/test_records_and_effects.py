@@ -1,9 +1,8 @@
 """A record explains, and an effect convicts: real PyTorch jobs, each host with its own kernel log."""
 
-import secrets
-
 import pytest
 
+from firstfault.cli.run.local import free_ports
 from tests.run import conftest
 from tests.run.conftest import needs_torch, script, until
 
@@ -69,7 +68,7 @@ EVERYWHERE = """
 
 def start(run, folder, trouble, nodes, *flags):
     """Returns the first node's command, which prints the verdicts."""
-    path, port = script(folder, JOB.format(trouble=trouble)), 20_000 + 50 * secrets.randbelow(180)
+    path, port = script(folder, JOB.format(trouble=trouble)), free_ports(50)
     runs = []
     for node in range(nodes):
         (log := folder / f"kernel{node}.log").touch()

@@ -1,13 +1,13 @@
 """A small site of real processes under `firstfault up`, worked as an operator would."""
 
 import json
-import random
 import subprocess
 import sys
 from contextlib import suppress
 
 import psutil
 
+from firstfault.cli.run.local import free_ports
 from firstfault.config.cluster import load_config
 from tests.operator.staged import run, until
 
@@ -33,15 +33,15 @@ class Site:
         self.folder, self.stack, self.started = folder, stack, []
         self.path = folder / "machine" / "cluster.toml"
         (folder / "small.toml").write_text(scenario)
-        until(self._come_up)
+        self._come_up()
         self.config = load_config(self.path)
         self.wait_for(condition="training")
 
     def _come_up(self):
-        port = random.SystemRandom().randrange(20_000, 30_000, 100)
+        port = free_ports(100)
         self.up = self.spawn("up", self.folder / "small.toml", "--dir", self.folder, "--port", port)
         until(lambda: self.path.exists() or self.up.poll() is not None)
-        return self.up.poll() is None  # or else a port was taken
+        assert self.up.poll() is None
 
     def spawn(self, *arguments):
         process = subprocess.Popen([sys.executable, "-m", "firstfault", *map(str, arguments)])

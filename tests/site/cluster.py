@@ -6,7 +6,6 @@ trains is taken from the ranks' own notes, never from what a coordinator says of
 
 import json
 import os
-import secrets
 import shutil
 import signal
 import ssl
@@ -22,7 +21,9 @@ from typing import NamedTuple
 import httpx
 import psutil
 
+from firstfault.agent.shell.rendezvous import MASTER_PORTS
 from firstfault.agent.shell.setup import Paths
+from firstfault.cli.run.local import free_ports
 from firstfault.config.cluster import load_config
 from firstfault.config.writing import dump_toml
 from tests.site.networks import Loopback, TwoNetworks
@@ -82,7 +83,7 @@ class Site:
         tables["network"] = {"addresses": self.network.training}
         tables["hooks"] = {"drain": ["sh", "-c", 'echo "$1" >> "$0"', str(self.folder / "drained")]}
         # PyTorch's store listens on every address, so a range of loopback does not keep it apart.
-        tables["agent"] |= {"master_port": 10_000 + 8 * secrets.randbelow(2000)} | (agent or {})
+        tables["agent"] |= {"master_port": free_ports(MASTER_PORTS)} | (agent or {})
         (self.folder / "firstfault.toml").write_text(dump_toml(tables))
         for host in self.hosts + self.spares:
             own = tables | {"agent": tables["agent"] | {"kernel_log": f"{host}.kmsg"}}

@@ -14,6 +14,7 @@ import sys
 import tomllib
 from pathlib import Path
 
+from firstfault.cli.run.local import free_ports
 from firstfault.config.writing import dump_toml
 from tests.site.cluster import COORDINATORS, EXAMPLES, Site
 
@@ -67,7 +68,7 @@ class Partition(Site):
             os.chown(path, USER.pw_uid, USER.pw_gid)
 
     def _start_slurm(self):
-        folder, port = self.folder, 20_000 + 10 * secrets.randbelow(900)
+        folder, port = self.folder, free_ports(10)
         nodes = (f"NodeName={host} NodeHostname=localhost Port={port + n} CPUs=1"
                  for n, host in enumerate(self.hosts, 1))  # fmt: skip
         settings = f"""
