@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from firstfault.agent.core.contract import Spool
+from firstfault.agent.core.contract import Memory, Spool
 from firstfault.coordinator.decider.core import Decider
 from firstfault.effects import Now
 from firstfault.recovery import records
@@ -45,3 +45,9 @@ def test_another_ledger_s_finished_ranks_do_not_end_the_job(ledger, ends):
     decider = Decider("c0", ("c0",), None, Now(0.0, 0))
     decider.on_chosen(BEGIN, Now(0.0, 0))
     assert (proposed(decider, ledger, "finished") is records.End) == ends
+
+
+def test_a_restarted_agent_says_how_many_records_it_remembers():
+    agent = Driver(memory=Memory(job=JOB, slot=9, ledger=OURS))
+    agent.wait(1)
+    assert (agent.beat.slot, agent.beat.begun, agent.beat.ledger) == (9, 0, OURS)

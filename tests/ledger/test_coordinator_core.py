@@ -15,6 +15,7 @@ from firstfault.evidence.events import Event
 from firstfault.job.spec import Job
 from firstfault.ledger.messages import Write
 from firstfault.recovery import records
+from firstfault.recovery.requests import Refused
 from firstfault.store.messages import LoadPage, Store
 from firstfault.wire.messages import Ack, Heartbeat, Orders, Unheard
 
@@ -34,6 +35,7 @@ class Site:
         self.batches: dict[str, list[Batch]] = {name: [] for name in NAMES}
         self.told: list[tuple[str, object]] = []  # what hosts were sent, and by whom
         self.orders: Orders | None = None
+        self.hosts, self.hold_job = JOB.hosts, True  # that are heard; False after their restart
         self.failing_stores: set[str] = set()
         self._events: list = []
         self._order = itertools.count()
@@ -68,9 +70,11 @@ class Site:
 
     def run(self, for_s: float) -> None:
         for _ in range(round(for_s * 10)):
-            slot, begun = (self.orders.slot, self.orders.begun) if self.orders else (0, 0)
-            for name, host in itertools.product(NAMES, JOB.hosts):
-                self.call(name, "on_host", host, Heartbeat(7, slot, begun, 0, (), True))
+            held = self.orders
+            slot, begun, ledger = (held.slot, held.begun, held.ledger) if held else (0, 0, 0)
+            beat = Heartbeat(7, slot, begun * self.hold_job, 0, (), True, ledger=ledger)
+            for name, host in itertools.product(NAMES, self.hosts):
+                self.call(name, "on_host", host, beat)
             self._run_until(self.now_s + 0.1)
 
     def _run_until(self, end_s: float) -> None:
@@ -118,7 +122,10 @@ class Site:
             self.call(to, "on_peer", name, decoded)
             return
         self.told.append((name, message))
-        if isinstance(message, Orders) and (not self.orders or message.slot > self.orders.slot):
+        held = self.orders
+        if isinstance(message, Orders) and (
+            not held or message.slot > held.slot or message.ledger != held.ledger
+        ):
             self.orders = message
 
     def ackers(self) -> set[str]:
@@ -203,7 +210,7 @@ def test_recover_is_recorded_with_its_operator():
     site.start("c1")
     site.run(3)
     assert "firstfault recover" in site.cores["c2"].live(site.now).waiting_for
-    site.call("c1", "recover", "ana")
+    site.call("c1", "recover", "ana", "r")
     site.run(2)
     entry = records.decode(site.cores["c2"].entries[len(site.cores["c2"].entries) - 1])
     assert site.records("c2") == ["Begin", "Note"]
@@ -224,16 +231,93 @@ def test_agents_that_are_ahead_of_every_disk_stop_the_ledger_until_an_operator_a
     quorum = site.cores["c1"].quorum(site.now)
     assert quorum.slot == (kept != "nothing") and quorum.needs_recover
     assert "has seen 3 records" in quorum.waiting_for
-    site.call("c1", "recover", "ana")
+    old = site.orders
+    site.call("c1", "recover", "ana", "r")
     site.run(3)
-    assert site.records("c0")[1:3] == ["Note", "Note"]
+    assert site.records("c0") == (["Note", "Begin"] if kept == "nothing" else ["Begin", "End"])
     assert all(core.decider.active for core in site.cores.values())
+    assert site.orders.ledger != old.ledger
+
+
+def restored_without_two_restarts() -> Site:
+    site = Site()
+    backup = {name: list(log) for name, log in site.logs.items()}
+    for number in range(2):
+        site.call("c0", "request", records.FullRestart("test"), f"{number}", "ana")
+        site.run(0.5)
+    assert site.orders.view.epoch == 2
+    site.logs = backup
+    site.start(*NAMES)
+    return site
+
+
+def test_no_epoch_or_lineage_of_lost_records_is_used_again():
+    site = restored_without_two_restarts()
+    lost = site.orders.view
+    site.run(3)
+    for _ in range(2):  # its retry counts once
+        site.call("c1", "recover", "ana", "r")
+        site.run(1)
+    assert site.records("c0") == ["Begin", "End"] and not site.orders.running
+    site.call("c0", "request", records.Begin(JOB), "start", "ana")
+    site.run(1)
+    assert site.orders.view.epoch > lost.epoch and site.orders.view.ledger != lost.ledger
+
+
+@pytest.mark.parametrize("hold_job", [True, False])
+def test_agents_that_come_late_still_show_that_records_are_lost(hold_job):
+    site = restored_without_two_restarts()
+    site.hosts, site.hold_job = (), hold_job
+    site.run(15)
+    site.hosts = ("h0",)
+    site.run(2)
+    quorum = site.cores["c1"].quorum(site.now)
+    assert quorum.has_quorum and quorum.needs_recover and "h0 has seen 3" in quorum.warning
+    site.hosts = JOB.hosts
+    site.run(2)
+    assert not any(core.quorum(site.now).has_quorum for core in site.cores.values())
+    site.call("c0", "request", records.Pause(), "pause", "ana")
+    site.run(2)
+    assert site.records("c0") == ["Begin"]
+
+
+def test_a_coordinator_that_only_lags_reports_no_lost_records():
+    site = Site()
+    deliver = site._deliver
+    site._deliver = lambda name, to, message: to == "c2" or deliver(name, to, message)
+    site.call("c0", "request", records.FullRestart("test"), "r", "ana")
+    for _ in range(15):
+        site.run(0.1)
+        assert not site.cores["c2"].quorum(site.now).needs_recover
+    assert site.orders.slot > len(site.cores["c2"].entries)
+
+
+def test_a_coordinator_with_no_quorum_takes_no_host_from_another_ledger():
+    site = Site()
+    del site.cores["c1"], site.cores["c2"]
+    site.run(3)
+    other = Heartbeat(7, 1, 1, 0, (), True, ledger=site.orders.ledger + 1)
+    assert site.cores["c0"].on_host("h0", other, site.now) == []
+
+
+def test_every_stop_is_recorded_and_only_now_gives_up_the_checkpoint():
+    site = Site()
+    for number, now in enumerate([False, False, True, False]):
+        site.call("c0", "request", records.StopJob(now), f"{number}", "ana")
+        site.run(0.3)
+    assert site.records("c0") == ["Begin", "Stop", "Note", "End", "Note"]
+
+
+def test_the_pool_cannot_pass_what_agents_can_unpack():
+    site = Site()
+    with pytest.raises(Refused, match="limit of 131,072 spares"):
+        site.call("c0", "request", records.AddSpares(tuple(map(str, range(131_073)))), "r", "ana")
 
 
 def test_one_agents_word_cannot_stop_a_running_ledger():
     site = Site()
-    site.call("c0", "on_host", "h0", Heartbeat(7, 10**9, 1, 0, (), True))
-    site.run(0.5)
+    site.call("c0", "on_host", "h0", Heartbeat(7, 10**9, 1, 0, (), True, ledger=site.orders.ledger))
+    site.run(2)
     assert site.cores["c0"].decider.active and not site.cores["c0"].quorum(site.now).waiting_for
 
 

@@ -17,7 +17,7 @@ from firstfault.effects import Now
 from firstfault.job.spec import Job
 from firstfault.recovery import pickles, records
 from firstfault.recovery.packed import Filed, PackedList
-from firstfault.recovery.state import KEPT_REQUESTS, JobState
+from firstfault.recovery.state import JobState
 from firstfault.sim.fuzz import modes
 from firstfault.sim.history import Chosen
 from firstfault.sim.scenario import Scenario
@@ -114,14 +114,13 @@ def test_a_packed_list_is_a_list(folder, tmp_path):
     assert len(kept) <= len(packed.unpacked()) <= len(kept) + 12
 
 
-def test_only_the_latest_requests_are_remembered():
+def test_every_request_is_remembered():
     state = JobState()
-    for number in range(5 * KEPT_REQUESTS):
+    for number in range(50_000):
         state.apply(
             records.Entry(record=records.Resume(), by="c0", wall_ns=1, request_id=f"{number}")
         )
-    assert KEPT_REQUESTS <= len(state.requests) < 2 * KEPT_REQUESTS
-    assert state.requests[f"{4 * KEPT_REQUESTS}"] == 4 * KEPT_REQUESTS
+    assert state.requests == {f"{number}": number for number in range(50_000)}
 
 
 @pytest.mark.parametrize("named", [os.getcwd, eval, LogFile, pickles.load, pickles._Unpickler])

@@ -91,6 +91,7 @@ class Ledger:
         return len(self.values)
 
     async def request(self, request, request_id, actor, timeout_s):
+        request = records.Stop() if isinstance(request, records.StopJob) else request
         self.add(request, request_id=request_id, actor=actor)
         return len(self.values) - 1
 

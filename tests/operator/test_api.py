@@ -5,6 +5,7 @@ import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
+from hashlib import md5
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -14,7 +15,9 @@ from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from firstfault.config.cluster import load_config
-from firstfault.coordinator.api.models import STALE_HEADER
+from firstfault.coordinator.api import posting
+from firstfault.coordinator.api.client import Client
+from firstfault.coordinator.api.models import STALE_HEADER, EventQuery, Posted
 from firstfault.coordinator.api.status import unrepaired
 from firstfault.coordinator.api.tokens import read_tokens
 from firstfault.coordinator.calls import StoreStatus
@@ -25,7 +28,7 @@ from firstfault.ledger.status import Standing
 from firstfault.recovery import records
 from firstfault.store.segments import Segments
 from tests.attribution.scene import Scene
-from tests.operator.staged import Ledger, serving, until
+from tests.operator.staged import Ledger, run, serving, until
 from tests.store.batches import batch
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
@@ -156,12 +159,12 @@ def test_a_retried_action_counts_once(http, ledger):
     assert len(ledger.records(records.Pause)) == 1
 
 
-def test_only_stop_now_gives_up_the_checkpoint(http, ledger):
-    for _ in range(2):
-        http.post("/v1/actions/stop", json={})
+def test_a_retried_stop_leaves_the_next_job_alone(http, ledger):
+    first = http.post("/v1/actions/stop", json={"request_id": "r"}).json()
+    ledger.add(records.End("stopped"))
+    ledger.add(ledger.records(records.Begin)[0])
+    assert http.post("/v1/actions/stop", json={"request_id": "r"}).json() == first
     assert len(ledger.records(records.Stop)) == 1
-    http.post("/v1/actions/stop", json={"now": True})
-    assert len(ledger.records(records.Stop)) == 2
 
 
 def test_posted_lines_are_read_as_an_agent_reads_them(http, ledger):
@@ -315,3 +318,93 @@ def test_a_coordinator_that_is_behind_refuses_nothing(http, ledger, then, code):
 
     ledger.request, ledger.barrier = request, barrier
     assert http.post("/v1/actions/release", json={"hosts": ["spare0"]}).status_code == code
+
+
+async def unconfirmed(timeout_s):
+    raise NoQuorum("it is cut off")
+
+
+@pytest.mark.parametrize(
+    "path",
+    ["status", "hosts", "hosts/h99", "layout", "grid", "events", "incidents/2", "incidents/1/verdict",
+     "incidents/1/bundle", "incidents/1/ordering", "incidents/2/bundle", "history", "report"],
+)  # fmt: skip
+def test_every_answer_that_no_majority_confirms_is_marked(http, ledger, path):
+    until(lambda: STALE_HEADER not in http.get(f"/v1/{path}").headers)
+    ledger.barrier = unconfirmed  # cut off so lately that it still believes in its quorum
+    assert STALE_HEADER in http.get(f"/v1/{path}").headers
+
+
+def test_a_post_is_stamped_only_with_a_confirmed_slot(http, ledger):
+    async def barrier(timeout_s):
+        ledger.add(records.Release(("h4",)))  # which the others had, and this one learns only now
+        return len(ledger.values)
+
+    posted = {"id": "a", "host": "h4", "lines": [XID_79]}
+    ledger.barrier = unconfirmed
+    assert (http.post("/v1/events", json=posted).status_code, ledger.posted) == (503, [])
+    assert http.post("/v1/events", json=posted | {"host": "h99"}).status_code == 503
+    ledger.barrier = barrier
+    assert http.post("/v1/events", json=posted).is_success
+    assert unseal(ledger.posted[0])[0].slot == len(ledger.values)
+
+
+def test_a_frozen_coordinator_exports_no_quorum(http, ledger, monkeypatch):
+    until(lambda: "firstfault_quorum 1.0" in http.get("/metrics").text)
+    monkeypatch.setattr("firstfault.coordinator.api.reports.MAX_LIVE_AGE_S", 0.0)
+    ledger.frozen = True
+    until(lambda: http.get("/healthz").status_code == 503)
+    text = http.get("/metrics").text
+    assert "firstfault_quorum 0.0" in text and "firstfault_coordinators_voting 0.0" in text
+    assert "is frozen" in http.get("/v1/status").json()["attention"][0]
+
+
+def test_a_pool_that_agents_could_not_unpack_is_not_started(http, ledger):
+    ledger.add(records.AddSpares(tuple(f"x{n}" for n in range(131_072))))
+    answer = http.post("/v1/actions/start", json={}, timeout=60)
+    assert answer.status_code == 400 and "too many hosts or spares" in answer.text
+    assert len(ledger.records(records.Begin)) == 1
+
+
+def test_a_post_has_the_same_ids_whenever_it_is_sent():
+    now = datetime.now(UTC)
+    dated = [f"{now - timedelta(hours=age):%b %d %T} h4 kernel: {XID_79}" for age in (23, 0, 0)]
+    posted = Posted("a", "h4", (*dated, "calm"))
+    first, later = (
+        posting.events(posted, 0, 0, int((now.timestamp() + after_s) * 1e9))
+        for after_s in (0, 7200)
+    )
+    assert [event.id for event in first] == [event.id for event in later]
+    assert [[bool(event.fault) for event in made] for made in (first, later)] == [
+        [True, False, False, False],
+        [False, True, False, False],
+    ]
+
+
+def test_a_hostlist_too_long_for_a_url_is_read_all_the_same(tmp_path, url, ledger):
+    names = [f"i-{md5(b'%d' % n).hexdigest()}z" for n in range(5000)]
+    ledger.add(records.AddSpares(tuple(names)))
+    data = load_config(tmp_path / "firstfault.toml").coordinator("c0").data
+    Segments(data / "bulk-0", 600, 1 << 20, 60).append([batch(host=h) for h in ("h1", names[9])])
+    client, listed = Client([url]), ",".join(names)
+    until(lambda: len(client.hosts()) > len(names))
+    assert [row.host for row in client.hosts(listed)] == names
+    assert [row.host for row in client.events(EventQuery(hosts=listed)).events] == [names[9]]
+
+
+@pytest.mark.parametrize(
+    "keys", [f'"policy": {{"max_restarts": {2**64}}}', '"groups": ' + "[" * 700 + "]" * 700],
+    ids=["a huge number", "deep nesting"],
+)  # fmt: skip
+def test_an_odd_job_is_refused_by_its_key(http, keys):
+    body = '{"job": {"hosts": "a", ' + keys + "}}"
+    answer = http.post(
+        "/v1/actions/start", content=body, headers={"Content-Type": "application/json"}
+    )
+    assert answer.status_code == 400 and keys.split('"')[1] in answer.text
+
+
+def test_a_job_file_with_many_restarts_can_be_started(tmp_path, url, ledger):
+    (tmp_path / "job.toml").write_text('[job]\nhosts = "a"\n[policy]\nmax_restarts = 5000')
+    assert run("start", "job.toml", "--wait", 0).exit_code == 0
+    assert ledger.records(records.Begin)[-1].job.policy.max_restarts == 5000

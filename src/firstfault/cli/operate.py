@@ -242,14 +242,14 @@ def restart(
 @_yes_option
 @with_client
 def recover(client: Client, yes: bool, as_json: bool) -> None:
-    """Resume deciding after a majority of coordinators was down together.
+    """Resume deciding after a majority of coordinators was down together, or restored.
 
     Bringing every coordinator back is the safe way. Use this only if some cannot return.
     """
-    quorum = client.status().quorum
-    if quorum is None or quorum.has_quorum:
+    quorum = client.status_for_recover().quorum
+    if quorum is None or (quorum.has_quorum and not quorum.needs_recover):
         raise Rejected("the coordinators have a quorum, so there is nothing to recover")
-    _confirm(f"{quorum.waiting_for} {quorum.risk}", yes)
+    _confirm(f"{quorum.waiting_for or quorum.warning} {quorum.risk}", yes)
     found = client.recover(actor())
     if as_json:
         print_json(found)

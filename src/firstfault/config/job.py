@@ -26,6 +26,7 @@ from firstfault.job.spec import (
 )
 
 MAX_SECONDS = 7 * 86_400
+MAX_IN_A_ROW = 1000
 
 Count = Annotated[int, Field(ge=1, le=MAX_RANKS)]
 Seconds = Annotated[float, Field(gt=0, le=MAX_SECONDS)]
@@ -55,8 +56,8 @@ class PolicyTable(Table):
     observe_only: bool = _JOB.policy.observe_only
     max_strikes: Count = _JOB.policy.max_strikes
     strike_age_s: Annotated[float, Field(gt=0, le=100 * MAX_SECONDS)] = _JOB.policy.strike_age_s
-    max_full_restarts: Annotated[int, Field(ge=0, le=1000)] = _JOB.policy.max_full_restarts
-    max_restarts: Annotated[int, Field(ge=0)] | None = _JOB.policy.max_restarts
+    max_full_restarts: Annotated[int, Field(ge=0, le=MAX_IN_A_ROW)] = _JOB.policy.max_full_restarts
+    max_restarts: Annotated[int, Field(ge=0, lt=1 << 63)] | None = _JOB.policy.max_restarts
     startup_timeout_s: Seconds | None = _JOB.policy.startup_timeout_s
     join_timeout_s: Seconds = _JOB.policy.join_timeout_s
 
@@ -124,7 +125,7 @@ class JobTable(ShapeTable):
         if not self.elastic and "collective_timeout_s" not in timing.model_fields_set:
             times = replace(times, collective_timeout_s=NO_TIMER_S)
         if not self.elastic and "max_full_restarts" not in policy.model_fields_set:
-            rules = replace(rules, max_full_restarts=policy.max_restarts or 0)
+            rules = replace(rules, max_full_restarts=min(policy.max_restarts or 0, MAX_IN_A_ROW))
         return self.spec(self.hosts, self.spares, times, rules)
 
     def problems(self) -> Iterator[tuple[str, str]]:

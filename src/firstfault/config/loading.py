@@ -133,12 +133,13 @@ def _wants_tuple(annotation: Any) -> bool:
     return origin is tuple or (origin is not list and any(map(_wants_tuple, get_args(annotation))))
 
 
-def _as_tuples(value: Any) -> Any:
-    if isinstance(value, dict):
-        return {key: _as_tuples(item) for key, item in value.items()}
-    if isinstance(value, list):
+def _as_tuples(value: Any, depth: int = 8) -> Any:
+    """No setting is nested so deeply, so what is left as it is will be refused."""
+    if depth and isinstance(value, dict):
+        return {key: _as_tuples(item, depth - 1) for key, item in value.items()}
+    if depth and isinstance(value, list):
         # An array of tables is left for those tables to convert.
-        return tuple(item if isinstance(item, dict) else _as_tuples(item) for item in value)
+        return tuple(x if isinstance(x, dict) else _as_tuples(x, depth - 1) for x in value)
     return value
 
 

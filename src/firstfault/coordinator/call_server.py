@@ -45,12 +45,12 @@ class CallServer:
                 )
                 self._answer(question, "done", status)
             elif isinstance(call, calls.Recover):
-                effects = core.recover(call.actor, now)
+                effects = core.recover(call.actor, call.request_id, now)
                 self._answer(question, "done", None)
             elif not core.ledger.member.is_member and not isinstance(call, calls.Entries):
                 self._answer(question, "no_quorum", core.quorum(now).waiting_for)  # it never will
             elif len(self._waiting) >= MAX_WAITING:
-                raise Refused(f"{MAX_WAITING} calls are waiting already")
+                self._answer(question, "no_quorum", f"{MAX_WAITING} calls are waiting already")
             elif isinstance(call, calls.Submit):
                 effects = core.request(call.request, call.request_id, call.actor, now)
                 self._wait(question)

@@ -103,6 +103,7 @@ class Submit(_Call, frozen=True):
 
 class Recover(_Call, frozen=True):
     actor: str
+    request_id: str
 
 
 Call = Look | Entries | Barrier | Submit | Recover

@@ -45,7 +45,8 @@ FromPeer = Envelope | Have | FetchPage | Fill | Unheard
 Effect = Send | Broadcast | Write | Recall | Store | LoadPage
 
 LOST_RECORDS_RISK = (
-    "The lost records stay lost, and later plans may contradict them. Restart the job afterwards."
+    "The lost records stay lost, with any quarantine or eviction among them. A running job is"
+    " ended, and `firstfault start` then resumes it from the latest checkpoint in its folder."
 )
 
 
@@ -123,6 +124,7 @@ class CoordinatorCore:
         self.caught_up = False
         self.decider = Decider(name, coordinators, job, now)
         self._rollback = RollbackCheck()
+        self._check: tuple[int, int] | None = None  # a read's ticket, and the slot that it tests
         self._recovery: records.Entry | None = None  # an operator's `recover`, until recorded
         self.replay = LedgerReplay(self.entries, self.decider)
         self.replay.resume(snapshot, archived, now)
@@ -140,15 +142,22 @@ class CoordinatorCore:
     def on_host(self, host: str, message: FromHost, now: Now) -> list[Effect]:
         """`host` is who the connection proved to be. Raises Forbidden or BadBatch."""
         if isinstance(message, Heartbeat):
-            if self._rollback.listening and message.slot > self._rollback.slot:
-                self._rollback.hear(host, message.slot)
-                self._activate(now)
-            return [*self.decider.on_heartbeat(host, message, now)]
+            return self._on_heartbeat(host, message, now)
         if not isinstance(message, Batch):
             raise Forbidden(f"{host} is a host, and may not send {type(message).__name__}")
         if message.host != host:
             raise Forbidden(f"{host} may not send events for {message.host}")
         return self.post(host, message, now)
+
+    def _on_heartbeat(self, host: str, beat: Heartbeat, now: Now) -> list[Effect]:
+        if beat.slot > len(self.entries):
+            self._rollback.hear(host, beat)
+            if not self._rollback.objects:
+                self._activate(now)
+        effects = self.decider.on_heartbeat(host, beat, now)
+        # Orders take a host from its ledger, which may be the one that a majority has since begun.
+        is_anothers = beat.ledger not in (0, self.decider.state.ledger)
+        return [] if is_anothers and not self.ledger.has_quorum(now.mono_s) else [*effects]
 
     def post(self, sender: str, batch: Batch, now: Now) -> list[Effect]:
         """Takes a batch from someone who may speak for its host. Raises Forbidden or BadBatch."""
@@ -232,39 +241,41 @@ class CoordinatorCore:
         return ticket, self._follow(effects, now)
 
     def is_fresh(self, ticket: int) -> bool:
-        return self.ledger.member.is_fresh(ticket) and not self._rollback.missing(len(self.entries))
+        return self.ledger.member.is_fresh(ticket) and not self._rollback.objects
 
     def end_read(self, ticket: int) -> None:
         self.ledger.end_read(ticket)
 
-    def recover(self, actor: str, now: Now) -> list[Effect]:
+    def recover(self, actor: str, request_id: str, now: Now) -> list[Effect]:
         """Goes on without absent coordinators or lost records. Raises CannotRecover."""
+        if request_id in self.decider.state.requests:
+            return []
         quorum = self.quorum(now)
         effects = [] if quorum.risk == LOST_RECORDS_RISK else self.ledger.recover(now)
+        note = f"An operator ran `recover`. {quorum.waiting_for or quorum.warning}"
         self._recovery = records.Entry(
-            record=records.Note("recover", f"An operator ran `recover`. {quorum.waiting_for}"),
+            record=records.Note("recover", note),
             by=self.name,
             wall_ns=now.wall_ns,
             actor=actor,
-            request_id=f"recover-{self.name}-{self.ledger.member.life:x}-{quorum.slot}",
+            request_id=request_id,
         )
         return self._follow(effects, now)
 
     def quorum(self, now: Now) -> Quorum:
-        quorum = self.ledger.quorum(now)
-        if not (quorum.has_quorum and self.caught_up and self._rollback.missing(quorum.slot)):
+        quorum, rollback = self.ledger.quorum(now), self._rollback
+        if not (quorum.has_quorum and self.caught_up and rollback.lost):
             return quorum
+        host, slot = max(rollback.ahead.items(), key=lambda each: each[1])
+        lost = (
+            f"{host} has seen {slot} records, and the coordinators hold {quorum.slot}. Restore a"
+            " coordinator's latest data directory, or run `firstfault recover`."
+        )
+        quorum = replace(quorum, needs_recover=True, risk=LOST_RECORDS_RISK)
+        if not rollback.objects:
+            return replace(quorum, warning=f"A host ignores its orders: {lost}")
         return replace(
-            quorum,
-            has_quorum=False,
-            proposer="",
-            needs_recover=True,
-            risk=LOST_RECORDS_RISK,
-            waiting_for=(
-                f"Verdicts and plans wait: {self._rollback.host} has seen {self._rollback.slot}"
-                f" records, and the coordinators hold {quorum.slot}. Restore a coordinator's data"
-                " directory, or run `firstfault recover`."
-            ),
+            quorum, has_quorum=False, proposer="", waiting_for=f"Verdicts and plans wait: {lost}"
         )
 
     def live(self, now: Now) -> Live:
@@ -299,6 +310,8 @@ class CoordinatorCore:
         effects += self.replay.advance(now)
         was_active = self.decider.active
         self._activate(now)
+        if self._rollback.ahead or self._check:
+            effects += self._check_for_lost_records(now)
         if self.decider.active and not was_active:
             effects += self.decider.tick(now)
         if self.ledger.may_propose(now) and (value := self._proposal(now)) is not None:
@@ -315,23 +328,39 @@ class CoordinatorCore:
                 store.set_peers(self.peers, self.members.number)
 
     def _activate(self, now: Now) -> None:
-        member = self.ledger.member
+        member, state = self.ledger.member, self.decider.state
         if member.caught_up and self.replay.is_current:
-            self.decider.active = self._rollback.allows(
-                len(self.entries), member.rebuilt, now.mono_s
-            )
+            self._rollback.compare(state.slot, state.ledger, len(state.known), now.mono_s)
+            self.decider.active = self._rollback.allows(member.rebuilt, now.mono_s)
         else:
             self.decider.active, self._rollback.wake_at = False, math.inf
 
+    def _check_for_lost_records(self, now: Now) -> Sequence[Effect]:
+        """An agent is ahead. A read tells whether the other coordinators are too."""
+        if self._check:
+            ticket, slot = self._check
+            if self.ledger.member.is_fresh(ticket):
+                self.ledger.end_read(ticket)
+                self._check = None
+                self._rollback.confirm(slot)
+        elif (slot := self._rollback.to_confirm(now.mono_s)) and self.ledger.may_propose(now):
+            ticket, effects = self.ledger.read(now)
+            self._check = ticket, slot
+            return effects
+        return ()
+
     def _proposal(self, now: Now) -> bytes | None:
-        if entry := self._recovery:
-            # The note also fills each lost slot, since agents ignore orders from a shorter ledger.
-            recorded = entry.request_id in self.decider.state.requests
-            if not recorded or self._rollback.missing(len(self.entries)):
-                return records.encode(entry)
+        state = self.decider.state
+        if self._recovery and self._recovery.request_id in state.requests:
             self._recovery = None
-        if not self.decider.active:
+        if (entry := self._recovery) and (lost := self._rollback.lost):
+            end = records.End("failed", failure=f"the coordinators lost {lost} of its records")
+            record = end if state.running else entry.record
+            return records.encode(replace(entry, record=record, wall_ns=now.wall_ns, lost=lost))
+        if not self.decider.active or self._rollback.objects:
             return None
+        if self._recovery:
+            return records.encode(self._recovery)
         value = self.decider.proposal(now, self.ledger.turn(now))
         return value or self.membership.proposal(self.decider.state.requests, now)
 

@@ -12,6 +12,7 @@ from typing import Any
 import structlog
 
 from firstfault.evidence.batch import Batch
+from firstfault.store.messages import Enquiry
 from firstfault.wire.limits import COORDINATOR_LIMITS
 from firstfault.wire.network import Allowed, Connection, Listener, Network, PeerLink
 from firstfault.wire.peers import Address, Peer, PeerRole
@@ -52,8 +53,9 @@ class Endpoint:
     def serve_hosts(self, types: Any, on_host: Handler) -> None:
         self._accepts["host"], self._on_host = Allowed(types), on_host
 
-    def serve_peers(self, types: Any, on_peer: Handler, on_post: Handler) -> None:
-        self._accepts["coordinator"] = Allowed(types | Batch, COORDINATOR_LIMITS)
+    def serve_peers(self, types: Any, on_peer: Handler, posts: Any, on_post: Handler) -> None:
+        """`posts` are the types that API processes may send."""
+        self._accepts["coordinator"] = Allowed(types | posts, COORDINATOR_LIMITS)
         self._on_peer, self._on_post, self._peer_types = on_peer, on_post, types
 
     def link_to(self, peers: Mapping[str, Address]) -> None:
@@ -116,7 +118,7 @@ class Endpoint:
         role, name = connection.peer
         if role == "host":
             reason = refusal(self._on_host, name, message)
-        elif isinstance(message, Batch):
+        elif isinstance(message, Batch | Enquiry):
             self._callers[f"{name}/api"] = connection
             reason = refusal(self._on_post, f"{name}/api", message)
         else:

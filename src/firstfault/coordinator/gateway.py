@@ -64,7 +64,7 @@ class Gateway:
     async def run(self, sock: socket.socket, parent: socket.socket) -> None:
         endpoint = self._endpoint
         endpoint.serve_hosts(Batch, self._on_host)
-        endpoint.serve_peers(StoreMessage | RepairMessage, self._on_peer, self._on_post)
+        endpoint.serve_peers(StoreMessage | RepairMessage, self._on_peer, Batch, self._on_post)
         await endpoint.open(sock)
         await self._parent.open(parent)
         self._tick()

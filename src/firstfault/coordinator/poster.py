@@ -5,11 +5,14 @@ import time
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from firstfault.agent.core.contract import Acknowledged, Effect
 from firstfault.agent.core.outbox import Outbox
 from firstfault.config.cluster import Config
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch
+from firstfault.store.messages import Enquiry
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import MAX_HOST_FRAME_BYTES
 from firstfault.wire.members import Location, Members
@@ -28,16 +31,29 @@ class Poster:
         self._listeners: list[Callable[[str, Ack], None]] = []  # one for each post under way
 
     async def post(self, batch: Batch) -> None:
-        """Waits for a majority, however long that takes."""
+        """Waits for a majority, however long that takes.
+
+        An urgent batch goes out only once a majority has said that it lacks it. If one has it,
+        this post is a repeat, and waits for the coordinators to pass the first among themselves.
+        """
         effects: list[Effect] = []
         outbox = Outbox(self.members.names, RESEND_S, MAX_HOST_FRAME_BYTES, effects)
+        message = Enquiry(replace(batch, payload=b"")) if batch.lane == "urgent" else batch
+        holds: dict[str, bool] = {}  # each coordinator's latest answer
         done = asyncio.get_running_loop().create_future()
 
         def on_ack(name: str, ack: Ack) -> None:
-            if ack.lane == batch.lane:
-                outbox.on_ack(name, ack, time.monotonic())
+            nonlocal message
+            if (ack.lane, ack.incarnation) != (batch.lane, batch.incarnation):
+                return
+            outbox.on_ack(name, ack, time.monotonic())
             if Acknowledged(batch) in effects and not done.done():
                 done.set_result(None)
+            holds[name] = bool(ack.firsts)
+            is_new = len(holds) >= self.members.majority and not any(holds.values())
+            if is_new and message is not batch:
+                message = batch
+                self._send(self.members.names, batch, message)
 
         self._listeners.append(on_ack)
         outbox.set_members(self.members)
@@ -46,18 +62,18 @@ class Poster:
             while not done.done():
                 outbox.set_members(self.members)
                 while effects:
-                    self._send(effects.pop(), batch)
+                    if isinstance(effect := effects.pop(), Send | Broadcast):
+                        to = effect.to if isinstance(effect, Broadcast) else (effect.to,)
+                        self._send(to, batch, message)
                 await asyncio.wait([done], timeout=RESEND_S)
                 outbox.tick(time.monotonic())
         finally:
             self._listeners.remove(on_ack)
 
-    def _send(self, effect: Effect, batch: Batch) -> None:
-        if isinstance(effect, Send | Broadcast):
-            names = effect.to if isinstance(effect, Broadcast) else (effect.to,)
-            for name, location in self.members.locate(self._in_file).items():
-                if name in names:
-                    self._link(name, location, batch).send(frame(batch))
+    def _send(self, to: tuple[str, ...], batch: Batch, message: Batch | Enquiry) -> None:
+        for name, location in self.members.locate(self._in_file).items():
+            if name in to:
+                self._link(name, location, batch).send(frame(message))
 
     def set_members(self, members: Members) -> None:
         if members.number > self.members.number:

@@ -1,42 +1,92 @@
-"""Checks a freshly started ledger against what the agents have already been told.
+"""Checks the ledger against what the agents have already been told.
 
 The ledger survives the loss of any minority of disks. If more are lost or rolled back together,
 no coordinator can tell, but the agents can: each heartbeat says how many records its orders came
-from. So for a short while after a start, nothing is decided if an agent is ahead of the ledger.
+from. An agent may also be ahead because this coordinator lags. So records count as *lost* only if
+they are still lacking once a majority has confirmed a read that began after the agent spoke.
+
+For a short while after a start, one agent's word stops all deciding. Later it takes two, unless the
+job has a single host, so that no one host can stop a running ledger.
 """
 
 import math
 
-LISTEN_S = 10.0  # after that, an agent's word alone can no longer hold the ledger up
+from firstfault.wire.messages import Heartbeat
+
+LISTEN_S = 10.0
 GRACE_S = 1.0  # for agents to reconnect, when every coordinator has started afresh
+CONFIRM_AFTER_S = 0.25  # a coordinator that only lags has nearly always caught up by then
 
 
 class RollbackCheck:
     def __init__(self) -> None:
         self.listening = True
-        self.slot = 0  # the highest that an agent has named
-        self.host = ""
         self.wake_at = math.inf
+        self.ahead: dict[str, int] = {}  # host -> the slot that it names, as of the last `compare`
+        self._ahead_since_s = math.inf
+        self._beats: dict[str, Heartbeat] = {}  # that were ahead when they came
+        self._compared: tuple[int, int, bool] | None = None  # what `ahead` was worked out for
         self._since: tuple[float, int] | None = None  # when it caught up, and to which slot
+        self._slot = 0  # how many records the ledger holds
+        self._known_hosts = 0
+        self._confirmed = 0  # a slot that agents had named before a read that did not reach it
 
-    def hear(self, host: str, slot: int) -> None:
-        if slot > self.slot:
-            self.slot, self.host = slot, host
+    def hear(self, host: str, beat: Heartbeat) -> None:
+        """The heartbeat names more records than this coordinator holds."""
+        known = self._beats.get(host)
+        if known is None or (known.slot, known.ledger) != (beat.slot, beat.ledger):
+            self._beats[host], self._compared = beat, None
 
-    def allows(self, slot: int, rebuilt: bool, now_s: float) -> bool:
-        """Whether a caught-up ledger of this length may be acted on."""
+    def compare(self, slot: int, ledger: int, known_hosts: int, now_s: float) -> None:
+        self._slot, self._known_hosts = slot, known_hosts
+        if self._compared == (slot, ledger, self.listening):
+            return
+        self._compared = slot, ledger, self.listening
+        self._beats = {host: beat for host, beat in self._beats.items() if beat.slot > slot}
+        self.ahead = {h: beat.slot for h, beat in self._beats.items() if self._counts(beat, ledger)}
+        if not self.ahead:
+            self._ahead_since_s, self._confirmed = math.inf, 0
+        self._ahead_since_s = min(self._ahead_since_s, now_s if self.ahead else math.inf)
+
+    def _counts(self, beat: Heartbeat, ledger: int) -> bool:
+        """A later ledger's agent shows, at a start, that the disks are empty or from before it.
+
+        But one that only remembers another ledger, and holds no job of it, is simply taken over.
+        """
+        return beat.ledger == ledger or (self.listening and beat.ledger > ledger and beat.begun > 0)
+
+    def to_confirm(self, now_s: float) -> int:
+        """The slot for which a read should now begin; 0 if none should."""
+        is_due = not self.lost and now_s >= self._ahead_since_s + CONFIRM_AFTER_S
+        return max(self.ahead.values()) if is_due else 0
+
+    def confirm(self, slot: int) -> None:
+        """The read that began for this slot is fresh."""
+        if slot <= max(self.ahead.values(), default=0):
+            self._confirmed = slot
+
+    @property
+    def lost(self) -> int:
+        """How many records agents have seen and no majority holds."""
+        is_lost = self.ahead and self._confirmed > self._slot
+        return max(self.ahead.values()) - self._slot if is_lost else 0
+
+    @property
+    def objects(self) -> bool:
+        """Whether enough agents are ahead that nothing may be proposed, or read as current."""
+        return len(self.ahead) >= (1 if self.listening or self._known_hosts < 2 else 2)
+
+    def allows(self, rebuilt: bool, now_s: float) -> bool:
+        """Whether the ledger, which has caught up, may be acted on."""
         if not self.listening:
-            return True
-        began_s, first_slot = self._since = self._since or (now_s, slot)
+            return not (self.objects and self.lost)
+        began_s, first_slot = self._since = self._since or (now_s, self._slot)
         grace_ends_s = began_s + (GRACE_S if rebuilt and first_slot else 0.0)
         self.wake_at = min(
             (at_s for at_s in (grace_ends_s, began_s + LISTEN_S) if at_s > now_s), default=math.inf
         )
-        if slot < self.slot or now_s < grace_ends_s:
+        if self.ahead or now_s < grace_ends_s:
             return False
-        if slot > first_slot or now_s >= began_s + LISTEN_S:
+        if self._slot > first_slot or now_s >= began_s + LISTEN_S:
             self.listening, self.wake_at = False, math.inf
         return True
-
-    def missing(self, slot: int) -> int:
-        return max(0, self.slot - slot) if self.listening else 0

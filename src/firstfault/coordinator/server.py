@@ -30,7 +30,7 @@ from firstfault.evidence.batch import Batch
 from firstfault.ledger.chosen import Trimming
 from firstfault.ledger.messages import Envelope, Recall, Write
 from firstfault.ledger.snapshot import Snapshots, WantSnapshots
-from firstfault.store.messages import LoadPage, Store
+from firstfault.store.messages import Enquiry, LoadPage, Store
 from firstfault.store.segments import URGENT_FOLDER, URGENT_SEGMENT_BYTES, Segments, bulk_folder
 from firstfault.wire.frames import frame
 from firstfault.wire.messages import Ack
@@ -103,7 +103,7 @@ class Server:
         api: socket.socket,
     ) -> None:
         self._endpoint.serve_peers(
-            FromPeer | WantSnapshots | Snapshots, self._on_peer, self._on_post
+            FromPeer | WantSnapshots | Snapshots, self._on_peer, Batch | Enquiry, self._on_post
         )
         self._link_to_peers()
         await self._endpoint.open(sock)
@@ -133,8 +133,11 @@ class Server:
         self._core.decider.has_read_to(self._fronts.read_to_s)
         self._settle()
 
-    def _on_post(self, sender: str, batch: Batch) -> None:
-        self._perform(self._core.post(sender, batch, self._machine.now()))
+    def _on_post(self, sender: str, message: Batch | Enquiry) -> None:
+        if isinstance(message, Enquiry):
+            self._perform(self._core.store.on_enquiry(sender, message))
+        else:
+            self._perform(self._core.post(sender, message, self._machine.now()))
 
     def _on_peer(self, peer: str, message: FromPeer | WantSnapshots | Snapshots) -> None:
         if isinstance(message, WantSnapshots | Snapshots):

@@ -93,23 +93,39 @@ class Topology:
         Tensor, context and pipeline groups connect a whole replica and never leave it, so the
         closure over ranks is a closure over replicas.
         """
-        reached = set(replicas)
-        frontier = list(reached)
-        while frontier:
-            for tied in self._ties.get(frontier.pop(), ()):
-                frontier.extend(tied - reached)
-                reached |= tied
-        return reached
+        return {replica for block in self.blocks(replicas) for replica in block}
+
+    def blocks(self, replicas: Iterable[int]) -> list[tuple[int, ...]]:
+        """Their closure, in order, split into the parts that no rigid group ties to each other."""
+        block_of = self._block_of
+        blocks = (block_of.get(replica) or (replica,) for replica in replicas)
+        return sorted({block[0]: block for block in blocks}.values())
+
+    def whole_within(self, replicas: set[int]) -> tuple[int, ...]:
+        """Those of them that are tied to no other replica, in order."""
+        whole = filter(replicas.issuperset, self.blocks(replicas))
+        return tuple(sorted(replica for block in whole for replica in block))
 
     @cached_property
-    def _ties(self) -> dict[int, list[frozenset[int]]]:
+    def _block_of(self) -> dict[int, tuple[int, ...]]:
+        """For each replica that is in a rigid group. Each group is gone through once."""
         job = self.job
-        groups = {frozenset(map(self.replica, group)) for group in job.groups}
+        groups: list[Iterable[int]] = [set(map(self.replica, group)) for group in job.groups]
         for size in {job.ep, job.shard} - {1}:
-            starts = range(0, job.dp, size)
-            groups.update(frozenset(range(first, min(first + size, job.dp))) for first in starts)
-        ties: dict[int, list[frozenset[int]]] = {}
-        for group in groups:
+            groups += (range(first, min(first + size, job.dp)) for first in range(0, job.dp, size))
+        unvisited, ties = dict(enumerate(groups)), dict[int, list[int]]()
+        for index, group in unvisited.items():
             for replica in group:
-                ties.setdefault(replica, []).append(group)
-        return ties
+                ties.setdefault(replica, []).append(index)
+        block_of: dict[int, tuple[int, ...]] = {}
+        for first in ties:
+            if first in block_of:
+                continue
+            reached, frontier = {first}, [first]
+            while frontier:
+                for index in ties[frontier.pop()]:
+                    new = set(unvisited.pop(index, ())) - reached
+                    reached |= new
+                    frontier += new
+            block_of.update(dict.fromkeys(reached, tuple(sorted(reached))))
+        return block_of

@@ -108,7 +108,7 @@ class Ledger:
             member.caught_up
             and member.attempt is None
             and now.mono_s >= self._quiet_until_s
-            and self._has_quorum(now.mono_s)
+            and self.has_quorum(now.mono_s)
         )
 
     def is_deciding(self, now: Now) -> bool:
@@ -296,7 +296,7 @@ class Ledger:
 
     def _drive(self, now: Now) -> float:
         member, now_s = self.member, now.mono_s
-        if member.attempt and not self._has_quorum(now_s):
+        if member.attempt and not self.has_quorum(now_s):
             member.attempt = None  # so that the value is decided afresh when the quorum returns
         unfinished = member.memory.vote(len(self.chosen)).value
         if unfinished is not None and self.may_propose(now):
@@ -363,7 +363,7 @@ class Ledger:
         seen = self._seen[name]
         return seen.ping.caught_up and now_s - seen.at_s < UNREACHABLE_S
 
-    def _has_quorum(self, now_s: float) -> bool:
+    def has_quorum(self, now_s: float) -> bool:
         voters = int(self.member.caught_up and not self._trouble(now_s))
         for peer, seen in self._seen.items():
             voters += self._is_up(peer, now_s) and not seen.ping.trouble

@@ -34,6 +34,7 @@ class Quorum(Struct, frozen=True, kw_only=True):
     proposer: str  # who would propose next; "" if nobody can
     members: tuple[Standing, ...]
     excused: str = ""  # an absent member that the rest cover for, so that one of them can restart
+    warning: str = ""  # why an operator is needed although decisions go on
 
 
 def describe(

@@ -54,7 +54,7 @@ class Placement:
                 self.parked.update(block)
 
     def _blocks(self, replicas: Iterable[int]) -> list[tuple[int, ...]]:
-        return sorted({tuple(sorted(self.topology.closure([replica]))) for replica in replicas})
+        return self.topology.blocks(replicas)
 
     def _gaps(self, block: Sequence[int]) -> list[int]:
         places = places_of(self.topology, block)

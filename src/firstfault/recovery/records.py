@@ -235,6 +235,12 @@ class Coordinators(_Record, frozen=True):
     members: Members | None = None
 
 
+class StopJob(_Record, frozen=True):
+    """An operator's request, which is recorded as a Stop, an End or a Note."""
+
+    now: bool = False  # with no new checkpoint
+
+
 class FullRestart(_Record, frozen=True):
     """An operator's request, which is recorded as a Replan."""
 
@@ -247,7 +253,7 @@ Record = (
     | SetAside | Rescue | FollowUp | Coordinators | RemoveSpares
 )  # fmt: skip
 Request = (
-    Begin | AddSpares | Release | Pause | Resume | Stop | Note | Evict | FullRestart | FollowUp
+    Begin | AddSpares | Release | Pause | Resume | StopJob | Note | Evict | FullRestart | FollowUp
     | Coordinators | RemoveSpares
 )  # fmt: skip
 
@@ -274,6 +280,7 @@ class Entry(Struct, frozen=True, kw_only=True):
     actor: str = ""  # the operator who asked for it, if one did
     request_id: str = ""  # makes an operator's retry count once
     pace: Pace | None = None
+    lost: int = 0  # records that agents had seen and no disk held. The ledger starts anew here
 
 
 _decoder = msgspec.msgpack.Decoder(Entry)

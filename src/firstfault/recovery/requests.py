@@ -5,7 +5,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from firstfault.job.hostlist import brief
+from firstfault.job.hostlist import MAX_HOSTS, brief
 from firstfault.recovery import records
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import Record, Request
@@ -40,6 +40,8 @@ def resolve(
         case records.AddSpares():
             _require_job(state, running=False)
             _refuse("the job already has", (h for h in request.hosts if h in state.known))
+            if len(state.known.keys() - state.job.hosts) + len(request.hosts) > MAX_HOSTS:
+                raise Refused(f"that would pass the limit of {MAX_HOSTS:,} spares")
         case records.RemoveSpares():
             _refuse("the job does not know", (h for h in request.hosts if h not in state.known))
             _refuse("first evict", (h for h in request.hosts if h in state.places))
@@ -47,11 +49,8 @@ def resolve(
             named = {host for incident in state.held() for host in incident.verdict.hosts}
             marked = state.standings.reasons.keys() | named
             _refuse("neither set aside nor struck:", (h for h in request.hosts if h not in marked))
-        case records.Stop():
-            _require_job(state)
-            # A job that cannot regroup has no vote at which to stop, and a stuck one gets to none.
-            if state.view.stopping or not state.job.elastic or state.job.policy.observe_only:
-                return records.End("stopped", roster.checkpoint)
+        case records.StopJob():
+            return _stop(request, state, roster)
         case records.Evict():
             _refuse("the job does not know", (h for h in request.hosts if h not in state.known))
             if not state.running:
@@ -63,6 +62,19 @@ def resolve(
             plan = _acting(state, planner).for_operator(request.reason)
             return records.Replan(_unless_held(plan))
     return request
+
+
+def _stop(request: records.StopJob, state: JobState, roster: Roster) -> Record:
+    """One that changes nothing is recorded too, or its retry would stop the next job."""
+    if not state.running and state.ended == "stopped":
+        return records.Note("stop", "the job had stopped already")
+    _require_job(state)
+    # A job that cannot regroup has no vote at which to stop, and a stuck one gets to none.
+    if request.now or not state.job.elastic or state.job.policy.observe_only:
+        return records.End("stopped", roster.checkpoint)
+    if state.view.stopping:
+        return records.Note("stop", "the job was stopping already")
+    return records.Stop()
 
 
 def _acting(state: JobState, planner: Callable[[], Planner]) -> Planner:

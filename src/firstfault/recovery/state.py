@@ -16,7 +16,7 @@ from firstfault.recovery.records import Aside, Closing, Entry, Plan
 from firstfault.recovery.standing import Reason, Standings, cleared_by
 from firstfault.recovery.upgrade import upgraded
 
-KEPT_REQUESTS = 10_000  # at least; a retry that comes later than so many others counts anew
+MAX_SKIPPED_EPOCHS = 1 << 20
 PACK_EVERY = 256  # records, while incidents are open; otherwise after any
 ENDED_FIRST = "the job ended before it was settled"
 
@@ -57,7 +57,7 @@ class Incident(Struct):
 class JobState:
     def __init__(self) -> None:
         self.slot = 0  # records applied
-        self.ledger = 0  # its identity: when its first entry was proposed
+        self.ledger = 0  # its identity: when its first entry was proposed, or it started anew
         self._trained_lineage = -1
         self.begun = 0  # `slot` when the current job began; 0 before any
         self.job = Job(hosts=())
@@ -86,7 +86,7 @@ class JobState:
         self.incidents: PackedList[Incident] = PackedList()
         self.unsettled: dict[int, Incident] = {}  # those that are held, healing or parked
         self.plans: PackedList[Plan] = PackedList()
-        self.requests: dict[str, int] = {}  # request id -> the index of its entry; the latest ones
+        self.requests: dict[str, int] = {}  # request id -> the index of its entry
 
     @property
     def view(self) -> View:
@@ -228,17 +228,28 @@ class JobState:
             self._close(closing, entry.wall_ns)
         if isinstance(record, records.Begin | records.End):
             self._end_incidents(entry.wall_ns)
+        if entry.lost:
+            self._start_anew(entry)
         self.standings.age(entry.wall_ns - int(self.job.policy.strike_age_s * 1e9))
         self._track_recovery(entry.wall_ns)
         if not self.unsettled or self.slot % PACK_EVERY == 0:
             self._pack()
 
+    def _start_anew(self, entry: Entry) -> None:
+        """The lost records used slots, epochs and lineages, which agents and folders remember.
+
+        Under a new identity none of those can be taken for this ledger's. Each lost record opened
+        at most one epoch, and the checkpoint folder knows better what the latest checkpoint is.
+        """
+        self.ledger = max(entry.wall_ns, self.ledger + 1)
+        epoch = self.view.epoch + min(entry.lost, MAX_SKIPPED_EPOCHS)
+        self.views = [replace(self.view, epoch=epoch)]
+        self.checkpoint, self.checkpoint_folder = None, 0
+
     def _pack(self) -> None:
         """Keeps the state small over months. No incident or plan is forgotten."""
         self.incidents.pack(lambda each: each.number in self.unsettled or self._lags(each))
         self.plans.pack()
-        if len(self.requests) >= 2 * KEPT_REQUESTS:
-            self.requests = dict(list(self.requests.items())[-KEPT_REQUESTS:])
 
     def _lags(self, incident: Incident) -> bool:
         findings = incident.verdict.findings

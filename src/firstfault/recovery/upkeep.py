@@ -111,7 +111,7 @@ class Upkeep:
                 for host, phase in self._phases(replica).items()
             )
         }
-        whole = tuple(r for r in sorted(ready) if state.topology.closure([r]) <= ready)
+        whole = state.topology.whole_within(ready)
         return records.Admit(whole) if whole and not state.view.stopping else None
 
     def _replan(self, suspected: Collection[str], now: Now) -> Record | None:

@@ -16,7 +16,7 @@ from firstfault.evidence.batch import BadBatch, Batch
 from firstfault.evidence.events import Lane
 from firstfault.store.gaps import GapFiller
 from firstfault.store.holdings import Holdings, Inventory
-from firstfault.store.messages import FetchPage, Fill, Have, LoadPage, Store, StoreMessage
+from firstfault.store.messages import Enquiry, FetchPage, Fill, Have, LoadPage, Store, StoreMessage
 from firstfault.wire.messages import Ack
 
 __all__ = ["Effect", "EvidenceStore", "LoadPage", "Store"]
@@ -84,6 +84,15 @@ class EvidenceStore:
         else:
             self.deferred_batches += 1
         return [] if self._writing else self._write()
+
+    def on_enquiry(self, sender: str, enquiry: Enquiry) -> list[Effect]:
+        """No answer comes before it has caught up, nor while the batch is written."""
+        header = enquiry.header
+        is_held = self.held.covers(header)
+        if not self.serving or (self.knows(header) and not is_held):
+            return []
+        firsts = (header.first,) if is_held else ()
+        return [Send(sender, Ack(header.incarnation, self.lane, firsts, self.lives, self.members))]
 
     def on_stored(self, ok: bool) -> list[Effect]:
         written, self._writing = self._writing, ()

@@ -31,6 +31,15 @@ class Fill(Struct, frozen=True, array_like=True, gc=False, tag="fill"):
     batches: tuple[Batch, ...]
 
 
+class Enquiry(Struct, frozen=True, array_like=True, gc=False, tag="enquiry"):
+    """From an API process: is this batch held? The answer is an ack, with no firsts if it is not.
+
+    A post is stamped when it comes, so a repeat must not take the place of the first anywhere.
+    """
+
+    header: Batch  # with no payload
+
+
 StoreMessage = Have | FetchPage | Fill
 
 

@@ -16,8 +16,8 @@ from msgspec import Struct
 
 from firstfault.wire.peers import PeerRole
 
-VERSION = 3
-OLDEST_VERSION = 3  # that this release also speaks
+VERSION = 4
+OLDEST_VERSION = 4  # that this release also speaks
 LENGTH = struct.Struct(">I")
 
 _encode = msgspec.msgpack.Encoder().encode

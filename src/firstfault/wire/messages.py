@@ -89,7 +89,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     """Sent to every coordinator each `heartbeat_s`, and at once with news that a drop waits on."""
 
     incarnation: int
-    slot: int  # of the latest orders; 0 before any
+    slot: int  # of the latest orders, even if an earlier agent here got them; 0 before any
     begun: int  # `Orders.begun` of the job that it holds; 0 if none
     reported: int  # a watermark: the seq of its latest event with a snapshot; 0 if none
     duties: tuple[Duty, ...]  # empty only once every rank process on the host is gone

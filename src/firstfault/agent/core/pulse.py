@@ -60,7 +60,7 @@ class Pulse:
     def beat(self, orders: Orders | None, healthy: bool, errors: int, now_s: float) -> list[Effect]:
         supervisor, settings = self._supervisor, self._settings
         duties = self._vitals.complete(supervisor.duties(now_s), now_s)
-        slot, begun = (orders.slot, orders.begun) if orders else (0, 0)
+        slot, begun = self._recorder.slot, orders.begun if orders else 0
         phases = [(duty.replica, duty.generation, duty.phase) for duty in duties]
         refusal = max([process.progress.refusal for process in supervisor.current], default="")
         standing = (healthy, self.broken, self.leaving, begun, phases, refusal)

@@ -1,13 +1,12 @@
 """The HTTP routes. Each is a line or two: the work is in the service and the reports."""
 
 import asyncio
-from functools import partial
 from importlib.metadata import version
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
-from fastapi import FastAPI, Query, Request, Response
+from fastapi import APIRouter, Depends, FastAPI, Query, Request, Response
 from fastapi.exceptions import RequestValidationError
 from fastapi.responses import FileResponse, JSONResponse
 from fastapi.staticfiles import StaticFiles
@@ -15,7 +14,7 @@ from fastapi.staticfiles import StaticFiles
 from firstfault.attribution.verdict import Verdict, to_json
 from firstfault.coordinator.api import hosts, metrics, models
 from firstfault.coordinator.api.errors import Misdirected, NotFound
-from firstfault.coordinator.api.guard import Guard
+from firstfault.coordinator.api.guard import Guard, is_stale, mark_stale
 from firstfault.coordinator.api.schema import Schemas, body, reply
 from firstfault.coordinator.api.service import Service
 from firstfault.coordinator.local import NoQuorum, Refused
@@ -42,116 +41,119 @@ def create_app(service: Service, tokens: dict[str, str] | None) -> FastAPI:
     # FastAPI's own documentation pages load scripts from the internet, so they are off.
     app = FastAPI(title="firstfault", version=version("firstfault"), docs_url=None, redoc_url=None)
     schemas = Schemas()
-    for add_routes in (_job_routes, _incident_routes, _write_routes, _machine_routes):
+    app.include_router(_confirmed_reads(service, schemas))
+    for add_routes in (_event_routes, _write_routes, _machine_routes):
         add_routes(app, service, schemas)
     schemas.install(app)
     for error in _STATUS_CODES:
-        app.add_exception_handler(error, partial(_problem, service))
+        app.add_exception_handler(error, _problem)
     app.add_api_route("/", lambda: FileResponse(PAGE / "index.html"), include_in_schema=False)
     app.mount("/page", StaticFiles(directory=PAGE))
     app.add_middleware(Guard, tokens=tokens)
     return app
 
 
-async def _problem(service: Service, request: Request, error: Exception) -> Response:
+async def _problem(request: Request, error: Exception) -> Response:
     detail = str(error)
     if isinstance(error, RequestValidationError):
         detail = "; ".join(f"{item['loc'][-1]}: {item['msg']}" for item in error.errors())
     code = next(_STATUS_CODES[kind] for kind in type(error).__mro__ if kind in _STATUS_CODES)
-    quorum = service.reports.quorum
-    if not isinstance(error, NotFound) or (quorum and quorum.has_quorum and quorum.caught_up):
-        return JSONResponse({"detail": detail}, code)
-    # The others may know of it. A read is marked as stale, and a post is to be sent elsewhere.
-    detail += ", as far as this coordinator knows; it is not part of a quorum"
-    code = code if request.method == "GET" else _STATUS_CODES[NoQuorum]
-    return JSONResponse({"detail": detail}, code, {models.STALE_HEADER: "1"})
+    if isinstance(error, NotFound) and is_stale(request.scope):
+        detail += ", as far as this coordinator knows; no majority has confirmed that"
+    return JSONResponse({"detail": detail}, code)
 
 
-def _job_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
+def _confirmed_reads(service: Service, schemas: Schemas) -> APIRouter:
+    """Every answer or refusal of these is confirmed by a majority, or else marked stale."""
+
+    async def confirm(request: Request) -> None:
+        if not await service.confirm():
+            mark_stale(request.scope)
+
+    router = APIRouter(dependencies=[Depends(confirm)])
+    _job_routes(router, service, schemas)
+    _incident_routes(router, service, schemas)
+    return router
+
+
+def _job_routes(app: APIRouter, service: Service, schemas: Schemas) -> None:
     reports = service.reports
 
     @app.get("/v1/status", **schemas.route(models.Status))
     async def status() -> Response:
         """The job, its suspects and the quorum, and whether an operator is needed."""
-        current = await service.confirm()
-        return reply(reports.status(), current=current)
+        return reply(reports.status())
 
     @app.get("/v1/hosts", **schemas.route(list[models.HostRow]))
     async def list_hosts(hosts: str = "") -> Response:
         """The standing of every host, or of those in a hostlist."""
-        current = await service.confirm()
-        return reply(reports.hosts(hosts), current=current)
+        return reply(reports.hosts(hosts))
 
     @app.get("/v1/hosts/{host}", **schemas.route(models.Why))
     async def why(host: str, incident: int | None = None) -> Response:
         """Why a host was or was not blamed, and its errors in the latest incidents or in one."""
-        current = await service.confirm()
-        return reply(await service.why(host, incident), current=current)
+        return reply(await service.why(host, incident))
 
     @app.get("/v1/history", **schemas.route(list[models.HistoryRow]))
     async def history(
         last: Annotated[int, Query(ge=1, lt=1 << 62)] = 100, routine: bool = True
     ) -> Response:
         """The latest ledger entries in words, oldest first."""
-        current = await service.confirm()
-        return reply(reports.entries_in_words(last, routine), current=current)
+        return reply(reports.entries_in_words(last, routine))
 
     @app.get("/v1/report", **schemas.route(models.Report))
     async def report(last_s: Annotated[float | None, Query(gt=0, le=1e10)] = None) -> Response:
         """Goodput, lost time by cause, and the hosts with incidents: in all, or of late."""
-        current = await service.confirm()
-        return reply(reports.report(last_s), current=current)
+        return reply(reports.report(last_s))
 
     @app.get("/v1/layout", **schemas.route(models.Layout))
     async def layout() -> Response:
         """Each replica's places. It changes only when a job begins."""
-        await service.look()
         return reply(hosts.layout(service.state))
 
     @app.get("/v1/grid", **schemas.route(models.Grid))
     async def grid() -> Response:
         """The places that have changed hands, and the hosts that are not simply training."""
-        await service.look()
         return reply(hosts.grid(service.state, reports.live))
 
-    @app.get("/v1/events", **schemas.route(models.EventPage, query=models.EventQuery))
-    async def events(request: Request) -> Response:
-        """One page of stored events. Pass its cursor back for the next, or to follow."""
-        query = msgspec.convert(dict(request.query_params), models.EventQuery, strict=False)
-        return reply(await service.events(query))
 
-
-def _incident_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
+def _incident_routes(app: APIRouter, service: Service, schemas: Schemas) -> None:
     @app.get("/v1/incidents", **schemas.route(list[models.IncidentRow]))
     async def incidents(last: Annotated[int, Query(ge=0)] = 0) -> Response:
         """Every incident, or the last few, oldest first."""
-        current = await service.confirm()
-        return reply(service.reports.incidents(last), current=current)
+        return reply(service.reports.incidents(last))
 
     @app.get("/v1/incidents/{number}", **schemas.route(models.IncidentDetail))
     async def incident(number: int) -> Response:
         """An incident's verdict and chain, its plan's progress, its storm and its lost time."""
-        current = await service.confirm()
-        return reply(await service.detail(number), current=current)
+        return reply(await service.detail(number))
 
     @app.get("/v1/incidents/{number}/ordering", **schemas.route(models.Ordering))
     async def ordering(number: int) -> Response:
         """Hosts' first errors, in clock order beside causal order."""
-        await service.look()
         return reply(await service.ordering(number))
 
     @app.get("/v1/incidents/{number}/verdict", **schemas.route(Verdict))
     async def verdict(number: int) -> Response:
         """The verdict, in the bytes that a replay of its bundle gives."""
-        await service.confirm()
         found = service.reports.find(number).verdict
         return Response(to_json(found), media_type="application/json")
 
     @app.get("/v1/incidents/{number}/bundle", **schemas.route("application/zstd"))
     async def bundle(number: int) -> Response:
         """The evidence bundle, for `firstfault replay`."""
-        await service.confirm()
         return Response(await service.bundle(number), media_type="application/zstd")
+
+
+def _event_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
+    @app.get("/v1/events", **schemas.route(models.EventPage, query=models.EventQuery))
+    async def events(request: Request) -> Response:
+        """One page of stored events. Pass its cursor back for the next, or to follow."""
+        query = msgspec.convert(dict(request.query_params), models.EventQuery, strict=False)
+        page, is_current = await service.events(query)
+        if not is_current:
+            mark_stale(request.scope)
+        return reply(page)
 
 
 def _write_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
@@ -168,7 +170,7 @@ def _write_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
     @app.post("/v1/recover", **schemas.route(models.Status, takes=models.Action))
     async def recover(request: Request) -> Response:
         """Resumes deciding without the coordinators that are lost. `status` gives the risk."""
-        return reply(await service.recover((await body(request, models.Action)).actor or "api"))
+        return reply(await service.recover(await body(request, models.Action)))
 
     @app.post("/v1/events", **schemas.route(models.Acknowledged, takes=models.Posted))
     async def post_events(request: Request) -> Response:

@@ -12,15 +12,18 @@ import threading
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
+from msgspec.structs import replace
 
 from firstfault.coordinator.api import models
 from firstfault.coordinator.api.errors import Rejected, Unreachable
 from firstfault.coordinator.api.transport import Answer, exchange
+from firstfault.job import hostlist
 from firstfault.recovery import records
 from firstfault.wire.members import Location
 from firstfault.wire.peers import Address, parse_address
@@ -30,6 +33,7 @@ DEFAULT_API_PORT = 7401
 HEDGE_AFTER_S = 0.25
 READ_TIMEOUT_S = 5.0
 ACT_TIMEOUT_S = 15.0  # longer than the coordinator's own wait for a quorum
+MAX_URL_HOSTLIST = 16_000  # characters. Quoted, that stays within the 64 KiB that servers take
 
 _T = TypeVar("_T")
 
@@ -62,7 +66,15 @@ class Client:
         return self._read(f"/v1/incidents/{number}/bundle", {})
 
     def hosts(self, listed: str = "") -> list[models.HostRow]:
-        return self._get("/v1/hosts", list[models.HostRow], hosts=listed)
+        if len(listed) <= MAX_URL_HOSTLIST:
+            return self._get("/v1/hosts", list[models.HostRow], hosts=listed)
+        names, rows, stale = list(dict.fromkeys(hostlist.expand(listed))), [], False
+        size = MAX_URL_HOSTLIST // (1 + max(map(len, names)))
+        for start in range(0, len(names), size):
+            rows += self.hosts(",".join(names[start : start + size]))
+            stale |= self.stale
+        self.stale = stale
+        return rows
 
     def why(self, host: str, incident: int | None = None) -> models.Why:
         query = {"incident": incident} if incident else {}
@@ -75,6 +87,9 @@ class Client:
         return self._get("/v1/history", list[models.HistoryRow], last=last)
 
     def events(self, query: models.EventQuery) -> models.EventPage:
+        if len(query.hosts) > MAX_URL_HOSTLIST:
+            page, wanted = self.events(replace(query, hosts="")), _host_set(query.hosts)
+            return replace(page, events=tuple(row for row in page.events if row.host in wanted))
         params = {k: v for k, v in msgspec.structs.asdict(query).items() if v not in (None, "")}
         return self._get("/v1/events", models.EventPage, **params)
 
@@ -99,8 +114,22 @@ class Client:
     def check_health(self) -> None:
         self._read("/healthz", {})
 
+    def status_for_recover(self) -> models.Status:
+        """Of a coordinator that needs `recover`, if one does. The first may be cut off."""
+        first = self.status()
+        if first.quorum and first.quorum.has_quorum:
+            return first
+        for answer in self._race("/v1/status", self.endpoints, 0.0):
+            found = self._decode(answer.body, models.Status) if answer.code == 200 else None
+            if found and found.quorum and found.quorum.needs_recover:
+                self.endpoints = sorted(self.endpoints, key=lambda each: each != answer.endpoint)
+                return found
+        return first
+
     def recover(self, actor: str) -> models.Status:
-        return self._post("/v1/recover", models.Action(actor=actor), models.Status)
+        self.status_for_recover()
+        action = models.Action(actor=actor, request_id=uuid.uuid4().hex)
+        return self._send("/v1/recover", action, models.Status)
 
     def _get(self, path: str, kind: type[_T], **params: Any) -> _T:
         return self._decode(self._read(path, params), kind)
@@ -151,6 +180,9 @@ class Client:
 
     def _post(self, path: str, request: msgspec.Struct, kind: type[_T]) -> _T:
         self._read("/v1/history", {"last": 1})  # puts a coordinator with a quorum first
+        return self._send(path, request, kind)
+
+    def _send(self, path: str, request: msgspec.Struct, kind: type[_T]) -> _T:
         body, answers = msgspec.json.encode(request), []
         for endpoint in self.endpoints[:1] if self.stale else self.endpoints:
             answer = exchange(endpoint, self._trust, path, self._headers, ACT_TIMEOUT_S, body)
@@ -161,6 +193,11 @@ class Client:
             answers.append(answer)
         lead = "not confirmed; it may yet take effect, so check `firstfault history`"
         raise Unreachable(_failures(lead, answers))
+
+
+@lru_cache(maxsize=1)  # a search asks for many pages
+def _host_set(listed: str) -> frozenset[str]:
+    return frozenset(hostlist.expand(listed))
 
 
 def _address(endpoint: str, secure: bool) -> Address:

@@ -18,6 +18,7 @@ from starlette.datastructures import Headers, MutableHeaders
 from starlette.responses import JSONResponse
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from firstfault.coordinator.api.models import STALE_HEADER
 from firstfault.coordinator.api.tokens import ROLES, may_post
 from firstfault.wire.peers import is_loopback
 
@@ -27,6 +28,15 @@ _HEADERS = {
     "X-Content-Type-Options": "nosniff",
     "Cache-Control": "no-cache",
 }
+
+
+def mark_stale(scope: Scope) -> None:
+    """Whatever answers this request, an error included, gets the header that says so."""
+    scope[STALE_HEADER] = True
+
+
+def is_stale(scope: Scope) -> bool:
+    return STALE_HEADER in scope
 
 
 class Guard:
@@ -42,6 +52,8 @@ class Guard:
             if message["type"] == "http.response.start":
                 has_begun = True
                 MutableHeaders(scope=message).update(_HEADERS)
+                if is_stale(scope):
+                    MutableHeaders(scope=message)[STALE_HEADER] = "1"
             await send(message)
 
         app = self._app

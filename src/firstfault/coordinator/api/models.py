@@ -294,7 +294,7 @@ class Posted(Struct, frozen=True, forbid_unknown_fields=True):
     """Log lines about one host, from another monitor. They are read as its agent reads them."""
 
     id: Annotated[str, Meta(min_length=1, max_length=200)]  # posting it again counts once
-    host: str
+    host: Annotated[str, Meta(max_length=253)]
     lines: Annotated[
         tuple[Annotated[str, Meta(max_length=4096)], ...],
         Meta(min_length=1, max_length=MAX_POSTED_EVENTS),

@@ -2,7 +2,8 @@
 
 Each post is a stream of its own, named by a digest of all that was posted. A retry, at any
 coordinator, therefore has the same event ids and counts once, and an id that is reused for
-other lines cannot displace them.
+other lines cannot displace them. So a line's lane and number depend on the post alone, and never on
+when it is sent.
 """
 
 import hashlib
@@ -25,14 +26,19 @@ def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
     digest = hashlib.sha256(msgspec.msgpack.encode(posted)).digest()
     incarnation = int.from_bytes(digest[:8]) >> 1
     clock, seqs, made = HybridClock(), Counter[str](), []
+    minutes, has_convicted = set[float | None](), False  # in which a fatal line is dated
     for order, line in enumerate(posted.lines, 1):
         reading = classify(line)
         # Only the first fatal record matters. A port's state is for the host's agent to time.
         own = reading.fields.get("host", posted.host) == posted.host
         # A contained error harms only the process that it names, and a rank's exit is seen anyway.
         fatal = own and reading.role == "hardware" and reading.kind not in _NOT_FATAL
-        fatal = fatal and not seqs["urgent"] and not _is_old(line, wall_ns)
-        lane: Lane = "urgent" if fatal else "bulk"
+        lane: Lane = "bulk"
+        if fatal and (minute := _minute(line)) not in minutes:
+            lane = "urgent"  # it convicts, unless it is old or an earlier line does
+            minutes.add(minute)
+        fatal = lane == "urgent" and not has_convicted and not _is_old(line, wall_ns)
+        has_convicted |= fatal
         seqs[lane] += 1
         made.append(
             Event(
@@ -52,6 +58,11 @@ def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
             )
         )
     return made
+
+
+def _minute(line: str) -> float | None:
+    dated = stamps.wall(line)
+    return dated.second // 60 if dated else None
 
 
 def _is_old(line: str, wall_ns: int) -> bool:

@@ -53,6 +53,16 @@ class Reports:
         if any(store.covered not in (None, seen.quorum.excused) for store in seen.stores):
             self.quorum = replace(seen.quorum, excused="")
 
+    def doubt_if_old(self, now_s: float) -> None:
+        """The deciding process may have said nothing for long, and is then in no quorum."""
+        if self.quorum and (age_s := now_s - self.seen_at_s) > MAX_LIVE_AGE_S:
+            old = f"This view is {age_s:.0f} s old: the coordinator is frozen or overloaded."
+            unheard = (replace(each, state="unreachable") for each in self.quorum.members)
+            self.quorum = replace(
+                self.quorum, has_quorum=False, needs_recover=False, proposer="", excused="",
+                waiting_for=old, warning="", members=tuple(unheard),
+            )  # fmt: skip
+
     @property
     def repaired(self) -> bool:
         """Whether this disk is sure to hold every acknowledged event. A stopped one is as it is."""
@@ -63,7 +73,12 @@ class Reports:
     @property
     def missing(self) -> int:
         """How many events peers hold and this disk lacks. At least 1 while that is unknown."""
-        return max(sum(store.missing_events for store in self.stores), int(not self.repaired))
+        quorum = self.quorum
+        is_in_quorum = quorum is None or quorum.has_quorum
+        has_peers = quorum is not None and len(quorum.members) > 1
+        takes_all = not (has_peers and any(store.trouble for store in self.stores))
+        is_known = self.repaired and is_in_quorum and takes_all
+        return max(sum(store.missing_events for store in self.stores), int(not is_known))
 
     @property
     def _now_ns(self) -> int:
@@ -78,11 +93,7 @@ class Reports:
         return goodput.report(self.history, self.live, self._now_ns, last_s)
 
     def status(self) -> Status:
-        found = status.status(self.history, self.live, self.quorum, self.stores, self._now_ns)
-        if self.live and (age_s := time.monotonic() - self.seen_at_s) > MAX_LIVE_AGE_S:
-            old = f"This view is {age_s:.0f} s old: the coordinator is frozen or overloaded."
-            return replace(found, attention=(old, *found.attention))
-        return found
+        return status.status(self.history, self.live, self.quorum, self.stores, self._now_ns)
 
     def incidents(self, last: int = 0) -> list[IncidentRow]:
         figures = self._figures()

@@ -5,7 +5,7 @@ from typing import Any, TypeVar
 import msgspec
 from fastapi import FastAPI, HTTPException, Request, Response
 
-from firstfault.coordinator.api.models import STALE_HEADER, Problem
+from firstfault.coordinator.api.models import Problem
 
 MAX_BODY_BYTES = 8 << 20
 
@@ -57,9 +57,8 @@ class Schemas:
         app.openapi = openapi  # type: ignore[method-assign]  # FastAPI's way to extend it
 
 
-def reply(value: object, *, current: bool = True) -> Response:
-    headers = None if current else {STALE_HEADER: "1"}
-    return Response(msgspec.json.encode(value), media_type="application/json", headers=headers)
+def reply(value: object) -> Response:
+    return Response(msgspec.json.encode(value), media_type="application/json")
 
 
 async def body(request: Request, kind: type[_T]) -> _T:

@@ -44,6 +44,7 @@ from firstfault.job import hostlist
 from firstfault.job.spec import Job
 from firstfault.recovery import records
 from firstfault.recovery.state import JobState
+from firstfault.wire.messages import PackedJob
 from firstfault.wire.peers import is_loopback
 
 LIVE_FOR_S = 0.1
@@ -113,6 +114,10 @@ class Service:
         while self.state.slot < slots and await self._fold():
             pass
 
+    async def _be_current(self) -> None:
+        """Returns once the state holds all that any client has been told. Raises NoQuorum."""
+        await self._reach(await self.local.barrier(REQUEST_TIMEOUT_S))
+
     async def look(self) -> bool:
         """Brings the reports up to what this coordinator knows, or returns False if it is slow."""
         if time.monotonic() - self.reports.seen_at_s < LIVE_FOR_S:
@@ -121,6 +126,7 @@ class Service:
         await asyncio.wait([looking], timeout=READ_PATIENCE_S if self.reports.live else None)
         if self.reports.live is None:
             raise NoQuorum("This coordinator's deciding process does not answer.")
+        self.reports.doubt_if_old(time.monotonic())
         return looking.done() and looking.result()
 
     def _shared_look(self) -> asyncio.Task[bool]:
@@ -153,18 +159,22 @@ class Service:
                 return True
         return False
 
-    async def events(self, query: EventQuery) -> EventPage:
-        """Only a search's last page waits for a busy deciding process, to say what is `missing`."""
+    async def events(self, query: EventQuery) -> tuple[EventPage, bool]:
+        """A page, and whether it is current: this disk is in a quorum, and lacks nothing.
+
+        Only a search's last page waits for a busy deciding process to confirm that.
+        """
         giver, _, place = query.cursor.rpartition(":")
         if giver not in ("", self._name):  # it is a position on another disk
             raise Misdirected(f"this cursor is from coordinator {giver[:80]}, and works only there")
         if time.monotonic() - self.reports.seen_at_s >= LIVE_FOR_S:
             self._shared_look()
         page = await asyncio.to_thread(self.reports.events, replace(query, cursor=place))
-        if not page.more:
-            await self.look()
+        quorum = self.reports.quorum
+        is_in_quorum = bool(quorum and quorum.has_quorum) if page.more else await self.confirm()
         missing = max(page.missing, self.reports.missing)
-        return replace(page, cursor=f"{self._name}:{page.cursor}", missing=missing)
+        page = replace(page, cursor=f"{self._name}:{page.cursor}", missing=missing)
+        return page, is_in_quorum and not missing
 
     async def bundle(self, number: int) -> bytes:
         slot = self.reports.find(number).slot
@@ -189,16 +199,11 @@ class Service:
 
     async def act(self, verb: str, action: Action) -> Done:
         """Raises ValueError for a malformed action, and Refused or NoQuorum."""
-        if verb in ("start", "stop"):  # these are worded from the state
-            await self._reach(await self.local.barrier(REQUEST_TIMEOUT_S))
+        if verb == "start":  # it is worded from the state
+            await self._be_current()
         request_id = f"{verb}/{action.request_id or uuid.uuid4().hex}"
         request, actor = _request(verb, action, self.state), action.actor or "api"
-        if verb == "stop":
-            # A second Stop ends a job with no checkpoint. So all who ask to stop one job share an
-            # id, and only `now` sends the second.
-            slot = await self._submit(request, f"stopping/{self.state.begun}", actor)
-        if verb != "stop" or (action.now and self.state.running):
-            slot = await self._submit(request, request_id, actor)
+        slot = await self._submit(request, request_id, actor)
         return Done(self.reports.history.rows[slot], self.reports.history.plans.get(slot))
 
     async def change_coordinators(self, change: Change) -> Done:
@@ -220,22 +225,29 @@ class Service:
             try:
                 slot = await ask()
             except Refused:  # it stands only if this coordinator was not behind
-                await self._reach(await self.local.barrier(REQUEST_TIMEOUT_S))
+                await self._be_current()
                 slot = await ask()
         await self._reach(slot + 1)
         await self._look()  # so that the caller's next read shows what it did
         return slot
 
-    async def recover(self, actor: str) -> Status:
+    async def recover(self, action: Action) -> Status:
         """Returns once the coordinators decide again."""
-        await self.local.recover(actor)
-        await self._reach(await self.local.barrier(REQUEST_TIMEOUT_S))
+        request_id = f"recover/{action.request_id or uuid.uuid4().hex}"
+        await self.local.recover(action.actor or "api", request_id)
+        deadline_s = time.monotonic() + REQUEST_TIMEOUT_S
+        await self._be_current()
+        while request_id not in self.state.requests:
+            if time.monotonic() > deadline_s:
+                raise NoQuorum("The coordinators have yet to record it; it is safe to repeat.")
+            await self._fold(LIVE_FOR_S)
         await self._look()
         return self.reports.status()
 
     async def post(self, posted: Posted) -> tuple[str, ...]:
         """Returns the events' ids once a majority has synced them."""
-        await self.look()
+        # A record that is stamped with an old slot is taken for one from before a release.
+        await self._be_current()
         self.reports.known([posted.host])
         events = await asyncio.to_thread(
             posting.events, posted, self.state.view.epoch, self.state.slot, time.time_ns()
@@ -256,9 +268,13 @@ def _request(verb: str, action: Action, state: JobState) -> records.Request:
             raise ValueError("no job has run here yet, so `start` needs one")
         last = replace(state.job, spares=_pool_of(state))
         job = last if action.job is None else _checked(action.job)
+        try:
+            PackedJob.of(job).unpack()  # as every agent will
+        except hostlist.HostlistError as error:
+            raise ValueError(f"the job has too many hosts or spares: {error}") from error
         return records.Begin(job, None if action.fresh else state.checkpoint, fresh=action.fresh)
     requests: dict[str, records.Request] = {
-        "stop": records.Stop(),
+        "stop": records.StopJob(action.now),
         "pause": records.Pause(action.reason),
         "resume": records.Resume(),
         "evict": records.Evict(hosts, action.reason),

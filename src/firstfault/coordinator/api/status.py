@@ -181,9 +181,9 @@ def _attention(
     state: JobState, live: Live | None, quorum: Quorum | None, stores: Sequence[StoreStatus]
 ) -> list[str]:
     found = []
-    if quorum and not quorum.has_quorum:
+    if quorum and (quorum.warning or not quorum.has_quorum):
         risk = f" The risk of `firstfault recover`: {quorum.risk}" if quorum.needs_recover else ""
-        found.append(quorum.waiting_for + risk)
+        found.append((quorum.warning or quorum.waiting_for) + risk)
     for trouble in dict.fromkeys(store.trouble for store in stores if store.trouble):
         found.append(f"This coordinator cannot store evidence: {trouble}.")
     found += _job_attention(state, live) if state.running else []

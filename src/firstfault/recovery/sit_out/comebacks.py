@@ -35,7 +35,7 @@ class Comebacks:
             if self._tried_at.get(replica) != step
             and self._may_come_back(replica, now_s - since_s, suspected, now_s)
         }
-        whole = tuple(r for r in sorted(back) if state.topology.closure([r]) <= back)
+        whole = state.topology.whole_within(back)
         return records.Admit(whole, at_once=True) if whole and not state.view.stopping else None
 
     def _may_come_back(

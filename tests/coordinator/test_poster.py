@@ -1,0 +1,60 @@
+"""The API's poster, against real stores with no network between."""
+
+import asyncio
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from firstfault.coordinator.poster import Poster
+from firstfault.effects import Send
+from firstfault.evidence.batch import Batch
+from firstfault.store.core import EvidenceStore
+from firstfault.store.holdings import Holdings
+from firstfault.store.messages import Enquiry
+from firstfault.wire.frames import LENGTH
+from firstfault.wire.members import Location
+from tests.store.batches import batch
+
+NAMES = ("c0", "c1", "c2")
+POSTED = batch(lane="urgent")
+
+
+class Stores:
+    def __init__(self, holders):
+        held = {name: Holdings.of([POSTED] * (name in holders)) for name in NAMES}
+        self.stores = {name: EvidenceStore("urgent", (), held[name]) for name in NAMES}
+        self.given = set()
+        for store in self.stores.values():
+            store.set_serving(True)
+
+    def link(self, address, peer, types, on_ack, **options):
+        def send(data):
+            store = self.stores[peer.name]
+            message = msgspec.msgpack.decode(data[LENGTH.size :], type=Batch | Enquiry)
+            if isinstance(message, Batch):
+                self.given.add(peer.name)
+                effects = store.on_batch("api", message) + store.on_stored(True)
+            else:
+                effects = store.on_enquiry("api", message)
+            for effect in effects:
+                if isinstance(effect, Send):
+                    asyncio.get_running_loop().call_soon(on_ack, effect.message)
+
+        return SimpleNamespace(send=send)
+
+
+@pytest.mark.parametrize("holders", [(), ("c0", "c1"), ("c1", "c2"), ("c0",)])
+def test_a_repeated_post_is_given_to_no_coordinator_that_lacks_the_first(holders):
+    network = Stores(holders)
+    locations = {name: Location(name, 1, 2, (3,), (4,)) for name in NAMES}
+
+    async def post():
+        poster = Poster(SimpleNamespace(names=NAMES, locations=locations), network)
+        if holders:  # gap filling, in its own time
+            asyncio.get_running_loop().call_later(0.25, network.stores["c2"].held.add, POSTED)
+        await asyncio.wait_for(poster.post(POSTED), 30)
+
+    asyncio.run(post())
+    assert network.given == (set() if holders else set(NAMES))
+    assert sum(store.held.covers(POSTED) for store in network.stores.values()) >= 2
