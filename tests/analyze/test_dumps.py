@@ -125,14 +125,20 @@ def test_a_healthy_job_blames_nobody(tmp_path):
 
 @pytest.mark.parametrize("lost", [4, 9])
 @pytest.mark.parametrize("keep_bytes", [None, 0, 700])
-def test_a_lost_dump_changes_nothing_whether_or_not_it_is_the_culprits(tmp_path, lost, keep_bytes):
+def test_a_lost_dump_changes_nothing_unless_it_is_the_culprits_and_damaged(
+    tmp_path, lost, keep_bytes
+):
     Run(SHAPE, hung={4: call(SHAPE, 4, "tp")}).write(tmp_path)
     path = tmp_path / f"trace_{lost}"
     path.write_bytes(path.read_bytes()[:keep_bytes])
     if keep_bytes is None:
         path.unlink()
     report = analyze(tmp_path)
-    assert (report.verdict.outcome, report.verdict.ranks) == ("attributed", (4,))
+    if lost == 4 and keep_bytes:  # it lived to write one, which may show it waiting too
+        assert (report.verdict.outcome, report.verdict.ranks) == ("unattributed", ())
+        assert report.verdict.summary == "nothing shows how rank 4 ended: trace_4 could not be read"
+    else:
+        assert (report.verdict.outcome, report.verdict.ranks) == ("attributed", (4,))
     assert report.ranks_without_files == [lost]
     assert [each.path for each in report.skipped] == ([] if keep_bytes is None else [path.name])
 

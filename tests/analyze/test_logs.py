@@ -102,10 +102,10 @@ def test_a_fatal_record_after_the_time_outs_is_a_root_that_explains_nothing(tmp_
     assert waiting == {host: False, min(incident.culprits): True}
 
 
-def test_a_dead_host_whose_logs_could_not_be_collected_is_named(tmp_path):
+def test_a_dead_host_whose_logs_could_not_be_collected_is_the_only_candidate(tmp_path):
     incident = Incident(1, ("silent",))
     shutil.rmtree(incident.write(tmp_path) / "logs" / min(incident.culprits))
-    assert named(tmp_path) == truth(incident)
+    assert named(tmp_path) == ("ambiguous", incident.culprits)
 
 
 @pytest.mark.parametrize(

@@ -11,9 +11,11 @@
 
 The rest turns that into the facts that a live job's agents would have reported:
 
-    stories                           how each process ended
+    stories, clocks                   how each process ended, and what dates can show
+    gaps                              whose silence shows nothing
     log_positions, waits              where its log shows each rank to have been
     dump_positions                    where the dumps do
     records, faults                   which alarming lines are this failure's
+    rivals                            whether an error singles out its host
     evidence                          the bundle, for firstfault.attribution
 """

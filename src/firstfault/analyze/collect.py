@@ -50,6 +50,7 @@ _GZIP = b"\x1f\x8b"
 class Skipped(Struct, frozen=True, array_like=True, tag="skipped"):
     path: str
     why: str
+    unread: bool = False  # it may be of this run, and hold anything
 
 
 @dataclass
@@ -64,7 +65,8 @@ class Collected:
         elif isinstance(item, Log):
             self.logs.append(item)
             if item.damage:
-                self.skipped.append(Skipped(item.path, f"after line {item.lines}: {item.damage}"))
+                why = f"after line {item.lines}: {item.damage}"
+                self.skipped.append(Skipped(item.path, why, unread=True))
         elif (other := self.dumps.setdefault(item.rank, item)) is not item:
             older, newer = sorted((item, other), key=lambda dump: dump.created_ns)
             self.dumps[item.rank] = newer
@@ -101,7 +103,7 @@ def collect(sources: Sequence[Path], patterns: Sequence[str] = ()) -> Collected:
         except BrokenProcessPool:  # find the file that ends a worker: in order, then one by one
             suspects = tasks[finished]
             if workers == 1 and len(suspects) == 1:
-                collected.add(Skipped(_printable(suspects[0]), "it crashed the reader"))
+                collected.add(Skipped(_printable(suspects[0]), "it crashed the reader", True))
                 finished += 1
             elif workers == 1:
                 tasks[finished : finished + 1] = [[path] for path in suspects]
@@ -115,9 +117,9 @@ def _files(root: str, path: str, collected: Collected) -> Iterator[str]:
     if os.path.isdir(f"{root}/{path}"):
         yield from _walk(root, "" if path == "." else f"{path}/", collected)
     elif not os.path.isfile(f"{root}/{path}"):
-        collected.add(Skipped(_printable(path), "it is not a regular file: save it as one"))
+        collected.add(Skipped(_printable(path), "it is not a regular file: save it as one", True))
     elif name.endswith(_ARCHIVES):
-        collected.add(Skipped(_printable(path), "it is an archive: unpack it first"))
+        collected.add(Skipped(_printable(path), "it is an archive: unpack it first", True))
     elif name not in _ANSWER_KEYS and name != JOB_FILE:
         yield path
 
@@ -127,7 +129,7 @@ def _walk(root: str, below: str, collected: Collected) -> Iterator[str]:
         with os.scandir(f"{root}/{below}") as found:
             entries = sorted(found, key=lambda entry: entry.name)
     except OSError as error:
-        collected.add(Skipped(_printable(below or "."), error.strerror or str(error)))
+        collected.add(Skipped(_printable(below or "."), error.strerror or str(error), True))
         return
     for entry in entries:
         path, name = below + entry.name, entry.name
@@ -141,9 +143,9 @@ def _walk(root: str, below: str, collected: Collected) -> Iterator[str]:
             else:
                 yield from _walk(root, path + "/", collected)
         elif not (os.path.isfile(entry) if entry.is_symlink() else entry.is_file()):
-            collected.add(Skipped(_printable(path), "it is not a regular file"))
+            collected.add(Skipped(_printable(path), "it is not a regular file", True))
         elif name.endswith(_ARCHIVES):
-            collected.add(Skipped(_printable(path), "it is an archive: unpack it first"))
+            collected.add(Skipped(_printable(path), "it is an archive: unpack it first", True))
         elif name.endswith(_NOT_LOGS) or paths.is_unread(path):
             collected.add(Skipped(_printable(path), "it is neither a log nor a dump"))
         else:
@@ -175,8 +177,13 @@ def _read_files(root: str, patterns: tuple[str, ...], files: list[str]) -> bytes
             results.append(msgspec.Raw(_encode(_read(root, path, shown, patterns))))
         except (OSError, EOFError, zlib.error, ValueError, OverflowError) as error:
             why = ascii(getattr(error, "strerror", None) or str(error))[1:-1][:200]
-            results.append(msgspec.Raw(_encode(Skipped(shown, why))))
+            results.append(msgspec.Raw(_encode(Skipped(shown, why, unread=why != EMPTY))))
     return _encode(results)
+
+
+def dump_rank(path: str) -> int | None:
+    numbered = _DUMP_NAME.search(path.rpartition("/")[2])
+    return int(numbered[1]) if numbered else None
 
 
 def _read(root: str, path: str, shown: str, patterns: tuple[str, ...]) -> Dump | Log:

@@ -2,7 +2,7 @@
 
 A dump's own word is not enough in two cases. Gloo counts a timed-out collective as completed,
 and so does an aborted NCCL communicator: one that some member never entered, or entered under
-another name, is still pending.
+another name, is still pending. So is one of Gloo's that a member is in and nobody went on from.
 And `pg_status` mixes the counts of sends with those of collectives, so it is believed only
 where entries show that it can be right.
 """
@@ -47,6 +47,11 @@ class _Groups:
         self.disputed = {g for g, seq in self.all_entered.items() if len(names[g, seq]) > 1}
         for group in self.disputed:
             self.all_entered[group] -= 1
+        # A member of Gloo's that is still in the last collective shows that the rest gave it up.
+        waits = (op for dump in dumps.values() if not dump.records_p2p for op in dump.pending)
+        for group, seq in {(op.group, op.seq) for op in waits} - _gone_on_from(dumps):
+            if self.all_entered.get(group) == seq:
+                self.all_entered[group] -= 1
         world = range(world_size)
         absent = [rank for rank in world if rank not in dumps][:MAX_ABSENT_MEMBERS]
         self.inferred = {
@@ -55,6 +60,15 @@ class _Groups:
             )
             for group, ranks in unlisted.items()
         }
+
+
+def _gone_on_from(dumps: Mapping[int, Dump]) -> set[tuple[str, int]]:
+    """The collectives after which some member began another, so that they really were completed."""
+    found: set[tuple[str, int]] = set()
+    for dump in dumps.values():
+        last = max((count.order for count in dump.counts), default=0)
+        found.update((c.group, c.done if c.order < last else c.entered - 1) for c in dump.counts)
+    return found
 
 
 def positions(dumps: Mapping[int, Dump], world_size: int) -> dict[int, Position]:

@@ -6,8 +6,9 @@ from itertools import count, takewhile
 
 from msgspec.structs import replace
 
-from firstfault.analyze import dump_positions, faults
+from firstfault.analyze import dump_positions, faults, gaps
 from firstfault.analyze.collect import Collected
+from firstfault.analyze.gaps import Gap
 from firstfault.analyze.identities import Identities, Line
 from firstfault.analyze.log_positions import Endings
 from firstfault.analyze.records import Record
@@ -15,7 +16,6 @@ from firstfault.analyze.stories import BLOCKED, NOTICED, Stories
 from firstfault.attribution.bundle import Bundle, Silence
 from firstfault.evidence.events import Cause, Event, Fault, Role
 from firstfault.evidence.logs import stamps
-from firstfault.evidence.logs.classify import signature
 from firstfault.evidence.positions import Position, Snapshot
 from firstfault.job.spec import Job
 from firstfault.job.view import View
@@ -27,11 +27,12 @@ def assemble(collected: Collected, identities: Identities) -> tuple[Bundle, Stor
     layout, stories = identities.layout, Stories(collected.logs, identities)
     positions: dict[int, Position] = {}
     silent: list[str] = []
-    cancelled = False
+    cancelled, unseen = False, gaps.find(collected, stories, identities.names)
     if collected.logs:
         endings = Endings(stories)
         positions, silent = endings.positions(), endings.silent_hosts(collected.dumps)
         cancelled = endings.cancelled
+        silent = [host for host in silent if unseen.keys().isdisjoint(layout.ranks_on(host))]
     for rank, dumped in dump_positions.positions(collected.dumps, layout.ranks).items():
         logged = positions.get(rank)
         # A dump that has lost its entries shows less than a log that names the operation.
@@ -53,6 +54,8 @@ def assemble(collected: Collected, identities: Identities) -> tuple[Bundle, Stor
             # Once a process has timed out, or the job is being stopped, any peer may be gone.
             named = (x for x in takewhile(_is_before_a_time_out, story.lines) if not cancelled)
             events.symptom(line, next(filter(None, map(stories.peer, named)), ""))
+    for rank, gap in unseen.items():
+        events.gap(rank, gap)
     events.reports()
     bundle = Bundle(
         job=job,
@@ -92,18 +95,18 @@ class _Events:
 
     def fault(self, record: Record) -> None:
         line, rank = record.line, record.rank
+        is_own = line.role == "software" or bool(record.shared)
         # A launcher's word of a SIGKILL stands in for the exit status that an agent would see.
         cause: Cause = "killed" if line.kind in ("killed", "oom_kill") else "exception"
         ranks = (rank,) if rank is not None and self._block(rank) == record.host else ()
-        alike = signature(line.note.reading, line.note.text, record.host)
-        fault = Fault(cause if line.role == "software" else "device", ranks, alike)
+        fault = Fault(cause if is_own else "device", ranks, record.signature)
         # The snapshot shows the rules that the host's ranks were victims already.
         # On a job's only host, it lets the rules ask whether any rank was spared.
         shown = record.late or len(self._job.hosts) == 1
         snapshot = self._snapshots.get(record.host) if shown else None
         # A device's record has been weighed already, so it goes in as the host's own word.
-        by = rank if line.role == "software" else None
-        role: Role = "software" if line.role == "software" else "hardware"
+        by = rank if is_own else None
+        role: Role = "software" if is_own else "hardware"
         self.all.append(
             replace(self._quote(record.host, line, by, snapshot), role=role, fault=fault)
         )
@@ -115,6 +118,10 @@ class _Events:
         host, rank = line.who.host, line.who.rank
         snapshot = self._snapshots.get(host)
         self.all.append(replace(self._quote(host, line, rank, snapshot), peer=peer))
+
+    def gap(self, rank: int, gap: Gap) -> None:
+        event = self._report(self._block(rank), None)
+        self.all.append(replace(event, kind=gap.kind, text=gap.text, rank=rank))
 
     def reports(self) -> None:
         for host, snapshot in self._snapshots.items():

@@ -12,7 +12,7 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from firstfault.analyze import records
+from firstfault.analyze import records, rivals
 from firstfault.analyze.identities import Line
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.logfile import Log
@@ -21,7 +21,6 @@ from firstfault.analyze.stories import TIMED_OUT, Stories, Story, bare
 from firstfault.analyze.who import Who
 from firstfault.attribution.reach import WITNESSES_NEEDED
 from firstfault.evidence.logs import stamps
-from firstfault.evidence.logs.classify import signature
 from firstfault.evidence.positions import Position
 
 LATE_LINK_ERROR_S = 60.0  # after the first error, so it is about a peer that had died of that
@@ -29,6 +28,13 @@ LATE_LINK_ERROR_S = 60.0  # after the first error, so it is about a peer that ha
 _OF_THE_NETWORK = frozenset(("port_down", "nic_fatal", "gid_changed"))
 _LOOPBACK = re.compile(r"localhost|127\.|::1$")
 _TIME_OUT = re.compile(r"[Tt]ime(?:d )?[Oo]ut")
+# How any library tells of a wait that failed, and the waits that are on no other rank.
+_OF_A_WAIT = re.compile(
+    r"time(?:d | )?out|deadline|heartbeat|unreachable|\bpeers?\b|broken ?pipe"
+    r"|connection ?(?:was )?(?:reset|refused|closed|lost|aborted)",
+    re.IGNORECASE,
+)
+_OUTSIDE_THE_JOB = re.compile(r"dataloader|http|url|boto|subprocess|queue", re.IGNORECASE)
 _MENTIONED, _RAISED, _FATAL = range(3)
 _MAY_BE_CAUGHT = frozenset(("exception", "cuda_oom"))
 
@@ -46,7 +52,7 @@ def link_errors(stories: Stories) -> dict[Who, tuple[Line, str]]:
         if first and first.role == "link":
             links[who] = first
         if stamp and story.blocked:
-            began[who] = stamp
+            began[who] = stories.clocks.aligned(who.host, stamp)
     origin = next(iter(began.values()), stamps.Stamp(0.0))
     after_s = {who: stamp.since(origin) for who, stamp in began.items()}
     limit_s = min(after_s.values(), default=0.0) + LATE_LINK_ERROR_S
@@ -80,16 +86,18 @@ def select(
     firm = [record for record in weighed if record.grade == "firm"]
     firm += _alike_in_teardown(stories, firm)
     if shared := _raised_by_most(firm, len(stories.job_logs)):  # no ending singles out a host
-        return [record for record in firm if not _hides(stories, record, shared)], []
+        firm = [record for record in firm if not _hides(stories, record, shared)]
+        return rivals.settle(stories, firm, ()), []
     signs.suspects.update(silent, (record.host for record in firm))
-    weighed = _without_rivals(weighed, signs)
+    weighed = _without_shifted(weighed, signs)
     # Those that their own hosts bear out come first, since they leave the others less to explain.
     signs.suspects.update([r.host for r in weighed if r.grade == "timely" and signs.shows(r)])
     faults = [record for record in weighed if signs.bear_out(record)]
     faults = faults or [
         record for record in _lone_exit(stories) if signs.is_on_every_path(record.host)
     ]
-    faults += _alike_in_teardown(stories, faults)
+    faults += _alike_in_teardown(stories, faults) + _alike_last_words(stories, faults, weighed)
+    faults = rivals.settle(stories, faults, silent)
     return faults, [] if faults or signs.suspects else list(filter(signs.leave_open, weighed))
 
 
@@ -128,8 +136,8 @@ def _without_asides(stories: Stories, weighed: list[Record]) -> list[Record]:
     paired = [(record, _attested(stories, record, ends_are_reported)) for record in weighed]
     firm = [(record, level) for record, level in paired if record.grade == "firm"]
     best = max((level for _, level in firm), default=_MENTIONED)
-    alike = {_signature(record) for record, level in firm if level == best} - {"killed"}
-    return [record for record, level in paired if level >= best or _signature(record) in alike]
+    alike = {record.signature for record, level in firm if level == best} - {"killed"}
+    return [record for record, level in paired if level >= best or record.signature in alike]
 
 
 def _attested(stories: Stories, record: Record, ends_are_reported: bool) -> int:
@@ -161,9 +169,23 @@ def _alike_in_teardown(stories: Stories, faults: list[Record]) -> list[Record]:
 
     Not so a SIGKILL, which is the scheduler's own.
     """
-    seen = {_signature(record) for record in faults if record.line.role == "software"} - {"killed"}
+    seen = {record.signature for record in faults if record.line.role == "software"} - {"killed"}
     late = (Record(x.who.host, x, "firm", x.who.rank) for x in stories.torn_down if x.who.host)
-    return [record for record in late if _signature(record) in seen]
+    return [record for record in late if record.signature in seen]
+
+
+def _alike_last_words(
+    stories: Stories, faults: list[Record], weighed: list[Record]
+) -> list[Record]:
+    """So may an error that nothing confirms, on a host that was not seen to go on from it."""
+    seen = {record.signature for record in faults if record.line.kind == "exception"}
+    hosts = {record.host for record in faults}
+    return [
+        record
+        for record in weighed
+        if record.host not in hosts and record.signature in seen
+        if not any(story.blocked for story in stories.on_host[record.host])
+    ]
 
 
 def _odd_networks(stories: Stories) -> list[Record]:
@@ -203,30 +225,26 @@ def _raised_by_most(firm: list[Record], hosts: int) -> str:
     raisers: dict[str, set[str]] = defaultdict(set)
     for record in firm:
         if record.line.kind == "exception":
-            raisers[_signature(record)].add(record.host)
+            raisers[record.signature].add(record.host)
     return next((alike for alike, by in raisers.items() if 2 * len(by) > max(hosts, 2)), "")
 
 
 def _hides(stories: Stories, record: Record, shared: str) -> bool:
     """Whether its process raised the shared exception too, or its log was cut before that ended."""
     story = stories.all.get(record.line.who)
-    if record.line.role != "software" or story is None or (own := _signature(record)) == shared:
+    if record.line.role != "software" or story is None or (own := record.signature) == shared:
         return False
-    if any(_signature(replace(record, line=line)) == shared for line in story.lines):
+    if any(replace(record, line=line).signature == shared for line in story.lines):
         return True
     return record.line.kind == "exception" and (shared.startswith(own) or story.cut)
 
 
-def _signature(record: Record) -> str:
-    return signature(record.line.note.reading, record.line.note.text, record.host)
-
-
-def _without_rivals(weighed: list[Record], signs: "_Signs") -> list[Record]:
+def _without_shifted(weighed: list[Record], signs: "_Signs") -> list[Record]:
     """If another zone would fit another host's record to the failure, a date proves nothing."""
-    rivals = {r.host for r in weighed if r.grade == "shifted" and signs.shows(r)} - signs.suspects
-    rivals.difference_update(record.host for record in weighed if record.grade == "timely")
+    others = {r.host for r in weighed if r.grade == "shifted" and signs.shows(r)} - signs.suspects
+    others.difference_update(record.host for record in weighed if record.grade == "timely")
     return [
-        replace(record, grade="doubtful") if rivals and record.grade == "timely" else record
+        replace(record, grade="doubtful") if others and record.grade == "timely" else record
         for record in weighed
         if record.grade != "shifted"
     ]
@@ -236,6 +254,13 @@ def _grade_error(stories: Stories, story: Story, error: Line, ran_out: bool) -> 
     """A rank that lived on may have caught its exception. So may one that logs no steps."""
     if error.note.of_a_thread or (story.joined_after(error) and not story.failing_exit):
         return "plausible"
+    words = error.text("exception") + " " + error.text("message")
+    if (
+        error.kind == "exception"
+        and _OF_A_WAIT.search(words)
+        and not _OUTSIDE_THE_JOB.search(words)
+    ):
+        return "doubtful"  # it may have waited on a peer, in a library that no pattern knows
     stepless = error.log.path not in story.steps
     if stepless and not stories.steps_are_dated and error.kind in _MAY_BE_CAUGHT:
         ended = story.failing_exit is not None or (error.note.traced and not ran_out)
@@ -259,7 +284,6 @@ class _Signs:
         self._quiet = {host(p.rank) for p in idle if p.state != "running"}
         self._heard = {host(rank) for rank in positions}
         self._heard.update(who.host for who, s in stories.all.items() if s.lines or s.exits)
-        self._all_waited = not idle and len(positions) >= stories.layout.ranks
         self._waited = len(idle) < len(positions) or bool(links)
         self._ran_out = ran_out  # the scheduler gave its own reason for ending the job
         paths = {(who.host, far) for who, (_, far) in links.items()}
@@ -313,11 +337,11 @@ class _Signs:
             return False
         if self._accused:
             return hardware and host in self._accused and host not in self._complained
-        return host in self._quiet if self._quiet else hardware
+        return host in self._quiet and self.shows(record)
 
     def leave_open(self, record: Record) -> bool:
-        if record.grade == "plausible" and record.line.role == "software":
-            return record.rank is not None and self._all_waited
+        if record.grade == "plausible":  # a process that went on to wait had survived its error
+            return record.line.role == "hardware" and self._waited and not record.ended
         if record.grade != "doubtful":
             return record.grade == "timely"
         elsewhere = self._quiet and record.host not in self._quiet

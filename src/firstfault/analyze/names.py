@@ -39,7 +39,7 @@ class Names:
         files += [each.path for each in collected.skipped if each.why == EMPTY]
         ranked = {log.path for log in collected.logs if "rank" in log.named}
         self._add_from_paths(files, ranked | dumps)
-        self._of_file = {path: self._in_path(path) for path in files}
+        self._of_file = {path: self.in_path(path) for path in files}
         self._match_files_with_speakers(collected.logs, speakers)
 
     @property
@@ -119,7 +119,7 @@ class Names:
         families: dict[str, set[str]] = defaultdict(set)
         new = set()
         for file in files:
-            if self._in_path(file):
+            if self.in_path(file):
                 continue
             path = paths.without_random_folders(file)
             parts = path.split("/")
@@ -133,7 +133,8 @@ class Names:
                         families[_DIGITS.sub("", path.replace(name, "*"))].add(name)
         self._add(new.union(*(names for names in families.values() if len(names) > 1)))
 
-    def _in_path(self, path: str) -> str:
+    def in_path(self, path: str) -> str:
+        """The known host that a path is named after, or ""."""
         parts = path.split("/")[::-1]
         return next(filter(None, map(self.exactly, parts)), "") or next(
             filter(None, map(self.within, parts)), ""

@@ -23,11 +23,13 @@ from firstfault.analyze.identities import Line
 from firstfault.analyze.logfile import RIDDEN_OUT_STEPS, Log
 from firstfault.analyze.stories import TIMED_OUT, Stories
 from firstfault.evidence.logs import stamps
+from firstfault.evidence.logs.classify import signature
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 
 AFTERMATH_S = 600.0  # schedulers and drivers report some faults minutes late
 IN_FLIGHT_S = 5.0  # a step logged this soon after a fault may have been done before it
 UNDATED_RECENT_S = 3600.0  # before the end of a log that gives only the uptime
+BOOT_S = 300.0  # until then a host brings up its devices, and reports on its previous boot
 ZONE_STEP_S, MAX_ZONE_STEPS = 1800.0, 28  # zones are half hours from UTC, up to 14 hours
 
 # What the kernel calls a training process. PyTorch names its own threads.
@@ -48,6 +50,11 @@ class Record:
     rank: int | None = None
     ended: bool = False  # a port that came back
     late: bool = False  # after its host's ranks had failed, so it explains nothing
+    shared: str = ""  # stands for its signature, if other hosts' errors may have the same cause
+
+    @property
+    def signature(self) -> str:
+        return self.shared or signature(self.line.note.reading, self.line.note.text, self.host)
 
 
 @dataclass(frozen=True)
@@ -98,7 +105,9 @@ def weigh(stories: Stories, logs: Sequence[Log]) -> list[Record]:
                     elif line.role != "hardware":
                         continue
                 records.append(replace(record, grade=grade, ended=ended))
-            elif line.role == "hardware" and at not in came_back and _is_shifted(stories, line):
+            elif (
+                line.role == "hardware" and at not in came_back and _is_shifted(stories, host, line)
+            ):
                 records.append(Record(host, line, "shifted"))
     return records
 
@@ -112,7 +121,7 @@ def _weigh(stories: Stories, host: str, line: Line, late: bool) -> Record | None
     if stamp and any(step.since(stamp) > IN_FLIGHT_S for step in own_steps):
         return None
     # Often only one rank logs the steps, but the job cannot take one without this host.
-    early_s = 0.0 if own_steps else stories.before_last_step_s(stamp)
+    early_s = 0.0 if own_steps else stories.clocks.before_last_step_s(host, stamp)
     if early_s > CLOCK_SLACK_S or (late and line.kind == "port_down"):
         return None
     pid, pids = line.number("pid"), stories.pids.get(host, ())
@@ -121,7 +130,7 @@ def _weigh(stories: Stories, host: str, line: Line, late: bool) -> Record | None
     anothers = not own_process and bool(
         (pid and pids) or (name and not _OF_A_TRAINING_JOB.match(name))
     )
-    if not own_process and not _is_recent(line, stamp):
+    if not own_process and not _is_recent(line, stamp, BOOT_S if stories.job_logs else 0.0):
         return None
     if line.role == "software":
         if rank in stories.of_rank and stories.of_rank[rank].blocked:
@@ -179,7 +188,7 @@ def _grade_by_date(stories: Stories, host: str, line: Line) -> Grade:
         may_be_a_flap = line.kind == "port_down" and not stories.steps_are_dated
         from_any_time = not in_output and not _OF_A_DRIVER.isdisjoint(line.fields)
         return "plausible" if may_be_a_flap or from_any_time else "firm"
-    after_s = stamp.since(stalled_at) if stalled_at else 0.0
+    after_s = stories.clocks.aligned(host, stamp).since(stalled_at) if stalled_at else 0.0
     if not stories.steps_are_dated and (stalled_at is None or after_s < -CLOCK_SLACK_S):
         return "doubtful"
     if in_output:
@@ -187,17 +196,19 @@ def _grade_by_date(stories: Stories, host: str, line: Line) -> Grade:
     return "timely" if after_s <= CLOCK_SLACK_S else "doubtful"
 
 
-def _is_shifted(stories: Stories, line: Line) -> bool:
+def _is_shifted(stories: Stories, host: str, line: Line) -> bool:
     if line.stamp is None or stories.stalled_at is None:
         return False
-    apart_s = abs(line.stamp.since(stories.stalled_at))
+    apart_s = abs(stories.clocks.aligned(host, line.stamp).since(stories.stalled_at))
     zones = round(apart_s / ZONE_STEP_S)
     return 0 < zones <= MAX_ZONE_STEPS and abs(apart_s - zones * ZONE_STEP_S) <= CLOCK_SLACK_S
 
 
-def _is_recent(line: Line, stamp: Stamp | None) -> bool:
+def _is_recent(line: Line, stamp: Stamp | None, boot_s: float) -> bool:
     uptime_s, last_s = stamps.uptime_s(line.note.text), line.log.last_uptime_s
-    return bool(stamp) or uptime_s is None or last_s is None or last_s - uptime_s < UNDATED_RECENT_S
+    if stamp or uptime_s is None:
+        return True
+    return uptime_s >= boot_s and (last_s is None or last_s - uptime_s < UNDATED_RECENT_S)
 
 
 def _rank(stories: Stories, host: str, line: Line) -> int | None:

@@ -6,6 +6,7 @@ from math import inf
 
 from firstfault.analyze import paths
 from firstfault.analyze.collect import Collected, Skipped
+from firstfault.analyze.dumps import Dump
 from firstfault.analyze.logfile import Log
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 
@@ -109,11 +110,22 @@ def _voices(log: Log) -> set[str | int]:
 
 
 def _keep_dumps_of_one_time(collected: Collected) -> None:
-    """A rank that dies writes no dump, so its file from an earlier failure stays."""
+    """A rank that dies writes no dump, so its file from an earlier failure stays.
+
+    One that ends in the very operation that others do is of this run, whatever its clock says.
+    """
     dated = [dump for dump in collected.dumps.values() if dump.created_ns]
     usual_ns = statistics.median_high([dump.created_ns for dump in dated] or [0])
+    apart_s = {dump.rank: abs(dump.created_ns - usual_ns) / 1e9 for dump in dated}
+    current = {op for dump in dated if apart_s[dump.rank] <= RUNS_APART_S for op in _ends(dump)}
     for dump in dated:
-        if (apart_s := abs(dump.created_ns - usual_ns) / 1e9) > RUNS_APART_S:
-            why = f"it is of another run: it ends {apart_s / 60:,.0f} minutes from the other dumps"
+        if apart_s[dump.rank] > RUNS_APART_S and current.isdisjoint(_ends(dump)):
+            minutes = apart_s[dump.rank] / 60
+            why = f"it is of another run: it ends {minutes:,.0f} minutes from the other dumps"
             collected.skipped.append(Skipped(dump.path, why))
             del collected.dumps[dump.rank]
+
+
+def _ends(dump: Dump) -> set[tuple[str, int]]:
+    last = sorted(dump.counts, key=lambda count: count.order)[-1:]
+    return {(op.group, op.seq) for op in dump.pending} | {(c.group, c.entered) for c in last}

@@ -13,15 +13,15 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from firstfault.analyze import paths
+from firstfault.analyze.clocks import Clocks
 from firstfault.analyze.identities import Identities, Line
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.logfile import RIDDEN_OUT_STEPS, Log
 from firstfault.analyze.who import NOBODY, Who
-from firstfault.evidence.logs import stamps
-from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
+from firstfault.evidence.logs.stamps import Stamp
 
 TIMED_OUT = frozenset(("collective_timeout", "barrier_timeout", "stall_warning", "peer_lost"))
-BLOCKED = TIMED_OUT | {"pg_status", "remote_closed", "remote_error"}
+BLOCKED = TIMED_OUT | {"pg_status", "remote_closed", "remote_error", "ranks_failed"}
 NOTICED = BLOCKED | {"dump_signal", "store_lost", "sigterm", "ib_flushed"}
 # These describe the host, even when a rank prints them.
 _OF_THE_HOST = frozenset(
@@ -129,13 +129,11 @@ class Stories:
         self._unsigned: dict[str, list[Line]] = defaultdict(list)  # by path
         for line in identities.lines:
             self._learn(line)
-        self._last_step_at = self._date_last_step()
+        self.clocks = Clocks(filter(None, (story.progress for story in self.all.values())))
         errors = [x for x in identities.lines if x.role != "benign" or x.kind in _OF_THE_HOST]
-        # If every error precedes the last step, the two are stamped in different time zones.
-        self._dates_agree = any(
-            line.stamp and self.before_last_step_s(line.stamp) <= CLOCK_SLACK_S
-            for line in errors
-            if not _is_record(line)
+        errors = [line for line in errors if not _lists_itself(line)]
+        self._outlived = self.clocks.outlived(
+            [x for x in errors if not (_is_record(x) and x.stamp)]
         )
         failed = {x.log.path for x in errors if x.note.is_exit and not self._follows_a_stop(x)}
         # No process had failed when these orders came, so the job was stopped from outside.
@@ -153,11 +151,12 @@ class Stories:
         self.on_host: dict[str, list[Story]] = defaultdict(list)
         for who, story in self.all.items():
             self.on_host[who.host].append(story)
+        self.clocks.line_up(self._waits_began())
         self.stalled_at = self._date_stall()
 
     @property
     def steps_are_dated(self) -> bool:
-        return self._last_step_at is not None
+        return self.clocks.last_step_at is not None
 
     @property
     def ran_out(self) -> bool:
@@ -174,10 +173,6 @@ class Stories:
             # EC2 names a host after its address.
             return self._names.within(name) or self._names.exactly(f"ip-{name.replace('.', '-')}")
         return min(hosts) if len(hosts) == 1 else ""
-
-    def before_last_step_s(self, stamp: Stamp | None) -> float:
-        """By different hosts' clocks. 0 if either has no date."""
-        return self._last_step_at.since(stamp) if self._last_step_at and stamp else 0.0
 
     def _story(self, who: Who) -> Story:
         return self.all.get(who) or self.all.setdefault(who, Story(who))
@@ -209,15 +204,14 @@ class Stories:
                 if name in fields:
                     self.setup[who.host][name] = line
 
-    def _date_last_step(self) -> Stamp | None:
-        steps = filter(None, (story.progress for story in self.all.values()))
-        found = [line.stamp for line in steps if line.stamp]
-        return stamps.middle(found) if found else None
+    def _waits_began(self) -> dict[str, Stamp]:
+        lines = filter(None, (story.first(TIMED_OUT) for story in self.all.values()))
+        return {x.who.host: _began(x, x.stamp) for x in lines if x.stamp and x.number("timeout_ms")}
 
     def _date_stall(self) -> Stamp | None:
-        """The earliest trouble that the ranks date. A time-out dates the start of its wait."""
+        """The earliest trouble that the ranks date."""
         found = [
-            Stamp(stamp.second - (line.number("timeout_ms") or 0) / 1000, stamp.zone_s)
+            self.clocks.aligned(story.who.host, _began(line, stamp))
             for story in self.all.values()
             for line in (*story.lines, *story.exits)
             if line.role != "software" and (stamp := line.stamp)
@@ -252,8 +246,8 @@ class Stories:
     def _file(self, line: Line) -> None:
         """Exits come first."""
         who = line.who
-        is_old = self._dates_agree and self.before_last_step_s(line.note.latest) > CLOCK_SLACK_S
-        if _is_record(line) and not (is_old and line.stamp is None):
+        is_old = line in self._outlived
+        if _is_record(line) and not is_old:
             if who.host:
                 self.records[who.host].append(line)
             else:
@@ -349,13 +343,15 @@ class Stories:
             self._story(who).logs.append(log)
         # The job cannot step without a rank, so a log that ends well before the rest is cut.
         told = [story for story in self.all.values() if story.logs and story.who.rank is not None]
-        last_step = statistics.median_high(story.last_step for story in told) if told else 0
         reached: dict[str, int] = defaultdict(int)  # by path, whoever logged it
         for story in self.all.values():
             for path, step in story.steps.items():
                 reached[path] = max(reached[path], step)
-        for story in told:
-            is_short = max(reached[log.path] for log in story.logs) < last_step - 1
+        got_to = [max(reached[log.path] for log in story.logs) for story in told]
+        last_step = statistics.median_high(story.last_step for story in told) if told else 0
+        usual = statistics.median_high([step for step in got_to if step] or [0])
+        for story, step in zip(told, got_to, strict=True):
+            is_short = step < last_step - 1 or 0 < step < usual - 1
             story.cut = is_short or any(log.damage for log in story.logs)
 
 
@@ -379,6 +375,17 @@ def _owners(error: Line, unsigned: Sequence[Line], wordless: Sequence[Story]) ->
     owners = [each for each in ended if each[0] < until] or ended[:1]
     # Each process prints it once, so there are no more of them than repeats.
     return [wordless[index].who for _, index in owners[: error.note.repeats]]
+
+
+def _began(line: Line, stamp: Stamp) -> Stamp:
+    """A time-out dates the start of its wait."""
+    return Stamp(stamp.second - (line.number("timeout_ms") or 0) / 1000, stamp.zone_s)
+
+
+def _lists_itself(line: Line) -> bool:
+    """Then the error that it goes on to quote is its own."""
+    listed = line.fields.get("missing_ranks")
+    return line.kind == "ranks_failed" and isinstance(listed, list) and line.who.rank in listed
 
 
 def _is_a_launchers_order(line: Line) -> bool:

@@ -9,6 +9,7 @@ certificate for the verifier.
 
 from collections import Counter
 from collections.abc import Iterable
+from dataclasses import replace
 from functools import partial
 
 from firstfault.attribution import disagreements, elimination, records, stalls
@@ -19,6 +20,7 @@ from firstfault.attribution.case import (
     Case,
     Claim,
     Rule,
+    count_hosts,
     name_hosts,
     name_op,
     name_ranks,
@@ -34,11 +36,62 @@ from firstfault.job import channels
 # One member can finish these before another has begun.
 _ONE_SIDED = frozenset(("broadcast", "reduce", "gather", "scatter", "coalesced", "operation"))
 _ROLL_CALLS = ("peer_lost", "stall_warning")
+_COLLECT = "Collect the missing logs, or Flight Recorder dumps."
+_CHECK_SHARED = "Nothing singles out a host. Check the job's code, configuration, data and storage."
+ALIKE, UNALIKE = "alike", "unalike"  # the signatures of errors that came together on several hosts
 
 
 def needs_every_member(name: str) -> bool:
     """Whether one member's completing this collective proves that all of them took part."""
     return name.strip("_").removesuffix("_oop") not in _ONE_SIDED
+
+
+def deaths(case: Case) -> None:
+    """As in a live job, but errors that may share a cause convict no host."""
+    together = [event for event in case.open_faults if _came_with_others(event)]
+    case.open_faults = [event for event in case.open_faults if not _came_with_others(event)]
+    records.deaths(case)
+    if together:
+        case.claim(_failed_together(case, together))
+    case.claims[:] = [
+        replace(claim, check=_CHECK_SHARED) if claim.rule == "shared_exception" else claim
+        for claim in case.claims
+    ]
+
+
+def _came_with_others(event: Event) -> bool:
+    return event.fault is not None and event.fault.signature in (ALIKE, UNALIKE)
+
+
+def _failed_together(case: Case, events: list[Event]) -> Claim:
+    firsts = {event.host: event for event in reversed(events)}
+    hosts = tuple(sorted(firsts))
+    links = [Link("record", e.host, e.text, (e.id,)) for e in map(firsts.__getitem__, hosts[:3])]
+    alike = any(event.fault and event.fault.signature == ALIKE for event in events)
+    few = len(hosts) <= min(MAX_AMBIGUOUS_HOSTS, len(case.facts.job.hosts) // 2)
+    if alike or not few:
+        ranks = {rank for event in events if event.fault for rank in event.fault.ranks}
+        who = f"{len(ranks):,} ranks" if len(ranks) >= len(hosts) > 1 else "several ranks"
+        where = f" on {count_hosts(hosts)}" if len(hosts) > 1 else ""
+        how = "with the same error" if alike else "together, by errors of their own"
+        return Claim(
+            rule="shared_exception",
+            trouble="raised",
+            outcome="unattributed",
+            summary=f"{who}{where} failed {how}",
+            proof=NOBODY,
+            links=links,
+        )
+    return Claim(
+        rule="failed_together",
+        trouble="raised",
+        outcome="ambiguous",
+        summary=f"{name_hosts(hosts)} failed together, by errors that may have one cause",
+        hosts=hosts,
+        proof=Proof("record", events=tuple(firsts[host].id for host in hosts)),
+        links=links,
+        check="Compare their errors, and check what they share before the hosts themselves.",
+    )
 
 
 def silent_host(case: Case) -> None:
@@ -144,6 +197,9 @@ def lost_peer(case: Case) -> None:
     hosts = tuple(sorted({event.peer for event in losses}))
     if not enough or len(hosts) > 1:
         return
+    gaps = [e for e in _gaps(case).values() if e.host == hosts[0] and e.kind == "unread"]
+    if gaps:  # it may have given up on another, and said so
+        return
     case.claim(
         Claim(
             rule="lost_peer",
@@ -176,10 +232,18 @@ def no_last_words(case: Case) -> None:
     outcome = "unattributed" if 1 < len(hosts) == len(facts.job.hosts) else outcome_for(candidates)
     if 2 * sum(facts.positions[rank] is None for rank in ranks) >= facts.job.ranks:
         outcome = "ambiguous" if len(hosts) == 1 else "unattributed"  # few files were collected
+    gaps = [gap for gap in map(_gaps(case).get, ranks) if gap]
+    if len(gaps) == len(ranks):  # nothing shows that they did not wait like the rest
+        if all(gap.kind == "unread" for gap in gaps):
+            case.claim(_unread(ranks, gaps[0]))
+            return
+        outcome = "ambiguous" if outcome == "attributed" else outcome
     named = outcome != "unattributed"
     proof = Proof("unseen_stall", events=_cited(leads.values()), waiter=_waiter(case, ranks))
     text = f"rank {ranks[0]} shows no error and no pending operation"
-    if facts.positions[ranks[0]] is None:
+    if len(gaps) == len(ranks):
+        text = gaps[0].text
+    elif facts.positions[ranks[0]] is None:
         text = f"rank {ranks[0]} left no log or dump"
     case.claim(
         Claim(
@@ -194,9 +258,7 @@ def no_last_words(case: Case) -> None:
                 *leads.values(),
             ],
             ends=ranks if named else (),
-            check=""
-            if outcome == "attributed"
-            else "Collect the missing logs, or Flight Recorder dumps.",
+            check="" if outcome == "attributed" else _COLLECT,
         )
     )
 
@@ -236,7 +298,7 @@ def no_root(case: Case) -> None:
             outcome="unattributed",
             summary=f"{waiting:,} ranks were waiting, and the evidence points at no host"
             if waiting
-            else "no rank failed by itself, and none was waiting for another",
+            else "the files show no rank that failed by itself, and none that others waited for",
             proof=NOBODY,
             check="Check what all hosts share: the fabric, storage, the code and the scheduler.",
         )
@@ -254,6 +316,21 @@ def _leads(case: Case) -> dict[str, Link]:
         for e in case.facts.events
         if e.role in ("hardware", "software") and e.fault is None
     }
+
+
+def _gaps(case: Case) -> dict[int, Event]:
+    """By rank: why the files would not hold its last words."""
+    return {e.rank: e for e in case.facts.events if e.kind in ("missing", "unread")}
+
+
+def _unread(ranks: list[int], gap: Event) -> Claim:
+    return Claim(
+        rule="no_root",
+        outcome="unattributed",
+        summary=f"nothing shows how {name_ranks(ranks)} ended: {gap.text}",
+        proof=NOBODY,
+        check="Collect that log whole, as plain text, and analyze again.",
+    )
 
 
 def _link_errors(case: Case) -> list[Event]:
@@ -308,7 +385,7 @@ def _eliminate(case: Case) -> None:
 
 RULES: tuple[Rule, ...] = (
     records.fatal_records,
-    records.deaths,
+    deaths,
     silent_host,
     stalls.idle_ranks,
     disagreements.mismatches,

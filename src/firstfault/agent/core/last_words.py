@@ -38,7 +38,8 @@ class Clue(Struct, frozen=True, gc=False):
 
 
 class LastWords:
-    def __init__(self) -> None:
+    def __init__(self, rank: int) -> None:
+        self._rank = rank
         self.symptom_at_s = -inf
         self.raised_symptom_at_s = -inf
         self.uncaught_symptom_at_s = -inf  # one that came with a traceback
@@ -61,6 +62,10 @@ class LastWords:
                 self._lines_since_frame = 0
             elif line.endswith(_CHAINED):
                 self._chained = True
+        elif reading.kind == "ranks_failed":  # it goes on to quote the errors of those it lists
+            listed = reading.fields.get("missing_ranks")
+            if not (isinstance(listed, list) and self._rank in listed):
+                self.symptom_at_s = self.raised_symptom_at_s = self.uncaught_symptom_at_s = now_s
         elif reading.role in SYMPTOM_ROLES:
             self.symptom_at_s = now_s
             if "Error: " in line:

@@ -53,7 +53,7 @@ class Process:
         self.stalled_as: RankState | None = None  # its state when `stall` was last reported
         self.loaded_s: float | None = None  # as in `Position`
         self.failed_after_s = 0.0  # likewise
-        self.words = LastWords()
+        self.words = LastWords(rank)
         self._stepped = (0, 0.0, 0.0)  # the latest step that was seen, when, and how long it took
 
     def step_took_s(self) -> float:

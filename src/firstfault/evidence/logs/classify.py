@@ -71,6 +71,7 @@ _OWN_FAULTS = ("hardware", "software")
 _MIXED_KINDS = ("exception", "cuda_error")  # each holds many different errors
 _PATH = re.compile(r"""(?<!\w)(?:'[^'/]*/[^']*'|"[^"/]*/[^"]*")|(?<!\S)[^\s/]*/\S+""")
 _QUOTED = re.compile(r"""(?<!\w)(?:'[^']*'|"[^"]*")""")
+_AROUND = re.compile(r"^.*? NCCL WARN | \[repeated \d+x across cluster\].*")  # NCCL's and Ray's
 _WORD = re.compile(r"\w+(?:[.-]\w+)*")
 _VARIES = re.compile(r"\d|^(?:nan|inf)$")
 _RAISED = re.compile(r"(?P<exception>(?:\w++\.)*+[A-Z][a-z]\w*)(?:: (?P<message>.{0,300}).*)?")
@@ -322,7 +323,9 @@ def signature(reading: Reading, line: str, host: str = "", site: str = "") -> st
     """
     if reading.kind not in _MIXED_KINDS:
         return reading.kind
-    message = strip_colour(line[:MAX_LINE_CHARS])
+    if "storage" in reading.fields:  # each library has its own words for a file system's failure
+        return "an error of storage"
+    message = _AROUND.sub("", strip_colour(line[:MAX_LINE_CHARS]))
     name, _, message = message[message_start(message) :].partition(":")
     message = _PATH.sub("", message)
     if host:

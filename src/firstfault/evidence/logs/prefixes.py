@@ -2,7 +2,11 @@
 
 import re
 
-_COLOUR = re.compile(r"\x1b\[[0-9;?]{0,32}[A-Za-z]")
+# ECMA-48: a control sequence, a command such as a link, or any other escape, as in `tput sgr0`.
+_COLOUR = re.compile(
+    r"\x1b(?:\[[0-?]{0,64}[ -/]{0,4}[@-~]|\][^\x07\x1b]{0,2048}(?:\x07|\x1b\\)"
+    r"|[ -/]{0,4}[0-~])\x0f?"
+)
 
 # Possessive, so that no line makes it backtrack over the prefixes that it has taken.
 _PREFIXES = re.compile(

@@ -1,0 +1,96 @@
+"""What dates can show, when each host's clock and zone may be off by any amount.
+
+Two stamps are compared only if one host wrote both, or once the hosts' clocks have been lined up
+by something that they did together: the last step, or the start of the wait that timed out.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+
+from firstfault.analyze.identities import Line
+from firstfault.evidence.logs import stamps
+from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
+
+
+class Clocks:
+    def __init__(self, last_steps: Iterable[Line]) -> None:
+        """Takes each process's last step."""
+        steps = sorted(last_steps, key=lambda line: line.note.last)
+        self._step_lines = {(x.who.host, x.log.path): x.note.last for x in steps}
+        dated = [(line, line.stamp) for line in steps if line.stamp]
+        self.last_step_at = stamps.middle([stamp for _, stamp in dated]) if dated else None
+        self._own_steps = {line.who.host: stamp for line, stamp in dated if line.who.host}
+        usual = Counter(line.number("step") for line, _ in dated).most_common(1)
+        alike = {x.who.host: stamp for x, stamp in dated if x.number("step") == usual[0][0]}
+        self._ahead_s = _ahead_s(alike, self.last_step_at)
+
+    def line_up(self, waits: Mapping[str, Stamp]) -> None:
+        """Takes when each host began the wait that timed out, for those that date no step."""
+        known = [self.aligned(host, at) for host, at in waits.items() if host in self._ahead_s]
+        if found := known or list(waits.values()):
+            self._ahead_s = _ahead_s(waits, stamps.middle(found)) | self._ahead_s
+
+    def aligned(self, host: str, stamp: Stamp) -> Stamp:
+        return Stamp(stamp.second - self._ahead_s.get(host, 0.0), stamp.zone_s)
+
+    def before_last_step_s(self, host: str, stamp: Stamp | None) -> float:
+        """0 if either has no date."""
+        if self.last_step_at is None or stamp is None:
+            return 0.0
+        return self.last_step_at.since(self.aligned(host, stamp))
+
+    def outlived(self, errors: Sequence[Line]) -> set[Line]:
+        """The errors that came well before the last step, which may be in another file."""
+        early = {line for line in errors if self._is_early(line)}
+        if all(line in early for line in errors if line.stamp):
+            return set()  # the steps and the errors are stamped in different zones
+        found = {line for line in early if line.who.host in self._own_steps}
+        by_host: dict[str, list[Line]] = defaultdict(list)
+        for line in errors:
+            if line.who.host not in self._own_steps:
+                by_host[line.who.host].append(line)
+        for lines in by_host.values():
+            found.update(_followed_by_later_trouble(lines, early))
+        # All of an earlier run's failure lies together, whoever's lines they are.
+        ends = {x.log.path: x.note.last for x in errors if x in found and x.note.is_exit}
+        again = {x.log.path: x.note.first for x in reversed(errors) if x.stamp and x not in early}
+        found.update(
+            line
+            for line in early
+            if (path := line.log.path) in ends and ends[path] < again.get(path, 0)
+            if line.note.last < again[path]
+        )
+        # A launcher's summary has no date, and repeats the exit that it has just reported.
+        exits = {(x.log.path, x.note.who.pid) for x in found if x.note.is_exit and x.note.who.pid}
+        undated = (line for line in errors if line.note.is_exit and line.stamp is None)
+        return found.union(x for x in undated if (x.log.path, x.note.who.pid) in exits)
+
+    def _is_early(self, line: Line) -> bool:
+        host, stamp = line.who.host, line.note.latest
+        if line.note.first > self._step_lines.get((host, line.log.path), line.log.lines):
+            return False  # the order of one host's lines outweighs their dates
+        last = self._own_steps.get(host, self.last_step_at)
+        return last is not None and stamp is not None and last.since(stamp) > CLOCK_SLACK_S
+
+
+def _followed_by_later_trouble(lines: Sequence[Line], early: set[Line]) -> list[Line]:
+    """Of a host that dates no step, whose clock may only be behind.
+
+    Its own clock must show that it ran on, and failed again, well after the error or the exit.
+    """
+    spoken = (x for x in lines if x not in early and not x.note.is_exit and x.who.is_a_process)
+    if not (later := [line.note.latest for line in spoken if line.note.latest]):
+        return []
+    past = [
+        (line, stamp)
+        for line in lines
+        if line in early and (stamp := line.note.latest) and later[-1].since(stamp) > CLOCK_SLACK_S
+    ]
+    exited = any(line.note.is_exit for line, _ in past)
+    return [line for line, _ in past if exited or line.role != "symptom"]
+
+
+def _ahead_s(seen: Mapping[str, Stamp], usual: Stamp | None) -> dict[str, float]:
+    """By how much each host's clock is ahead. A small gap may be a real one, and stays."""
+    gaps = {host: stamp.since(usual) for host, stamp in seen.items() if host and usual}
+    return {host: gap_s if abs(gap_s) > CLOCK_SLACK_S else 0.0 for host, gap_s in gaps.items()}

@@ -1,0 +1,76 @@
+"""Whether a process's own error singles out its host, given how the other hosts ended.
+
+A job's ranks run the same code on the same storage, and one fault stops them all within a step. So
+errors on several hosts most likely have one cause, however they are worded, and an error that a
+dead peer can cause proves nothing beside a dead peer.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import replace
+
+from msgspec import structs
+
+from firstfault.analyze.layout import UNNAMED
+from firstfault.analyze.records import Record
+from firstfault.analyze.stories import Stories
+from firstfault.attribution.postmortem import ALIKE, UNALIKE
+
+# A GPU that reads or writes a peer's memory faults when that peer, or the link to it, goes.
+_OF_A_PEERS_MEMORY = frozenset(("illegal_address", "cuda_error", "gpu_app_fault", "nvlink_error"))
+_OF_THE_JOB = frozenset(
+    {"exception", "exited", "resource_refused", "no_network", "device_assert"}
+    | {"collective_mismatch", "dataloader_killed", "illegal_address", "cuda_error", "gpu_app_fault"}
+)
+_CLASS = re.compile(r"[A-Z][A-Za-z]*?(?:Error|Exception)")  # ranks may print theirs into one line
+_GENERAL = frozenset(("RuntimeError", "ValueError"))
+
+
+def settle(stories: Stories, faults: Sequence[Record], silent: Collection[str]) -> list[Record]:
+    """The faults, less those that another explains. Those that may share a cause are marked."""
+    causes = {record.host for record in faults if not _may_follow(record)}.union(silent)
+    faults = [r for r in faults if r.host in causes or not causes]
+    proven = {r.host for r in faults if r.line.kind not in _OF_THE_JOB and not _may_follow(r)}
+    raised = [record for record in faults if record.host not in proven]
+    if not raised:
+        return list(faults)
+    others = list(_raised_unseen(stories, raised, {record.host for record in faults}))
+    folded = any("repeated" in record.line.fields for record in raised)
+    if len({record.host for record in (*raised, *others)}) < 2 and not folded:
+        return list(faults)
+    alike = ALIKE if folded or _are_alike(raised) else UNALIKE
+    kept = [record for record in faults if record.host in proven]
+    return kept + [replace(record, shared=alike) for record in (*raised, *others)]
+
+
+def _may_follow(record: Record) -> bool:
+    line = record.line
+    of_a_driver = line.role == "hardware" and ("xid" in line.fields or not line.who.is_a_process)
+    return line.kind in _OF_A_PEERS_MEMORY and not of_a_driver
+
+
+def _raised_unseen(stories: Stories, raised: Sequence[Record], known: set[str]) -> Iterator[Record]:
+    """Other hosts whose ranks printed a traceback and failed, though no error can be made out."""
+    if not any(record.line.kind == "exception" for record in raised):
+        return
+    writers = Counter(log.path for logs in stories.job_logs.values() for log in logs)
+    for host, here in stories.on_host.items():
+        if not host or host in known or host.startswith(UNNAMED) or any(s.lines for s in here):
+            continue
+        for story in here:
+            exited = story.failing_exit
+            if exited and exited.note.traced and (exited.number("exit_code") or 0) > 0:
+                line = structs.replace(exited, role="software", kind="exited")
+                if writers[line.log.path] == 1:  # or else the traceback may be another host's
+                    yield Record(host, line, "firm", story.who.rank)
+                    break
+
+
+def _are_alike(raised: Sequence[Record]) -> bool:
+    """Whether one signature, or one telling class of exception, is found on every host."""
+    marks: dict[str, set[str]] = {}
+    for record in raised:
+        classes = set(_CLASS.findall(record.line.note.text)) - _GENERAL
+        marks.setdefault(record.host, set()).update(classes, [record.signature])
+    return bool(set.intersection(*marks.values()))

@@ -1,0 +1,272 @@
+"""What looks like a host's fault, and is not shown to be one. All of it is model-labelled."""
+
+import lzma
+import pickle
+
+import pytest
+
+from firstfault.analyze.report import analyze
+from tests.analyze.collected import (
+    HOSTS,
+    nccl,
+    raised,
+    reset,
+    started,
+    steps,
+    timed_out,
+    torchrun,
+    under,
+    xid,
+)
+from tests.analyze.test_collected import saved
+from tests.analyze.wrapped import dies, waited
+
+NOBODY = ("unattributed", ())
+SOUND, BROKEN = HOSTS[1:3]
+
+
+def logs(endings, others=waited, stepping=range(4)):
+    """One file for each host. `endings` is by place."""
+    return {
+        f"{host}/train.log": started(places=[at])
+        + steps() * (at in stepping)
+        + endings.get(at, others(at))
+        for at, host in enumerate(HOSTS)
+    }
+
+
+def judged(folder, files=None):
+    verdict = analyze(saved(folder, files or {})).verdict
+    return verdict.outcome, verdict.hosts
+
+
+def at_hour(hour, lines):
+    return [line.replace(" 09:", f" {hour:02}:").replace("_09:", f"_{hour:02}:") for line in lines]
+
+
+# ---- errors that hosts share
+
+
+@pytest.mark.parametrize(
+    "printed",
+    [
+        "ImportErrorImportError: : no fused kernelsno fused kernels",
+        "ImportError: no fused kernelsImportError",
+        "\x1b[31mImportError: no fused kernels\x1b(B\x1b[m",
+        '  File "fit.py", line 9, in <module>ImportError: no fused kernels',
+    ],
+)
+@pytest.mark.parametrize("others", [waited, lambda place: []])
+def test_an_error_that_is_mixed_with_other_output_is_still_shared(tmp_path, printed, others):
+    endings = {1: raised(printed) + torchrun(1, 1, 1), 2: dies("ImportError: no fused kernels")}
+    assert judged(tmp_path, logs(endings, others)) == NOBODY
+
+
+def test_a_file_systems_failure_is_one_error_in_any_words(tmp_path):
+    short = "RuntimeError: [enforce fail at inline_container.cc:664] . unexpected pos 704 vs 598"
+    endings = {1: dies("OSError: [Errno 122] Disk quota exceeded", 1), 2: dies(short)}
+    assert judged(tmp_path, logs(endings)) == NOBODY
+
+
+def test_two_hosts_that_raise_different_errors_are_only_candidates(tmp_path):
+    endings = {1: dies("KeyError: 'a'", 1), 2: dies("EOFError: Ran out of input")}
+    outcome, hosts = judged(tmp_path, logs(endings))
+    assert (outcome, set(hosts)) == ("ambiguous", {SOUND, BROKEN})
+
+
+def test_a_shared_error_is_not_said_to_clear_the_hosts(tmp_path):
+    files = logs({}, lambda place: dies("KeyError: 'a'", place))
+    assert analyze(saved(tmp_path, files)).verdict.findings[0].check.startswith("Nothing singles")
+
+
+def test_hosts_that_are_stopped_before_they_raise_have_logged_the_same_error(tmp_path):
+    said = "Duplicate GPU detected : rank 4 and rank 5 both on CUDA device 19000"
+    warned = [nccl(place, 0, f"init.cc:943 NCCL WARN {said}") for place in range(4)]
+    files = {"job.out": started() + warned + raised(said, 5) + torchrun(2, 1, 1)}
+    assert judged(tmp_path, files) == NOBODY
+
+
+def ray(rank, lines):
+    return under(f"(Worker pid={3100 + rank}, ip=10.8.4.{rank // 2}) ", lines)
+
+
+PLACED = [
+    f"(Trainer pid=9) - (ip=10.8.4.{rank // 2}, pid={3100 + rank}) "
+    f"world_rank={rank}, local_rank={rank % 2}"
+    for rank in range(4)
+]
+
+
+@pytest.mark.parametrize("last", [1, 3])
+def test_an_error_that_ray_folds_is_shared(tmp_path, last):
+    error = raised("KeyError: 'a'")
+    folded = [f"{line} [repeated 3x across cluster]" for line in error]
+    assert judged(tmp_path, {"driver.log": PLACED + ray(0, error) + ray(last, folded)}) == NOBODY
+
+
+def test_a_rank_whose_time_out_ray_folds_is_not_silent(tmp_path):
+    first, last = timed_out(0, 1)
+    lines = ray(0, [first]) + ray(1, [f"{last} [repeated 3x across cluster]"])
+    assert judged(tmp_path, {"driver.log": PLACED + lines}) == NOBODY
+
+
+@pytest.mark.parametrize(("listed", "hosts"), [("5", (BROKEN,)), ("3, 5", ())])
+def test_a_checkpoints_error_is_of_the_ranks_that_it_lists(tmp_path, listed, hosts):
+    said = f"torch.distributed.checkpoint.api.CheckpointException: CheckpointException ranks:dict_keys([{listed}])"
+
+    def all_raise(place):
+        return raised(said, 2 * place + 1) + dies("PermissionError: [Errno 13] denied", place)
+
+    assert judged(tmp_path, logs({}, all_raise))[1] == hosts
+
+
+# ---- errors that came of another host
+
+
+def test_a_gpu_that_faults_on_a_dead_peers_memory_is_a_victim(tmp_path):
+    faulted = dies("RuntimeError: CUDA error: an illegal memory access was encountered", 1)
+    assert judged(tmp_path / "both", logs({1: faulted, 2: torchrun(2, 0, -9)}))[1] == (BROKEN,)
+    assert judged(tmp_path / "alone", logs({1: faulted})) == ("attributed", (SOUND,))
+
+
+def test_one_link_fails_every_rank_of_its_nvlink_domain(tmp_path):
+    error = "RuntimeError: CUDA error: uncorrectable NVLink error detected during the execution"
+    files = logs({}, lambda place: dies(error, place))
+    assert judged(tmp_path, files) == NOBODY
+    kernel = {f"{BROKEN}/dmesg": [xid(text="149, NETIR_LINK_DOWN Fatal XC0 i0 Link 09")]}
+    assert judged(tmp_path, kernel) == ("attributed", (BROKEN,))
+
+
+@pytest.mark.parametrize(
+    "error",
+    ["DeepEP error: timeout (dispatch CPU)", "exchange timed out", "shmem: peer 4 is unreachable"],
+)
+def test_a_wait_that_fails_in_any_library_is_no_fault(tmp_path, error):
+    files = logs({1: dies(f"RuntimeError: {error}", 1), 2: []})
+    assert judged(tmp_path, files) == ("attributed", (BROKEN,))
+
+
+def test_a_monitors_kill_of_a_waiting_rank_is_no_fault(tmp_path):
+    said = ["[WARNING] [RankMonitorServer:2] Did not get subsequent heartbeat. Waited 300 seconds."]
+    assert judged(tmp_path, logs({1: said + torchrun(1, 0, -9)}, lambda place: [])) == NOBODY
+
+
+def test_a_rank_that_went_on_to_wait_had_survived_its_error(tmp_path):
+    assert judged(tmp_path, logs({1: raised("OSError: busy", 3) + waited(1)})) == NOBODY
+
+
+# ---- clocks
+
+
+@pytest.mark.parametrize("hour", [4, 8, 14])
+@pytest.mark.parametrize("stepping", [range(4), [0]])
+@pytest.mark.parametrize("off", [1, 2])
+@pytest.mark.parametrize("ending", [[], dies("KeyError: 1")])
+def test_no_hosts_clock_changes_the_verdict(tmp_path, hour, stepping, off, ending):
+    files, name = logs({2: ending}, stepping=stepping), f"{HOSTS[off]}/train.log"
+    files[name] = at_hour(hour, files[name])
+    assert judged(tmp_path, files) == ("attributed", (BROKEN,))
+
+
+@pytest.mark.parametrize("stepping", [range(4), [0]])
+def test_a_record_is_dated_by_its_own_hosts_clock(tmp_path, stepping):
+    """The sound host is an hour ahead, so its old record bears the time of the stall."""
+    files, name = logs({}, stepping=stepping), f"{SOUND}/train.log"
+    files |= {name: at_hour(10, files[name]), f"{SOUND}/dmesg": [xid()]}
+    assert judged(tmp_path, files) == NOBODY
+    assert judged(tmp_path, {f"{SOUND}/dmesg": [xid("10:00:44")]}) == ("attributed", (SOUND,))
+
+
+# ---- kernel logs
+
+
+@pytest.mark.parametrize("invoker", ["dcgm-exporter", "python"])
+def test_another_programs_oom_kill(tmp_path, invoker):
+    said = [
+        f"{invoker} invoked oom-killer: gfp_mask=0xcc0(GFP_KERNEL), order=0",
+        "Memory cgroup out of memory: Killed process 2201 (dcgm-exporter) total-vm:5724120kB",
+    ]
+    files = logs({}, lambda place: timed_out(2 * place) + torchrun(place, 0, -6))
+    files[f"{SOUND}/dmesg"] = under("[Mon May  4 09:04:00 2026] ", said)
+    assert judged(tmp_path, files) == NOBODY
+
+
+@pytest.mark.parametrize(
+    "said",
+    ["mlx5_core 0000:1a:00.1 mlx5_1: Port: 1 Link DOWN", "[Hardware Error]: event severity: fatal"],
+)
+@pytest.mark.parametrize(("uptime_s", "verdict"), [(15, NOBODY), (90_000, ("ambiguous", (SOUND,)))])
+def test_an_undated_record_convicts_no_host_that_waited_like_the_rest(
+    tmp_path, said, uptime_s, verdict
+):
+    files = logs({}) | {f"{SOUND}/dmesg": [f"[{uptime_s:12.6f}] {said}"]}
+    assert judged(tmp_path, files) == verdict
+
+
+# ---- files that show nothing
+
+
+@pytest.mark.parametrize(
+    ("suffix", "save", "outcome"),
+    [
+        ("", lambda text: text.encode("utf-16"), "unattributed"),
+        (".xz", lambda text: lzma.compress(text.encode()), "unattributed"),
+        ("", lambda text: text.encode("utf-16-le"), "ambiguous"),
+        ("", lambda text: b"", "ambiguous"),
+        ("", lambda text: text.partition("step: 502")[0].encode(), "ambiguous"),
+    ],
+)
+def test_a_log_that_is_not_whole_shows_nothing(tmp_path, suffix, save, outcome):
+    log = saved(tmp_path, logs({})) / SOUND / "train.log"
+    text = log.read_text()
+    log.unlink()
+    log.with_name(log.name + suffix).write_bytes(save(text))
+    assert judged(tmp_path)[0] == outcome
+
+
+def test_a_host_is_silent_only_if_its_errors_were_collected(tmp_path):
+    files = {f"{host}.out": started(places=[at]) + steps() for at, host in enumerate(HOSTS)}
+    files |= {f"{HOSTS[at]}.err": waited(at) for at in (0, 2, 3)}
+    assert judged(tmp_path, files) == ("ambiguous", (SOUND,))
+    (tmp_path / f"{SOUND}.err").touch()
+    assert judged(tmp_path) == ("attributed", (SOUND,))
+
+
+def test_peers_lose_a_host_whose_log_cannot_be_read(tmp_path):
+    lost = [x.replace("10.200.0.9", "10.9.0.2") for x in reset()]
+    files = logs({}, lambda at: under(f"[rank{2 * at}]: ", lost) + torchrun(at, 0, 1))
+    files[f"{SOUND}/start.log"] = started(places=[1])
+    del files[f"{SOUND}/train.log"]
+    (saved(tmp_path, files) / SOUND / "train.log.zst").write_bytes(b"\x28\xb5")
+    assert judged(tmp_path) == NOBODY
+
+
+# ---- dumps
+
+
+def gloo_dump(folder, rank, retired, at_s=0):
+    entries = [
+        {
+            "process_group": ("0", "default_pg"),
+            "profiling_name": "gloo:all_reduce",
+            "state": "scheduled",
+            "record_id": seq,
+            "collective_seq_id": seq,
+            "retired": seq < 6 or retired,
+            "time_created_ns": (10**9 + at_s) * 10**9,
+        }
+        for seq in (5, 6)
+    ]
+    (folder / f"trace_{rank}").write_bytes(pickle.dumps({"version": "2.9", "entries": entries}))
+
+
+def test_a_collective_that_gloo_gave_up_was_not_completed(tmp_path):
+    gloo_dump(tmp_path, 0, retired=True)
+    gloo_dump(tmp_path, 2, retired=False)
+    assert analyze(tmp_path).verdict.ranks == (1,)
+
+
+def test_a_dump_from_a_host_whose_clock_is_off_is_of_this_run(tmp_path):
+    for rank in range(4):
+        gloo_dump(tmp_path, rank, retired=False, at_s=-900 * (rank == 1))
+    assert analyze(tmp_path).verdict.outcome != "attributed"
