@@ -6,9 +6,13 @@
 | Stays 1.4 times slower, or has made its replica sit out a fourth time | A verdict, with its cost |
 | Has such a verdict, a spare is ready, and the swap costs less than keeping it | A partial plan |
 | Has such a verdict with no plan, and is up to speed again | Its verdict closes as resumed |
+| Has such a verdict with no plan, and has lost its place | Its verdict closes as replaced |
 
-If the host that takes over a slow one's place is slow too, the work is the cause. Then the first
-is released, and that place gets only notes.
+If the host that takes over a slow one's place keeps up, that confirms the verdict. If it is slow
+from the start, the work is the cause. Then the first is released, and that place gets only notes.
+
+Each coordinator times the hosts itself, and may have missed steps. So it overturns what the ledger
+says of a host only with steps that came after that record, and names only a host that it hears.
 """
 
 import dataclasses
@@ -44,6 +48,7 @@ HORIZON_S = 600.0
 MAX_NAMED = 16  # more slow hosts than this have one cause, and get only notes
 REJOIN_STEPS = 2  # that a restarted replica misses, beyond its resync
 MIN_NAMED_SHARE = 0.02  # of a step; a smaller excess of computing is the timer's own noise
+LOST_ITS_PLACE = "it left the job for another reason"
 
 
 @dataclasses.dataclass
@@ -72,6 +77,12 @@ class Laggards:
 
     def apply(self, entry: Entry) -> None:
         state, record = self._state, entry.record
+        if isinstance(record, records.Ruling):
+            self._speeds.doubt(record.verdict.hosts)
+        elif isinstance(record, records.Dismiss):
+            verdicts = (state.incidents[number - 1].verdict for number in record.incidents)
+            slow = (each for each in verdicts if each.findings[0].trouble == "slow")
+            self._speeds.forget(host for verdict in slow for host in verdict.hosts)
         if isinstance(record, records.SitOut) and record.upset:
             upsets = self.upsets.setdefault(record.upset, deque(maxlen=MAX_UPSETS + 1))
             if not upsets or upsets[-1].out_ns:  # or it is the same one, in another of its replicas
@@ -119,16 +130,22 @@ class Laggards:
         state = self._state
         if not state.running or state.view.stopping:
             return None
+        slow = self._speeds.slow if len(self._speeds.slow) <= MAX_NAMED else {}
         found: dict[str, Slowness | Upsets] = {
-            **(self._speeds.slow if len(self._speeds.slow) <= MAX_NAMED else {}),
+            **{host: seen for host, seen in slow.items() if self._is_heard(host, now)},
             **{seen.host: seen for seen in self._flaky(now)},
-            **{seen.host: seen for seen in self._crawling() if slowdown(seen)},
+            **{
+                seen.host: seen
+                for seen in self._crawling()
+                if slowdown(seen) and self._is_heard(seen.host, now)
+            },
         }
         unswapped = [each for each in self._incidents("slow", "flaky") if not each.closing]
         named = {host for each in (*unswapped, *state.held()) for host in each.verdict.hosts}
         due = chain(
             (self._follow_up(each, found.get(each.verdict.hosts[0]), now) for each in unswapped),
             (self._name(seen, now) for host, seen in found.items() if host not in named),
+            map(self._confirmation, self._incidents("slow")),
         )
         return next(filter(None, due), None)
 
@@ -136,11 +153,26 @@ class Laggards:
         self, incident: Incident, seen: Slowness | Upsets | None, now: Now
     ) -> Record | None:
         state, (host,) = self._state, incident.verdict.hosts
+        if host not in state.places:
+            return records.Close((records.Closing(incident.number, "replaced", LOST_ITS_PLACE),))
         if seen is None:
-            is_over = host not in state.places or self._is_up_to_speed(host)
-            return records.Dismiss((incident.number,)) if is_over else None
+            return records.Dismiss((incident.number,)) if self._is_up_to_speed(host) else None
         plan = self._plan(incident.number, incident.verdict, seen, now)
         return records.Replan(plan) if plan and not state.job.policy.observe_only else None
+
+    def _confirmation(self, incident: Incident) -> Record | None:
+        state, (host,) = self._state, incident.verdict.hosts
+        against = (reason.incident for reason in state.standings.reasons.get(host, ()))
+        if not _is_unconfirmed(incident) or incident.number not in against:
+            return None
+        successor = state.view.holder(state.job, state.topology.place(incident.verdict.ranks[0]))
+        if successor in ("", host) or not self._is_up_to_speed(successor):
+            return None
+        reason = f"{successor} keeps up in the same place"
+        return records.Close((records.Closing(incident.number, "confirmed", reason),))
+
+    def _is_heard(self, host: str, now: Now) -> bool:
+        return self._roster.silent_s(host, now.mono_s) <= self._roster.patience_s
 
     def _name(self, seen: Slowness | Upsets, now: Now) -> Record | None:
         if isinstance(seen, Upsets):
@@ -256,16 +288,21 @@ class Laggards:
                 yield incident
 
     def _predecessor(self, host: str) -> Incident | None:
-        """The incident in which this place lost an earlier holder for being slow."""
+        """The incident in which this place lost a slow holder, if none has kept up there since."""
         place = self._state.places[host]
         ranks = self._state.topology.ranks_at(place)
         swapped = (each for each in self._incidents("slow") if each.plan)
-        return next((each for each in swapped if ranks[0] in each.verdict.ranks), None)
+        latest = next((each for each in swapped if ranks[0] in each.verdict.ranks), None)
+        return latest if latest and _is_unconfirmed(latest) else None
 
     def _is_up_to_speed(self, host: str) -> bool:
         """A coordinator that has just started has seen nothing against it yet."""
         replica = min(self._state.replicas_on([host]))
-        return replica not in self._state.unproven and self._speeds.has_kept_up(host, replica)
+        return replica not in self._state.unproven and self._speeds.has_kept_up(host)
+
+
+def _is_unconfirmed(incident: Incident) -> bool:
+    return bool(incident.plan and incident.closing and incident.closing.how == "replaced")
 
 
 def _is_worth_naming(seen: Slowness) -> bool:

@@ -5,7 +5,7 @@ same shards in other replicas, and peers are the other hosts of its own replica.
 in proportion to the hosts, and a heartbeat costs nothing.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Container, Iterable, Iterator
 from math import log
 from statistics import median
@@ -36,6 +36,7 @@ class Speeds:
         # By round: how much some hosts' logarithms changed, beside their twins and their peers.
         self._changes: deque[list[tuple[float, float]]] = deque(maxlen=max(WINDOWS))
         self.slow: dict[str, Slowness] = {}  # the hosts that are slower beyond doubt
+        self._kept_up = Counter[str]()  # the rounds in a row, up to the latest
 
     def take_round(self, times: Iterable[Timed], step_s: float) -> None:
         twins_s = dict(_others_median(list(times), lambda t: t.shard, lambda t: t.computed_s))
@@ -53,6 +54,8 @@ class Speeds:
                 by_host[timed.host] = deque(maxlen=max(WINDOWS))
             histories.append(by_host[timed.host])
             histories[-1].append(Sample(timed.computed_s, twins_s[timed], peers.get(timed, 1.0)))
+            keeps_up = histories[-1][-1].ratio < NAMED_RATIO
+            self._kept_up[timed.host] = self._kept_up[timed.host] + 1 if keeps_up else 0
         spreads = self._spreads(histories[:: max(1, len(histories) // SPREAD_HOSTS)], replicas)
         found: dict[str, Slowness] = {}
         for timed, samples in zip(fresh, histories, strict=True):
@@ -73,15 +76,27 @@ class Speeds:
             by_host = self._samples[replica]
             self._samples[replica] = {host: by_host[host] for host in by_host if host in hosts}
         self.slow = {host: seen for host, seen in self.slow.items() if host in hosts}
+        self.doubt([host for host in self._kept_up if host not in hosts])
+
+    def forget(self, hosts: Iterable[str]) -> None:
+        """Only later steps can overturn what the ledger has just said of these."""
+        for host in hosts:
+            self.slow.pop(host, None)
+            for by_host in self._samples.values():
+                by_host.pop(host, None)
 
     def forget_samples(self) -> None:
         """A rollback trains the same batches again, so a few long ones would be counted twice."""
-        self._samples, self.slow = {}, {}
+        self._samples, self.slow, self._kept_up = {}, {}, Counter()
 
-    def has_kept_up(self, host: str, replica: int) -> bool:
+    def has_kept_up(self, host: str) -> bool:
         """Whether it has been timed for a whole window, and was never slow enough to be named."""
-        window = list(self._samples.get(replica, {}).get(host, ()))[-min(WINDOWS) :]
-        return len(window) == min(WINDOWS) and all(each.ratio < NAMED_RATIO for each in window)
+        return self._kept_up[host] >= min(WINDOWS)
+
+    def doubt(self, hosts: Iterable[str]) -> None:
+        """These have been named, perhaps for steps that were not timed here."""
+        for host in hosts:
+            del self._kept_up[host]
 
     def _spreads(self, histories: list[deque[Sample]], replicas: int) -> tuple[float, float]:
         """From the changes between steps, which a host that stays slow does not affect."""
