@@ -97,6 +97,19 @@ def test_the_agents_own_pause_is_not_stillness_but_a_long_one_is_an_outage():
     assert driver.snapshots()[-1].outage is None
 
 
+def test_an_outage_is_forgotten_once_a_script_that_tells_of_no_steps_goes_on():
+    driver = Driver.training()
+    driver.now_s += 55
+    driver.do("tick")
+    for done, is_kept in ((1, True), (4, False)):
+        for rank in (0, 1):
+            driver.publish(rank, done={ALL_REDUCE.channel: done})
+        driver.wait(1.5)
+        driver.do("on_message", "c0", Ask(report=True))
+        driver.wait(0.1)
+        assert bool(driver.snapshots()[-1].outage) == is_kept
+
+
 def test_a_hang_that_ends_after_the_limit_is_an_outage():
     driver = Driver.training()
     driver.block(0, pending=())

@@ -13,19 +13,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from math import inf
 
+from firstfault.agent.core.onward import Onward
 from firstfault.agent.core.process import Process
 from firstfault.agent.core.stillness import PAST_S
 from firstfault.evidence.logs.classify import Reading
-from firstfault.job import channels
 from firstfault.job.spec import Job, Timing
-from firstfault.rank.progress import Progress
 
 MAX_PORTS = 64
-# These count operations begun after the port went down. The peers' part of one collective may
-# have arrived beforehand, and NCCL buffers up to eight sends, so it takes one more of each.
-COLLECTIVES_TO_DISMISS = 2
-SENDS_TO_DISMISS = 9
-STEPS_TO_DISMISS = 1 + COLLECTIVES_TO_DISMISS  # one step is under way already
 
 _LATER_PORT = re.compile(r"Port: ([2-9])")  # of an adapter that has several under one name
 
@@ -33,8 +27,7 @@ _LATER_PORT = re.compile(r"Port: ([2-9])")  # of an adapter that has several und
 @dataclass
 class _Port:
     down_at_s: float
-    # Where each (rank, generation) was when the port went down, or when it next was training.
-    starts: dict[tuple[int, int], Progress] = field(default_factory=dict)
+    since: Onward = field(default_factory=Onward)
 
 
 class Ports:
@@ -89,36 +82,7 @@ class Ports:
     def _is_unused(self, port: _Port, processes: Sequence[Process]) -> bool:
         if self.job is None:
             return False
-        if len(self.job.hosts) == 1:
-            return True
-        if not processes or any(process.state != "running" for process in processes):
-            port.starts.clear()  # a rank that loads a state jumps to its step
-            return False
-        proofs = set()
-        for process in processes:
-            at = process.progress
-            start = port.starts.setdefault((process.rank, process.generation), at)
-            if start.regroup != at.regroup:  # its groups are new, and so are their counts
-                start = port.starts[process.rank, process.generation] = at
-            proofs.add(_has_reached_others(process.rank, start, at, self.job.ranks_per_host))
-        return True in proofs and False not in proofs
-
-
-def _has_reached_others(rank: int, start: Progress, at: Progress, per_host: int) -> bool | None:
-    """Whether it has done so since `start`. None if it talks to no other host."""
-    if at.step - start.step >= STEPS_TO_DISMISS:
-        return True
-    begun = start.done | {op.channel: op.seq for op in start.pending}
-    reached = None
-    for channel in {*at.done, *(op.channel for op in at.pending)}:
-        members = channels.members(channel)
-        if members[0] // per_host == members[-1] // per_host == rank // per_host:
-            continue
-        needed = SENDS_TO_DISMISS if ">" in channel else COLLECTIVES_TO_DISMISS
-        if at.done.get(channel, 0) - begun.get(channel, 0) >= needed:
-            return True
-        reached = False
-    return reached
+        return len(self.job.hosts) == 1 or port.since.has_gone_on(processes, self.job)
 
 
 def _names(reading: Reading, line: str) -> tuple[str, str]:

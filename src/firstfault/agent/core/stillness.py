@@ -19,6 +19,7 @@ from math import inf
 from typing import Literal
 
 from firstfault.agent.core.meetings import Meetings
+from firstfault.agent.core.onward import Onward
 from firstfault.agent.core.process import Process
 from firstfault.agent.core.rhythm import Rhythm
 from firstfault.agent.core.supervisor import Supervisor
@@ -58,6 +59,7 @@ class Stillness:
         self._supervisor = supervisor
         self._pauses = pauses
         self._outage_ends_with: tuple[tuple[int, int, int], ...] = ()
+        self._since_outage = Onward()
         self._turned_at_s: dict[
             int, float
         ] = {}  # by rank: when a wait last began or ended with no move
@@ -120,15 +122,19 @@ class Stillness:
         if crossings_s:
             horizon_s = min(crossings_s) + COALESCE_S
             self.wake_at = max([at_s for at_s in crossings_s if at_s <= horizon_s]) + PAST_S
-        if self.outage and self.steps() != self._outage_ends_with:
+        if self.outage and (self.steps() != self._outage_ends_with or self._has_gone_on()):
             self.outage = None
         if hung_s:
             self.note(Outage("hang", hung_s))
         return report
 
     def note(self, outage: Outage) -> None:
-        """Keeps it until a step is applied or the generation changes."""
-        self.outage, self._outage_ends_with = outage, self.steps()
+        """Keeps it until the job is seen to have outlived it, or the generation changes."""
+        self.outage, self._outage_ends_with, self._since_outage = outage, self.steps(), Onward()
+
+    def _has_gone_on(self) -> bool:
+        """An unchanged script need not tell of its steps."""
+        return self._since_outage.has_gone_on(self._supervisor.current, self.job)
 
     def spots(self) -> list[object]:
         """Differs from an earlier result exactly when some rank has moved or changed state."""
