@@ -21,7 +21,8 @@ class Reach:
         snapshots = facts.snapshots
         healed = [p for each in snapshots.values() for p in each.probes if p.recovering]
         back = {host for host, snapshot in snapshots.items() if snapshot.port_just_back}
-        back.update(probe.host for probe in healed if probe.for_s < facts.timing.settle_s)
+        self.just_healed = {probe.host for probe in healed if probe.for_s < facts.timing.settle_s}
+        back |= self.just_healed
         # Hosts whose training traffic may not have resumed yet, as TCP backs off.
         self.recovering = sorted(back.union(probe.host for probe in healed))
         self.probes: dict[str, dict[str, Probe]] = {}  # target -> prober -> result
@@ -90,10 +91,22 @@ class Reach:
                 yield prober, probe
 
     def witnesses_against(self, host: str) -> dict[str, Probe]:
-        """Failed probes of a host that responds to nobody, if enough come from sound hosts."""
+        """Failed probes of a host that responds to nobody, if enough come from sound hosts.
+
+        Probers that cannot reach each other either show only that the network is down.
+        """
         failed = self._failed(host)
-        sound = {prober: probe for prober, probe in failed.items() if not self._failed(prober)}
+        probers = {prober for prober in failed if not self._failed(prober)}
+        sound = {
+            by: p for by, p in failed.items() if by in probers and not self._alone(by, probers)
+        }
         return sound if len(sound) >= self._needed(host) else {}
+
+    def _alone(self, host: str, others: set[str]) -> bool:
+        """Whether it has been probed by some of the others, and no probe to or from it passes."""
+        if others.isdisjoint(self.probes.get(host, ())) or self.responds(host):
+            return False
+        return all(probe.result == "silent" for probe in self._facts.snapshots[host].probes)
 
     def _failed(self, host: str) -> dict[str, Probe]:
         results = self.probes.get(host, {})

@@ -3,6 +3,7 @@
 Neither needs a control. A host is timed by its own port's record, by the coordinators' silence, or
 by probes. A path is dead only if both ends answer others and the ranks' own traffic on it has
 stopped. Probes begin only once ranks have waited, so a wait that began just before them times it.
+A cut between groups of hosts is judged as a whole, by its sides.
 """
 
 from collections.abc import Sequence
@@ -11,14 +12,16 @@ from math import inf
 from statistics import median
 
 from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, Case, Claim, name_hosts
-from firstfault.attribution.facts import lone_donor
+from firstfault.attribution.facts import TRAINING, lone_donor
 from firstfault.attribution.graph import Node
 from firstfault.attribution.reach import WITNESSES_NEEDED
-from firstfault.attribution.verdict import Link, Proof
+from firstfault.attribution.sides import Side, Sides
+from firstfault.attribution.verdict import Link, Proof, Shape
 from firstfault.evidence.positions import REFUSAL_GAP_S, Probe
 from firstfault.job.spec import MAX_SETTLING_S
 
 MAX_ALL_PAIRS_HOSTS = 256  # a larger group is probed only where its ranks say they wait
+MAX_TESTED_SIDE = 128  # hosts; a larger side is not asked to show that it is enclosed
 MAX_HOSTS_SHOWN = 2  # in a chain, which stays within ten lines. The bundle has them all
 APART_BEATS = 3  # hosts whose last heartbeats were this close fell silent together
 AGENTLESS_S = 1.0  # more, since an agent may have died just before, with no stand-in yet
@@ -36,6 +39,11 @@ def ports(case: Case) -> None:
         if not (is_starting or _is_needed(case, host) or any(waits)):
             case.want_ages.add(host)  # a host that only computes for long is not held up by a port
             continue
+        case.want_witnesses.add(host)
+        if case.reach.responds(host):
+            # It has another way to its peers, which the job may be using. Only a stop shows not.
+            down_s = min(down_s, max((p.still_s for p in facts.positions_on(host)), default=down_s))
+            case.want_ages.add(host)
         # An agent that was down meanwhile times the port only from when it read the record.
         failed = case.reach.witnesses_against(host)
         older = {by: probe for by, probe in failed.items() if probe.for_s > down_s}
@@ -46,7 +54,7 @@ def ports(case: Case) -> None:
             continue
         logged = [e for e in facts.events if e.host == host and e.kind == "port_down"][-1:]
         links = [Link("record", host, event.text, (event.id,)) for event in logged]
-        text = f"the port is still down {down_s:.1f} s later"
+        text = f"the port is still down {snapshot.port_down_s:.1f} s later"
         links.append(Link("absence", host, text, facts.cite(host)))
         summary = f"{host}'s training port went down and stayed down"
         events = facts.cite(host, *(failed if older else ()))
@@ -120,7 +128,7 @@ def _missed_s(case: Case, host: str) -> float:
 
 
 def cuts(case: Case) -> None:
-    """Tells a host that nobody can reach from one dead path between two sound hosts."""
+    """Tells apart a host that nobody reaches, a cut between groups of hosts, and one dead path."""
     facts, reach = case.facts, case.reach
     _ask_for_probes(case)
     known = {host for hosts, _ in case.open_ends() for host in hosts if host not in facts.faulted}
@@ -131,15 +139,25 @@ def cuts(case: Case) -> None:
         for prober, probe in results.items()
         if probe.result == "silent"
     }
+    if not failing:
+        return
+    sides = Sides(reach)
     for host in sorted(reach.probes.keys() - known):
-        if (failed := reach.witnesses_against(host)) and _is_needed(case, host):
+        failed = reach.witnesses_against(host)
+        if failed and len(sides.of(host)) == 1 and _is_needed(case, host):
             _judge_host(case, host, failed)
             known.add(host)
     named = (each.hosts for each in facts.bundle.ruled if each.outcome == "attributed")
-    known.update(*named)  # its own evidence may be out of sight for a moment
-    for ends in sorted(failing):
-        if known.isdisjoint(ends) and not reach.is_open(*ends) and _holds_traffic(case, *ends):
-            _judge_path(case, ends)
+    ruled = known.union(*named)  # its own evidence may be out of sight for a moment
+    shut = [
+        ends
+        for ends in sorted(failing)
+        if known.isdisjoint(ends) and not reach.is_open(*ends) and _holds_traffic(case, *ends)
+    ]
+    ruled.update(_judge_sides(case, sides, shut))
+    for ends in shut:
+        if ruled.isdisjoint(ends):
+            _judge_path(case, ends, any(map(sides.is_mending, ends)))
 
 
 def healed_paths(case: Case) -> None:
@@ -154,7 +172,10 @@ def healed_paths(case: Case) -> None:
 def _judge_host(case: Case, host: str, failed: dict[str, Probe]) -> None:
     window_s = max(_cut_s(case, prober, probe) for prober, probe in failed.items())
     if not case.facts.past_limit(window_s):
-        case.want_ages.update(islice(sorted(failed), WITNESSES_NEEDED + 1))
+        witnesses = sorted(failed)[: WITNESSES_NEEDED + 1]
+        case.want_ages.update(witnesses)
+        case.want_witnesses.add(host)  # those that have probed it so far may be the ones cut off
+        case.probe(witnesses, witnesses)
         case.suspect([host], "no probe reaches it", is_timed=True)
         return
     summary = f"no host can reach {host} on the training network"
@@ -162,7 +183,53 @@ def _judge_host(case: Case, host: str, failed: dict[str, Probe]) -> None:
     case.claim(_absent(case, "unreachable_host", summary, [host], window_s, events, links))
 
 
-def _judge_path(case: Case, ends: tuple[str, ...]) -> None:
+def _judge_sides(case: Case, sides: Sides, shut: list[tuple[str, ...]]) -> set[str]:
+    """Returns the hosts of the enclosed sides, whose dead paths need no other answer."""
+    apart = [ends for ends in shut if min(len(sides.of(end)) for end in ends) > 1]
+    seeds = [end for ends in apart for end in ends if len(sides.beyond(end)) >= WITNESSES_NEEDED]
+    case.want_witnesses.update(seeds)
+    enclosed: set[str] = set()
+    for side, seed in {sides.of(seed): seed for seed in seeds}.items():
+        if len(side) <= MAX_TESTED_SIDE:
+            case.probe(side, sides.beyond(seed)[:WITNESSES_NEEDED])
+        if not sides.untested(side):
+            _judge_side(case, sides, side)
+            enclosed |= side
+    return enclosed
+
+
+def _judge_side(case: Case, sides: Sides, side: Side) -> None:
+    """It is named only if the job's network is shown to be elsewhere."""
+    facts, count = case.facts, len(sides.probed | case.facts.places.keys())
+    hosts = [host for host in sorted(side - case.blamed) if facts.is_running(host)]
+    is_left_behind = facts.bundle.moving and TRAINING not in facts.circles(hosts)
+    if not hosts or ((facts.bundle.moving or 2 * len(side) > count) and not is_left_behind):
+        return  # the job trains here, or most of its hosts are here
+    largest = max(len(sides.of(host)) for host in sides.probed)
+    is_lost = 2 * len(side) < count and (is_left_behind or 2 * largest > count)
+    paths = ((host, far) for host in sorted(side) for far in sides.beyond(host))
+    timed = [(_cut_s(case, by, p), by, p) for ends in paths for by, p in case.reach.between(*ends)]
+    window_s, prober, probe = max(timed, key=lambda each: each[:2])
+    is_due = facts.past_limit(window_s) and not sides.is_mending(hosts[0])
+    split = f"the training network is split between {name_hosts(sorted(side))} and the rest"
+    if not (is_due and (is_lost or is_left_behind)):
+        case.want_ages.add(prober)
+        case.suspect(hosts if is_lost else [], split, among=hosts, is_timed=not is_due)
+        return
+    text = f"{prober} cannot reach {probe.host}, and no probe passes between their sides"
+    events = facts.cite(prober)
+    links = [Link("probe", prober, text, events, on_host=probe.host)]
+    if is_lost:
+        summary = f"{name_hosts(hosts)} can reach only {name_hosts(sorted(side))}"
+        if len(hosts) == len(side):
+            summary = f"{name_hosts(hosts)} can reach only each other"
+        summary += " on the training network"
+        case.claim(_absent(case, "cut_off", summary, hosts, window_s, events, links, "island"))
+        return
+    case.suspect([], split, among=hosts)
+
+
+def _judge_path(case: Case, ends: tuple[str, ...], is_mending: bool) -> None:
     facts, reach, timing = case.facts, case.reach, case.facts.timing
     case.want_witnesses.update(ends)
     case.probe(ends, ends)  # either end may lose its agent before the limit
@@ -173,7 +240,7 @@ def _judge_path(case: Case, ends: tuple[str, ...]) -> None:
     may_be_dark = any(map(reach.is_unseen, ends)) and probe.for_s <= REFUSAL_GAP_S + timing.settle_s
     both_are_sound = not doubtful or (reach.heard <= WITNESSES_NEEDED and not may_be_dark)
     sinks = _stuck_between(case, *ends)
-    if not (both_are_sound and facts.past_limit(window_s)):
+    if is_mending or not (both_are_sound and facts.past_limit(window_s)):
         case.want_ages.update(by for by, _ in reach.between(*ends))
         for host in doubtful:
             case.want_ages.update(islice(reach.probes.get(host, ()), WITNESSES_NEEDED + 1))
@@ -275,6 +342,7 @@ def _absent(
     window_s: float,
     events: tuple[str, ...],
     links: Sequence[Link],
+    shape: Shape = "unreachable",
 ) -> Claim:
     facts = case.facts
     unseen = [rank for host in hosts for rank in facts.ranks_on(host) if not facts.positions[rank]]
@@ -284,7 +352,7 @@ def _absent(
         trouble="absent",
         summary=summary,
         hosts=tuple(hosts),
-        proof=Proof("unreachable", window_s, facts.timing.stall_limit_s, events),
+        proof=Proof(shape, window_s, facts.timing.stall_limit_s, events),
         links=links,
         ends=unseen,
         sinks=[node for node in dict.fromkeys(stuck) if not node.blockers],

@@ -15,6 +15,7 @@ Shape = Literal[
     "unseen_stall",  # the same, on a host whose agent is down, going by those that wait on it
     "past_stall",  # the host itself reports a stall or outage that the job did not survive
     "unreachable",  # a host is off the training network
+    "island",  # hosts reach each other, and no other
     "path",  # the path between two hosts is dead
     "disagreement",  # ranks entered operations that can never all finish
     "laggard",  # a host's compute times beside its twins', or the times that it dropped out

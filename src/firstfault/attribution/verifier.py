@@ -231,6 +231,24 @@ def _unreachable(finding: Finding, proof: Proof, evidence: Evidence) -> None:
         require(longest_s >= proof.window_s, "nothing covers the whole window")
 
 
+def _island(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    require(proof.limit_s >= evidence.job.timing.stall_limit_s, "its limit is too short")
+    reports = {evidence.event(name).host: evidence.report(name) for name in proof.events}
+    paths = [({by, to}, by, p) for to, each in evidence.probes.items() for by, p in each.items()]
+    passing = [ends for ends, _, probe in paths if probe.result != "silent"]
+    island: set[str] = set()
+    reached = set(finding.hosts)
+    while reached - island:
+        island |= reached
+        reached = {host for ends in passing if ends & island for host in ends}
+    leaving = [(ends, by, probe) for ends, by, probe in paths if len(ends & island) == 1]
+    for host in sorted(island):
+        beyond = {far for ends, _, _ in leaving if host in ends for far in ends - island}
+        require(len(beyond) >= 2, f"{host} is not shown to be cut off")
+    shut_s = [_shut_s(reports[by], probe, evidence) for _, by, probe in leaving if by in reports]
+    require(max(shut_s, default=0.0) >= proof.window_s, "nothing covers the whole window")
+
+
 def _path(finding: Finding, proof: Proof, evidence: Evidence) -> None:
     require(proof.limit_s >= evidence.job.timing.stall_limit_s, "its limit is too short")
     require(len(finding.hosts) == 2 and finding.outcome == "ambiguous", "a path has two ends")
@@ -379,6 +397,7 @@ _SHAPES: dict[str, Callable[[Finding, Proof, Evidence], None]] = {
     "unseen_stall": _unseen_stall,
     "past_stall": _past_stall,
     "unreachable": _unreachable,
+    "island": _island,
     "path": _path,
     "disagreement": _disagreement,
     "laggard": _laggard,

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Sequence
 from functools import cache
-from itertools import islice
+from itertools import islice, product
 from zlib import crc32
 
 from firstfault.attribution.case import Case
@@ -100,14 +100,17 @@ class Inquiry:
     def _assign(
         self, targets: Sequence[str], involved: Collection[str], now_s: float
     ) -> dict[str, set[str]]:
-        """Witnesses are spread over the job. Every coordinator picks the same ones."""
+        """Witnesses are spread over the job. Every coordinator picks the same ones.
+
+        Hosts that are `involved` come last, but a cut can leave no others.
+        """
         if not targets:
             return {}
         state, open_evidence, hosts = self._state, self._open_evidence, list(self._state.known)
 
         @cache
         def is_fit(host: str) -> bool:
-            unfit = host in involved or host in state.aside or open_evidence.has_port_down(host)
+            unfit = host in state.aside or open_evidence.has_port_down(host)
             return not unfit and open_evidence.is_current(host, now_s)
 
         assigned: dict[str, set[str]] = {}
@@ -115,9 +118,9 @@ class Inquiry:
         tries = [leg * stride + n for n in range(MAX_TRIES) for leg in range(WITNESSES)]
         for target in targets:
             start, chosen = crc32(target.encode()), set[str]()
-            for offset in tries:
+            for last, offset in product((False, True), tries):
                 host = hosts[(start + offset) % len(hosts)]
-                if host != target and is_fit(host):
+                if host != target and (host in involved) == last and is_fit(host):
                     chosen.add(host)
                     assigned.setdefault(host, set()).add(target)
                     if len(chosen) == WITNESSES:

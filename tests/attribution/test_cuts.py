@@ -1,0 +1,115 @@
+"""A cut in the training network is judged as a whole. h0 and h1 are a rack, and replica 0."""
+
+from itertools import permutations
+
+import pytest
+from msgspec.structs import replace
+
+from firstfault.attribution import verifier
+from firstfault.attribution.rules import examine
+from firstfault.job.view import View
+from tests.attribution.scene import LONG, PING, SHORT, Scene, dp
+
+ANSWERED, JUST_HEALED = ("answered", 5.0), ("answered", 0.1, True)
+RACK, REST = (0, 1), (2, 3, 4, 5)
+
+
+def probes(rank, sides, for_s=LONG + PING, **results):
+    """Of every other host."""
+    own = next(side for side in sides if rank in side)
+    found = {f"h{n}": ANSWERED if n in own else ("silent", for_s) for n in range(6) if n != rank}
+    return found | results
+
+
+def stalled(*sides, for_s=LONG + PING):
+    scene = Scene()
+    for rank in range(6):
+        scene.report(rank, dp(rank % 2), still_s=for_s, probes=probes(rank, sides, for_s))
+    return scene
+
+
+def with_replicas_out(replicas, *sides, **h2_finds):
+    scene = Scene()
+    scene.view = View(number=1, regroup=1, healing=replicas, under_way=True)
+    for rank in range(6):
+        found = probes(rank, sides, **(h2_finds if rank == 2 else {}))
+        state = "ready" if rank // 2 in replicas else "running"
+        scene.report(rank, view=1, state=state, still_s=0.0, probes=found)
+    return scene
+
+
+def test_a_rack_without_its_uplink_is_named_and_nobody_else():
+    scene = stalled(RACK, REST)
+    assert scene.answer() == ("attributed", "h0", "h1")
+    assert [claim.hosts for claim in examine(scene.bundle()).claims] == [("h0", "h1")]
+    assert "rack 0" in scene.verdict().summary
+
+
+def test_a_rack_is_not_named_before_the_limit():
+    assert stalled(RACK, REST, for_s=SHORT).answer() is None
+
+
+def test_a_host_that_only_the_rack_has_probed_is_not_named():
+    scene = Scene()
+    for rank in RACK:
+        scene.report(rank, dp(rank % 2), probes=probes(rank, [RACK, REST]))
+    for rank in REST:
+        scene.report(rank, dp(rank % 2), probes={"h2": ANSWERED} if rank != 2 else {})
+    assert [claim.hosts for claim in examine(scene.bundle()).claims] == [("h0", "h1")]
+
+
+@pytest.mark.parametrize("sides", [[(0, 1, 2), (3, 4, 5)], [(0, 1), (2, 3), (4, 5)]])
+def test_a_stalled_job_that_is_cut_into_equal_parts_names_nobody(sides):
+    verdict = stalled(*sides).verdict(stalled_s=60.0)
+    assert (verdict.outcome, verdict.hosts) == ("unattributed", ())
+    assert "network is split" in verdict.findings[0].check
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_the_side_that_the_job_trains_on_is_never_named():
+    verdict = with_replicas_out((1, 2), RACK, REST).verdict(moving=True)
+    assert (verdict.outcome, verdict.ranks) == ("unattributed", REST)
+
+
+def test_a_rack_that_sits_out_is_named():
+    assert with_replicas_out((0,), RACK, REST).verdict(moving=True).hosts == ("h0", "h1")
+
+
+def test_old_probes_give_no_verdict_as_a_cut_heals():
+    assert with_replicas_out((0,), RACK, REST, h0=JUST_HEALED).verdict(moving=True) is None
+
+
+def test_probers_that_cannot_reach_each_other_convict_nobody():
+    scene, failing = Scene(), ("silent", LONG + PING)
+    scene.report(0, dp(0))
+    for one, other in permutations((2, 4)):
+        scene.report(one, dp(0), probes={"h0": failing, f"h{other}": failing})
+    assert scene.answer() is None
+
+
+def test_the_witnesses_against_a_host_are_asked_to_probe_each_other():
+    scene = Scene()
+    scene.report(0, dp(0))
+    for rank in (3, 5):
+        scene.report(rank, still_s=0.0, probes={"h0": ("silent", 2.0)})
+    case = examine(scene.bundle())
+    assert "h5" in case.want_probe["h3"] and "h0" in case.want_witnesses
+
+
+def test_the_verifier_rejects_an_island_with_a_way_out():
+    scene = stalled(RACK, REST)
+    verdict = scene.verdict()
+    scene.report(4, dp(0), probes=probes(4, [RACK, REST], h1=ANSWERED))
+    assert "not shown to be cut off" in next(verifier.objections(verdict, scene.bundle()))
+    (finding,) = verdict.findings
+    longer = replace(finding, proof=replace(finding.proof, window_s=100.0))
+    bundle = stalled(RACK, REST).bundle()
+    assert "covers" in verifier.objection(longer, verifier.Evidence(bundle))
+
+
+@pytest.mark.parametrize(("waited_s", "answer"), [(3.0, None), (LONG, ("attributed", "h2"))])
+def test_a_port_convicts_a_host_that_answers_probes_only_once_it_has_stopped(waited_s, answer):
+    scene = Scene()
+    scene.report(2, dp(0), still_s=waited_s, port_down_s=2 * LONG)
+    scene.report(5, still_s=0.0, probes={"h2": ANSWERED})
+    assert scene.answer() == answer
