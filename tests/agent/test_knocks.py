@@ -57,7 +57,7 @@ def test_a_real_kernel_answers_with_no_agent_and_a_dropped_knock_is_no_answer():
                 }
                 answers = asyncio.Queue()
                 probes = ProbeSocket(
-                    validate(tables, Config), "own", None, print, print, answers.put_nowait
+                    validate(tables, Config), "own", None, print, print, answers.put_nowait, print
                 )
                 for host in ("full", "bare"):
                     probes.knock(host)

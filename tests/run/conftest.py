@@ -59,12 +59,13 @@ def shared_memory(process):
 class Run:
     """One `firstfault run` command."""
 
-    def __init__(self, folder: Path, arguments, program=("-m", "firstfault")):
+    def __init__(self, folder: Path, arguments, program=("-m", "firstfault"), **options):
         folder.mkdir()
         self.folder = folder
         with (folder / "output").open("wb") as output:
             command = [sys.executable, *program, "run", "--log-dir", folder, *arguments]
-            self.process = subprocess.Popen(list(map(str, command)), stdout=output, stderr=output)
+            options = {"stdout": output, "stderr": output} | options
+            self.process = subprocess.Popen(list(map(str, command)), **options)
 
     @property
     def output(self):

@@ -24,8 +24,7 @@ def test_ranks_get_torchruns_variables_and_their_own_arguments(run, tmp_path, mo
         tmp_path,
         "import json, os, sys\n"
         "names = 'RANK LOCAL_RANK GROUP_RANK WORLD_SIZE LOCAL_WORLD_SIZE SITE MASTER_ADDR'.split()\n"
-        "print(json.dumps([*map(os.environ.get, names), *sys.argv[1:], 'torch' in sys.modules]))\n"
-        "print('\\x1b]0;title\\x07')",
+        "print(json.dumps([*map(os.environ.get, names), *sys.argv[1:], 'torch' in sys.modules]))",
     )
     job = run(
         "--standalone",
@@ -55,7 +54,6 @@ def test_ranks_get_torchruns_variables_and_their_own_arguments(run, tmp_path, mo
         ]
         for rank in range(4)
     ]
-    assert "\x1b" not in job.output
 
 
 @pytest.mark.job

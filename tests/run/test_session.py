@@ -20,6 +20,8 @@ HELD = replace(TRAINING, condition="held", held="no restarts are left")
 class Coordinator:
     """Begins a job, gives each of these answers in turn, and then ends the job."""
 
+    stale = False
+
     def __init__(self, answers):
         self.answers = list(answers)
 
@@ -76,3 +78,38 @@ def test_what_needs_attention_is_said_once(follow):
     failing = replace(TRAINING, attention=("Checkpoints are failing.",))
     _, said = follow(failing, failing, TRAINING)
     assert said == ["Needs attention: Checkpoints are failing.", "the job has finished"]
+
+
+class Ledger:
+    """A lasting cluster's. It gives these pages in turn, and an empty one is its end for now."""
+
+    stale = False
+
+    def __init__(self, *pages):
+        self.pages = list(pages)
+
+    def entries(self, since, wait_s):
+        return [records.Entry(record=each, by="c0", wall_ns=0) for each in self.pages.pop(0)]
+
+    def status(self):
+        return replace(TRAINING, slot=-1)
+
+
+BEGIN, FINISHED = records.Begin(Job(hosts=("h0",))), records.End("finished")
+FAILED = records.End("failed")
+
+
+@pytest.mark.parametrize(
+    "pages",
+    [
+        [[BEGIN], [FINISHED], [], [BEGIN], [FAILED]],
+        [[BEGIN], [], [FAILED, BEGIN], [FINISHED]],
+        [[BEGIN, FINISHED], [], [BEGIN, FAILED]],
+    ],
+    ids=["a_page_ends_in_an_earlier_job", "the_next_job_is_on_its_last_page", "it_is_on_one_page"],
+)
+def test_at_a_site_it_exits_with_its_own_jobs_status(pages):
+    console = Console(frozenset())
+    session = Session([], Ledger(*pages), console, Terms(lasting=True, shutdown_s=0))
+    assert asyncio.run(session.run()) == 1
+    console.close()

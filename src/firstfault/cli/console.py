@@ -1,8 +1,7 @@
 """What `firstfault run` prints: the ranks' lines on standard output, and its own on the other."""
 
-import click
+from pathlib import Path
 
-from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.cli import render
 from firstfault.cli.run.printer import Printer
 from firstfault.coordinator.api import words
@@ -15,17 +14,17 @@ class Console:
         self._sitting: set[int] = set()
         self.ranks_per_host = 1
         self._local_ranks = local_ranks
-        self._printer = Printer(lambda text, err: click.echo(text, err=err))
+        self._printer = Printer()
 
     def say(self, text: str) -> None:
-        self._printer.print(f"[firstfault] {render.inert(text)}", err=True)
+        self._printer.say(text)
 
-    def echo(self, rank: int, lines: list[str]) -> None:
-        if self._local_ranks and rank % self.ranks_per_host not in self._local_ranks:
-            return
-        plain = [click.unstyle(line) for line in lines if not line.startswith(METRIC_PREFIX)]
-        if plain:
-            self._printer.print("\n".join(render.inert(line.expandtabs()) for line in plain))
+    def shown_to(self, log: Path) -> int | None:
+        return self._printer.shown_to(log)
+
+    def follow(self, rank: int, log: Path, offset: int) -> None:
+        if not self._local_ranks or rank % self.ranks_per_host in self._local_ranks:
+            self._printer.follow(log, offset)
 
     def record(self, entry: records.Entry) -> None:
         record = entry.record
@@ -51,5 +50,7 @@ class Console:
         if isinstance(record, records.End):
             self.say(": ".join(filter(None, [f"the job has {record.reason}", record.failure])))
 
-    def close(self) -> None:
-        self._printer.close()
+    def close(self, timeout_s: float | None = None) -> bool:
+        """Whether all output has been written that anyone reads."""
+        self._printer.close(timeout_s)
+        return not self._printer.failed

@@ -1,6 +1,20 @@
 """How the commands that keep running write their own log."""
 
+import os
 import sys
+from contextlib import suppress
+from typing import TextIO, cast
+
+
+class _Stderr:
+    """A line that cannot be written, as on a full disk, is dropped. Nothing is buffered."""
+
+    def write(self, text: str) -> None:
+        with suppress(OSError):
+            os.write(2, text.encode(errors="backslashreplace"))
+
+    def flush(self) -> None:
+        pass
 
 
 def log_to_stderr() -> None:
@@ -23,5 +37,5 @@ def log_to_stderr() -> None:
             structlog.processors.format_exc_info,
             structlog.processors.LogfmtRenderer(key_order=["time", "level", "event"]),
         ],
-        logger_factory=lambda *_: structlog.WriteLogger(sys.stderr),
+        logger_factory=lambda *_: structlog.WriteLogger(cast(TextIO, _Stderr())),
     )

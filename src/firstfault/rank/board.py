@@ -26,6 +26,14 @@ _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Progress).decode
 
 
+def reserve_board(path: Path) -> None:
+    """Makes a blank one, or raises OSError. Where memory is full, a first write would be SIGBUS."""
+    path.unlink(missing_ok=True)
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        for slot in (0, SLOT_BYTES):
+            os.posix_fallocate(file.fileno(), slot, mmap.PAGESIZE)
+
+
 class BoardFile:
     """One writer, and any number of readers. Whoever comes first creates the file."""
 

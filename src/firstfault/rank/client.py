@@ -32,7 +32,7 @@ class RankClient:
             time.sleep(FOLDER_POLL_S)
         self._bell = files.open_bell(assignment.path("bell"))
         self._board = BoardFile(assignment.path("board"))
-        self._log = os.open(assignment.log_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        self._log = _open_log(assignment)
         self._job = files.read_job(self._run_dir)
         self._view = files.read_view(self._run_dir)
         self._gpu = OwnGpu()
@@ -69,3 +69,11 @@ class RankClient:
         self._board.close()
         os.close(self._bell)
         os.close(self._log)
+
+
+def _open_log(assignment: Assignment) -> int:
+    """By the same way as the process's own output, if that has a waiter, so both stay in order."""
+    try:
+        return os.open(assignment.path("out"), os.O_RDWR)
+    except FileNotFoundError:
+        return os.open(assignment.log_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)

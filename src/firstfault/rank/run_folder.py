@@ -5,6 +5,7 @@ store                   the process that serves an unchanged script's store, on 
 bell                    a FIFO that a rank writes to, to make the agent look now
 rank-R-gG.board         the rank's progress (see firstfault.rank.board)
 rank-R-gG.bell          a FIFO that the agent writes to when there is a new view
+rank-R-gG.out           a FIFO that takes its output, which its waiter copies to its log
 rank-R-gG.pid           written by the launcher, so that the agent's successor can adopt it
 rank-R-gG.exit          its exit status, written by its waiter
 """

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable
 
 import uvloop
 
-from firstfault.agent.shell.datagrams import probe_address
+from firstfault.agent.shell.datagrams import listening_address, probe_address
 from firstfault.config.cluster import Config
 from firstfault.rank.driver import messages
 from firstfault.rank.routes import Address
@@ -88,11 +88,12 @@ class Mesh:
 
     async def _listen(self) -> None:
         accepts: dict[peers.PeerRole, Allowed] = {"host": Allowed(Message, LIMITS)}
+        address = listening_address(self.address)
         give_up_s = self.loop.time() + BIND_PATIENCE_S
         while True:
             try:
                 await self._network.listen(
-                    self.address, accepts, lambda peer, got: self._receive(peer.peer.name, got)
+                    address, accepts, lambda peer, got: self._receive(peer.peer.name, got)
                 )
                 return
             except OSError as error:

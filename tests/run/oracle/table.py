@@ -328,7 +328,7 @@ SETTING = [
         leave(sys.argv[2:])
         """,
         flags=("--rdzv-id=größe", "--role=trainer", "--max-restarts=2"),
-        arguments=("--device=${local_rank}", "$x y"),
+        arguments=("--", "--device=${local_rank}", "$local_rank", "$$", "$x y", "--"),
         nodes=nodes,
     )
     for nodes in (1, 2)

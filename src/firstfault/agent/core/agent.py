@@ -206,6 +206,14 @@ class Agent:
         self._knocker.on_answer(host, now.mono_s)
         return self._leave(now)
 
+    def on_unsent(self, host: str, now: Now) -> list[Effect]:
+        """A ping or a knock never left this host."""
+        self._enter(now)
+        self._knocker.on_unsent(host)
+        if self._prober.on_unsent(host):
+            self._reporter.want("probe")
+        return self._leave(now)
+
     def on_lines(
         self,
         lines: Sequence[str],

@@ -47,6 +47,12 @@ class Knocker:
             door.sent, door.has_answered, door.knock_at_s = 0, True, now_s + self.timing.ping_s
             self._conclude()
 
+    def on_unsent(self, host: str) -> None:
+        """A knock that never left this host is no miss."""
+        if door := self._doors.get(host):
+            door.sent, door.has_answered = 0, False
+            self._conclude()
+
     def tick(self, now_s: float) -> None:
         timing = self.timing
         for host, door in list(self._doors.items()):

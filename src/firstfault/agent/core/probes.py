@@ -8,6 +8,7 @@
   to be silent, and a silence that short says nothing of the path.
 - A target that answers after a silence is *recovering*, and is probed on, for as long as TCP may
   take to try the path again. TCP doubles its wait, so that is about as long as the cut lasted.
+- A ping that could not be sent, as when the target's name was not found, shows nothing.
 - A report is due when the results are first all in, when one changes, and when one that is not
   an answer passes the stall limit or the time-out. So it is when probing ends, or the host's
   latest snapshot would vouch for a target for ever.
@@ -38,6 +39,7 @@ class _Target:
         self.ping_at_s = -inf
         self.unanswered_at_s: float | None = None  # the oldest ping since its last response
         self.result: Result | None = None
+        self.was_unsent = False  # the first report does not wait for its result
         self.since_s = 0.0
         self.crossed = 0
         self.recovered_at_s: float | None = None  # set while it is recovering
@@ -86,6 +88,12 @@ class Prober:
             return False
         target.unanswered_at_s = None
         return self._set(target, result, now_s)
+
+    def on_unsent(self, host: str) -> bool:
+        """Whether to report."""
+        if target := self._targets.get(host):
+            target.unanswered_at_s, target.was_unsent = None, True
+        return self._are_first_results_in()
 
     def on_pong(self, host: str, pong: Pong, now_s: float) -> bool:
         """Whether to report."""
@@ -171,7 +179,8 @@ class Prober:
     def _set(self, target: _Target, result: Result, since_s: float) -> bool:
         if target.result == result:
             return False
-        changed, target.recovered_at_s = target.result is not None, None
+        changed = target.result is not None or (target.was_unsent and not target.is_check)
+        target.recovered_at_s = None
         only_held_back = result == "refused" and since_s - target.since_s < REFUSAL_GAP_S
         if target.result == "silent" and not only_held_back:
             # Probing starts only once ranks have waited, so the cut is older than the silence.
@@ -182,7 +191,11 @@ class Prober:
         target.relayed = ()  # a host that has stopped answering may have moved on
         if target.is_check and result != "answered":
             target.is_check, changed = False, True
-        if self._first_results_due and all(t.result or t.is_check for t in self._targets.values()):
+        return self._are_first_results_in() or changed
+
+    def _are_first_results_in(self) -> bool:
+        targets = self._targets.values()
+        if self._first_results_due and all(t.result or t.is_check or t.was_unsent for t in targets):
             self._first_results_due = False
             return True
-        return changed
+        return False

@@ -14,8 +14,9 @@ import time
 import zlib
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from errno import ECONNREFUSED
+from errno import ECONNREFUSED, EMFILE, ENFILE
 from functools import partial
+from math import inf
 from typing import Any
 
 import msgspec
@@ -39,9 +40,12 @@ MAX_DATAGRAMS_A_TURN = 64
 MAX_KNOWN_HOSTS = 4096
 MAX_PONG_AGE_S = 30.0
 REFUSAL_WAIT_S = 0.02  # for an ICMP error to come back; a later one is read at the next ping
+LOOKUP_LASTS_S = 5.0  # a host may come back with another address
 KNOCK_WAIT_S = 1.0  # after which TCP would only send it again
 NONCE_BYTES = 12
 
+# What distributions write in /etc/hosts for a machine's own name.
+_OWN_NAME_PLACEHOLDERS = ("127.0.0.1", "127.0.1.1")
 _RECVERR = {socket.AF_INET: (socket.IPPROTO_IP, 11), socket.AF_INET6: (socket.IPPROTO_IPV6, 25)}
 _STREAM = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
 _log = structlog.get_logger()
@@ -68,6 +72,15 @@ def probe_address(config: Config, host: str) -> Address:
     return Address(f"127.{b % 254 + 1}.{c}.{d}", network.probe_port)
 
 
+def listening_address(own: Address) -> Address:
+    """Every interface, if this host's name means loopback only to itself."""
+    if not (is_loopback(own.host) or is_ip_address(own.host)):
+        with suppress(OSError):
+            if socket.gethostbyname(own.host) in _OWN_NAME_PLACEHOLDERS:
+                return Address("0.0.0.0", own.port)
+    return own
+
+
 class ProbeSocket:
     def __init__(
         self,
@@ -77,17 +90,20 @@ class ProbeSocket:
         on_datagram: Callable[[str, Ping | Pong], None],
         on_refused: Callable[[str], None],
         on_answer: Callable[[str], None],
+        on_unsent: Callable[[str], None],
     ) -> None:
         self._config, self._host, self._gate = config, host, gate
         self._on_datagram, self._on_refused, self._on_answer = on_datagram, on_refused, on_answer
+        self._on_unsent = on_unsent
         self._loop = asyncio.get_running_loop()
         folder = config.credentials
         self._cipher = ChaCha20Poly1305(probe_key(folder)) if folder else None
-        self._addresses: dict[str, Any] = {}  # None while a name is being looked up
+        self._addresses: dict[str, Any] = {}  # the latest that each was found at
+        self._look_up_at_s: dict[str, float] = {}  # infinite while it is under way
         self._tokens: dict[str, float] = {}  # of each host's latest ping
         self._tasks: set[asyncio.Task[None]] = set()
         self._timer: asyncio.TimerHandle | None = None
-        self._inbound = _bind(self._address(host))
+        self._inbound = _bind(listening_address(self._address(host)))
         # Errors queue on a socket that the event loop does not watch: it treats them as fatal.
         self._outbound = _bind(Address(self._inbound.getsockname()[0], 0))
         self._outbound.setsockopt(*_RECVERR[self._outbound.family], 1)
@@ -101,20 +117,15 @@ class ProbeSocket:
         data = self._seal(_Envelope(FORMAT, self._host, host, token, message))
         if isinstance(message, Pong) and len(data) > MAX_DATAGRAM_BYTES:
             self.send(host, Pong(message.hlc, message.events[1:]))
-        elif host in self._addresses:
-            self._transmit(host, data)
         else:
-            self._look_up(host, partial(self._transmit, host, data))
+            self._with_address(host, partial(self._transmit, data))
         if ping and self._timer is None:
             self._timer = self._loop.call_later(REFUSAL_WAIT_S, self._read_refusals)
 
     def knock(self, host: str) -> None:
         if self._gate and not self._gate(Peer("host", host), True):
             return
-        if host not in self._addresses:
-            self._look_up(host, partial(self.knock, host))
-        elif address := self._addresses[host]:
-            self._spawn(self._knock(host, address))
+        self._with_address(host, lambda address: self._spawn(self._knock(host, address)))
 
     def close(self) -> None:
         for pending in (self._timer, *self._tasks):
@@ -133,29 +144,44 @@ class ProbeSocket:
             )
         return address
 
-    def _look_up(self, host: str, then: Callable[[], None]) -> None:
-        async def resolve(address: Address) -> None:
+    def _with_address(self, host: str, use: Callable[[Any], None]) -> None:
+        """Uses the one that it has, and if a fresh look-up finds another, that too."""
+        if self._look_up_at_s.get(host, 0.0) <= time.monotonic():
             try:
-                found = await self._loop.getaddrinfo(*address, family=self._outbound.family)
-            except OSError as error:
-                _log.warning("cannot probe", host=host, address=str(address), error=str(error))
-                self._addresses.pop(host, None)
+                address = self._address(host)
+            except ValueError as error:
+                _log.warning("cannot probe", host=ascii(host), error=str(error))
+                self._loop.call_soon(self._on_unsent, host)
+                return
+            if len(self._look_up_at_s) >= MAX_KNOWN_HOSTS:
+                oldest = next(iter(self._look_up_at_s))
+                del self._look_up_at_s[oldest]
+                self._addresses.pop(oldest, None)
+            self._look_up_at_s[host] = inf
+            if is_ip_address(address.host):
+                self._addresses[host] = tuple(address)
             else:
-                self._addresses[host] = found[0][4][:2]
-                then()
+                self._spawn(self._look_up(host, address, use))
+        elif host not in self._addresses:
+            self._loop.call_soon(self._on_unsent, host)
+        if host in self._addresses:
+            use(self._addresses[host])
 
+    async def _look_up(self, host: str, address: Address, use: Callable[[Any], None]) -> None:
         try:
-            address = self._address(host)
-        except ValueError as error:
-            _log.warning("cannot probe", host=ascii(host), error=str(error))
-            return
-        _make_room(self._addresses)
-        if is_ip_address(address.host):
-            self._addresses[host] = tuple(address)
-            then()
+            found = await self._loop.getaddrinfo(*address, family=self._outbound.family)
+        except OSError as error:
+            _log.warning("cannot look up", host=host, address=str(address), error=str(error))
+            found = []
+        choices = [each[4][:2] for each in found]
+        if choices and self._addresses.get(host) not in choices:
+            self._addresses[host] = choices[0]
+            use(choices[0])
+        if host in self._addresses:
+            self._look_up_at_s[host] = time.monotonic() + LOOKUP_LASTS_S
         else:
-            self._addresses[host] = None
-            self._spawn(resolve(address))
+            self._look_up_at_s[host] = 0.0
+            self._loop.call_soon(self._on_unsent, host)
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         task = self._loop.create_task(work)
@@ -170,18 +196,18 @@ class ProbeSocket:
                     await self._loop.sock_connect(sock, address)
         except ConnectionRefusedError:
             pass
-        except OSError:  # it timed out, or there is no route
+        except OSError as error:  # as a rule it timed out, or there is no route
+            if error.errno in (EMFILE, ENFILE):
+                self._loop.call_soon(self._on_unsent, host)
             return
         if self._gate is None or self._gate(Peer("host", host), False):
-            self._on_answer(host)
+            self._loop.call_soon(self._on_answer, host)  # an error in a task would go unseen
 
-    def _transmit(self, host: str, data: bytes) -> None:
-        if self._addresses.get(host) is None:
-            return
+    def _transmit(self, data: bytes, address: Any) -> None:
         # An earlier datagram's error, whatever its address, fails one send in its place.
         for _ in range(2):
             with suppress(OSError):
-                self._outbound.sendto(data, self._addresses[host])
+                self._outbound.sendto(data, address)
                 return
 
     def _read_refusals(self) -> None:

@@ -32,8 +32,13 @@ class HealthCheck:
             trouble = await self._run()
             if trouble:
                 _log.warning("the health check failed", reason=trouble)
-            self._report(not trouble)
+            # Not from this task, in which an error would go unseen.
+            asyncio.get_running_loop().call_soon(self._tell, asyncio.current_task(), not trouble)
             await asyncio.sleep(self._settings.health_interval_s)
+
+    def _tell(self, task: object, passed: bool) -> None:
+        if task is self._task:
+            self._report(passed)
 
     async def _run(self) -> str:
         """Why it failed, or nothing."""
@@ -48,6 +53,6 @@ class HealthCheck:
         except TimeoutError:
             return f"it took over {self._settings.health_timeout_s:g} s"
         finally:
-            with suppress(ProcessLookupError):
+            with suppress(ProcessLookupError, PermissionError):  # it may run as another user
                 os.killpg(check.pid, signal.SIGKILL)
         return f"it exited with status {status}" if status else ""

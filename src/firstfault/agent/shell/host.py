@@ -10,8 +10,8 @@ import os
 import secrets
 import shutil
 import time
-from collections.abc import Callable, Collection, Sequence
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from math import inf
 
@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from firstfault.agent.core import contract
 from firstfault.agent.core.agent import Agent
 from firstfault.agent.core.contract import Effect, Memory, Ping, Pong
-from firstfault.agent.shell import stand_in
+from firstfault.agent.shell import rendezvous, stand_in
 from firstfault.agent.shell.datagrams import ProbeSocket
 from firstfault.agent.shell.follow import Cursor, Follower, KernelFollower, follow
 from firstfault.agent.shell.health import HealthCheck
@@ -57,6 +57,18 @@ _log = structlog.get_logger()
 Input = Callable[[Now], list[Effect]]
 
 
+@contextmanager
+def _never_excused() -> Iterator[None]:
+    """In a socket's callback, the event loop would take an OSError for the connection's own.
+
+    The core holds its effects done, so the agent must end, and leave them to its successor.
+    """
+    try:
+        yield
+    except OSError as error:
+        raise RuntimeError(f"the agent could not act: {error}") from error
+
+
 class HostAgent:
     def __init__(
         self,
@@ -72,7 +84,7 @@ class HostAgent:
         self._config, self._paths, self._seams = config, paths, seams or Seams()
         self._settings = settings_for(config, host, spare)
         self._rank_processes = RankProcesses(
-            host, paths.run, paths.logs, launcher, self._on_lines, self._on_exit
+            host, paths.run, paths.logs, launcher, self._on_lines, self._on_exit, self._seams.screen
         )
         real = isinstance(launcher, SeesProcesses)
         self._inventory = HostInventory(self._rank_processes.pids) if real else None
@@ -85,6 +97,7 @@ class HostAgent:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at_s = inf
         self._bookmark_at_s = inf
+        self._own_job: int | None = None  # the slot at which it began
         self._open = False
 
     async def start(self) -> None:
@@ -139,10 +152,11 @@ class HostAgent:
         if not self._open:
             return
         now = Now(time.monotonic(), self._seams.wall_ns())
-        effects = step(now)
-        if self._core.wake_at < self._timer_at_s:
-            self._arm()
-        self._carry_out(effects)
+        with _never_excused():
+            effects = step(now)
+            if self._core.wake_at < self._timer_at_s:
+                self._arm()
+            self._carry_out(effects)
 
     def _start(self) -> None:
         later = self._cleanup.callback
@@ -151,9 +165,11 @@ class HostAgent:
         self._paths.create()
         self._spool = Spool(self._paths.state)
         later(self._spool.close)
+        if self._inventory:  # its ranks are real
+            self._cleanup.enter_context(rendezvous.reserving(self._config.agent.master_port))
         self._probes = ProbeSocket(
             self._config, self.host, self._seams.gate, self._on_datagram, self._on_refused,
-            self._on_answer,
+            self._on_answer, self._on_unsent,
         )  # fmt: skip
         later(self._probes.close)
         later(self._rank_processes.close)
@@ -262,7 +278,7 @@ class HostAgent:
         if (self._paths.run / files.AGENT_BELL).exists() and self._rank_processes.announced:
             return
         _log.warning("the run folder was removed; putting it back", folder=str(self._paths.run))
-        with suppress(FileNotFoundError):  # it is still being removed, so the next look will do
+        with suppress(OSError):  # it is still being removed, or has no room; the next look will do
             self._paths.create()
             self._close_bell()
             self._open_bell()
@@ -280,13 +296,24 @@ class HostAgent:
         for log in self._logs.values():
             log.drain()
 
+    @_never_excused()
     def _on_message(self, coordinator: str, message: Orders | Ask | Ack | Members) -> None:
         if isinstance(message, Orders):
+            if self._is_of_another_job(message):
+                return
             if self._core.ledger not in (0, message.ledger):
                 self._join(message.ledger)
             if self._core.is_released_by(message):
                 self._drain_host_logs()
         self.apply(partial(self._core.on_message, coordinator, message))
+
+    def _is_of_another_job(self, orders: Orders) -> bool:
+        """Its ranks are left to the next agent, which has that job's command."""
+        if (first := self._seams.one_job_from) is None:
+            return False
+        if self._own_job is None and orders.running and orders.begun >= first:
+            self._own_job = orders.begun
+        return orders.running if self._own_job is None else orders.begun != self._own_job
 
     def _on_connected(self, coordinator: str, lane: Lane) -> None:
         self.apply(partial(self._core.on_connected, coordinator, lane))
@@ -300,13 +327,14 @@ class HostAgent:
     def _on_answer(self, host: str) -> None:
         self.apply(partial(self._core.on_answer, host))
 
+    def _on_unsent(self, host: str) -> None:
+        self.apply(partial(self._core.on_unsent, host))
+
     def _on_health(self, passed: bool) -> None:
         self.apply(partial(self._core.on_health, passed))
 
     def _on_lines(self, key: Key, lines: list[str], epoch: int | None) -> None:
         self.apply(lambda now: self._core.on_lines(lines, now, key, epoch))
-        if self._seams.echo:
-            self._seams.echo(key[0], lines)
 
     def _on_exit(self, key: Key, code: int | None) -> None:
         if not self._open:
@@ -350,6 +378,7 @@ class HostAgent:
             self._spool.add(Bookmarks(boot_id(), now_s, *where))
             self._rank_processes.trim_logs()
         self._keep_run_folder()
+        self._rank_processes.catch_up()
         self._check_health()
 
     def _check_health(self) -> None:

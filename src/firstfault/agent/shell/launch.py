@@ -15,9 +15,10 @@ from contextlib import nullcontext
 from pathlib import Path
 from typing import Protocol, runtime_checkable
 
-from firstfault.agent.shell import rendezvous
+from firstfault.agent.shell import rendezvous, spawn
 from firstfault.agent.shell.datagrams import probe_address
-from firstfault.agent.shell.spawn import Spawned, exit_status, find, search, spawn, write_down
+from firstfault.agent.shell.spawn import Spawned, exit_status, find, search, write_down
+from firstfault.agent.shell.waiter import Copier
 from firstfault.config.cluster import Config
 from firstfault.job.spec import Job
 from firstfault.job.view import View
@@ -59,8 +60,12 @@ class SeesProcesses(Protocol):
         """Whether a signal or a debugger holds the process."""
 
 
+def _with_local_rank(argument: str, local_rank: int) -> str:
+    return argument.replace("${local_rank}", str(local_rank))
+
+
 class Subprocesses:
-    """Each rank has a waiter for its parent and writes to a file, so it outlives its agent."""
+    """Each rank has a waiter for its parent, which keeps its output, so it outlives its agent."""
 
     def __init__(
         self,
@@ -69,8 +74,14 @@ class Subprocesses:
         environment: Mapping[str, str] | None = None,
         shutdown_s: float = SHUTDOWN_S,
         stdin: int | None = subprocess.DEVNULL,
+        expand: Callable[[str, int], str] = _with_local_rank,
+        first_port: int | None = None,
     ) -> None:
+        """`first_port` is MASTER_PORT for as long as it need not change."""
         self._shutdown_s, self._stdin = shutdown_s, stdin
+        self._expand, self._first_port = expand, first_port
+        self.has_had_ranks = False
+        self._copiers: dict[Assignment, Copier] = {}  # for ranks whose waiters were killed
         self._config = config
         self._command = command
         self._environment = {**os.environ, **(environment or {})}
@@ -89,15 +100,13 @@ class Subprocesses:
             asyncio.get_running_loop().call_soon(on_exit, -signal.SIGTERM)
             return
         job, view = _orders(assignment)
-        port = rendezvous.master_port(self._config.agent.master_port, job, view)
+        port = rendezvous.master_port(self._config.agent.master_port, self._first_port, job, view)
         environment = self._environment | self._torch_variables(assignment, job, view, port)
         environment |= assignment.environment()
-        command = [
-            part.replace("${local_rank}", str(assignment.local_rank)) for part in self._command
-        ]
+        command = [self._expand(part, assignment.local_rank) for part in self._command]
         has_store = assignment.rank == 0 and rendezvous.agent_has_store(job)
         with rendezvous.listen(assignment, port) if has_store else nullcontext() as listener:
-            spawned = spawn(assignment, command, environment, self._stdin, fenced_whole=job.elastic)
+            spawned = spawn.spawn(assignment, command, environment, self._stdin, job.elastic)
             if listener:
                 try:
                     rendezvous.serve(assignment, listener, spawned.rank)
@@ -192,13 +201,16 @@ class Subprocesses:
                     spawned.child.wait()
                 self._watch(assignment, spawned, on_exit, waited=True)
 
-        loop = asyncio.get_running_loop()
+        loop, self.has_had_ranks = asyncio.get_running_loop(), True
         if (descriptor := (spawned.rank if waited else spawned.waiter).open()) is not None:
             self._running[assignment], self._pids[assignment] = (
                 (spawned, descriptor),
                 spawned.rank.number,
             )
             loop.add_reader(descriptor, ended)
+            if waited and (copier := spawn.take_over_output(assignment, spawned.rank)):
+                self._copiers[assignment] = copier
+                loop.add_reader(copier.pipe, _copy, copier)
         elif waited:
             loop.call_soon(self._tell, assignment, on_exit)
         else:
@@ -208,6 +220,11 @@ class Subprocesses:
         _, descriptor = self._running.pop(assignment)
         asyncio.get_running_loop().remove_reader(descriptor)
         os.close(descriptor)
+        if copier := self._copiers.pop(assignment, None):
+            copier.copy()
+            asyncio.get_running_loop().remove_reader(copier.pipe)
+            os.close(copier.pipe)
+            os.close(copier.log)
 
     def _torch_variables(
         self, assignment: Assignment, job: Job, view: View, port: int
@@ -239,6 +256,12 @@ class Subprocesses:
             variables[files.STORE_VARIABLE] = port
             variables["PYTHONPATH"] = with_hook(given.get("PYTHONPATH", ""))
         return {name: str(value) for name, value in variables.items()}
+
+
+def _copy(copier: Copier) -> None:
+    copier.copy()
+    if not copier.has_writers:
+        asyncio.get_running_loop().remove_reader(copier.pipe)
 
 
 def _orders(assignment: Assignment) -> tuple[Job, View]:

@@ -4,20 +4,22 @@ import asyncio
 import os
 import time
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
+import structlog
 from msgspec.structs import replace
 
 from firstfault.agent.shell.follow import START, Cursor, FileFollower
 from firstfault.agent.shell.launch import Launcher, SeesProcesses
+from firstfault.agent.shell.rendezvous import PortTaken
 from firstfault.agent.shell.spawn import family, open_files
 from firstfault.job.spec import Job
 from firstfault.job.view import View
 from firstfault.rank import run_folder as files
-from firstfault.rank.board import BoardFile
+from firstfault.rank.board import BoardFile, reserve_board
 from firstfault.rank.progress import Progress
 from firstfault.rank.run_folder import Assignment
 from firstfault.store.disk import open_private
@@ -28,7 +30,17 @@ MAX_LOG_BYTES = 256 << 20  # of disk for each rank's log, beyond what has yet to
 MAX_OLD_LOGS = 64
 CANNOT_RUN = 127  # as a shell reports it
 
+_log = structlog.get_logger()
+
 Key = tuple[int, int]  # rank, generation
+
+
+class Screen(Protocol):
+    """Reads ranks' logs for itself, and at its own pace."""
+
+    def follow(self, rank: int, log: Path, offset: int) -> None: ...
+
+    def shown_to(self, log: Path) -> int | None: ...
 
 
 class _Held(NamedTuple):
@@ -53,14 +65,18 @@ class RankProcesses:
         launcher: Launcher,
         on_lines: Callable[[Key, list[str], int | None], None],
         on_exit: Callable[[Key, int | None], None],
+        screen: Screen | None = None,
     ) -> None:
-        self._host, self._run_dir, self._log_dir = host, run_dir, log_dir
+        self._host, self._run_dir, self._log_dir, self._screen = host, run_dir, log_dir, screen
         self._launcher, self._on_lines, self._on_exit = launcher, on_lines, on_exit
         self._processes = launcher if isinstance(launcher, SeesProcesses) else None
         self._held: dict[Key, _Held] = {}
         self._stretches: list[tuple[Key, FileFollower]] = []  # of ended ranks' logs, still unread
         self._job: Job | None = None
         self._view: View | None = None
+        self._written: tuple[Job | None, View | None] = (None, None)  # to the run folder
+        self._postponed: list[Key] = []  # whose start waits for room there
+        self._has_warned = False
 
     def progress(self, rank: int, generation: int) -> Progress | None:
         held = self._held.get((rank, generation))
@@ -87,18 +103,47 @@ class RankProcesses:
         return {key: pid for key, pid in pids.items() if pid}
 
     def announce(self, job: Job, view: View) -> None:
-        if job is not self._job:
-            self._job = job
-            files.announce(self._run_dir, job)
-        self._view = view
-        files.announce(self._run_dir, view)
+        self._job, self._view = job, view
+        self.catch_up()
+
+    def catch_up(self) -> None:
+        """Does what the run folder had no room for. No stop waits for that."""
+        try:
+            self._write_orders()
+            while self._postponed:
+                reserve_board(self._assignment(self._postponed[0], self._ordered_job).path("board"))
+                self._start(self._postponed.pop(0))
+        except OSError as error:
+            if not self._has_warned:
+                _log.error("cannot write the run folder; trying on", error=str(error))
+            self._has_warned = True
+        else:
+            self._has_warned = False
+
+    def _write_orders(self) -> None:
+        job, view = self._job, self._view
+        if job is None or view is None or (job is self._written[0] and view is self._written[1]):
+            return
+        try:
+            if job is not self._written[0]:
+                files.announce(self._run_dir, job)
+            files.announce(self._run_dir, view)
+        except OSError:
+            self._written = (None, None)
+            (self._run_dir / "view").unlink(missing_ok=True)  # or it would pass for the latest
+            raise
+        self._written = (job, view)
         for held in self._held.values():
             files.ring(held.assignment.path("bell") if held.bell is None else _reopening(held.bell))
 
     @property
+    def _ordered_job(self) -> Job:
+        return self._job or files.read_job(self._run_dir)
+
+    @property
     def announced(self) -> bool:
-        """Whether the run folder still has what was last announced."""
-        names = ("job", "view") if self._job else ()
+        """Whether the run folder still has what was last written there."""
+        names = ("job", "view") if self._written[0] else ()
         return all((self._run_dir / name).exists() for name in names)
 
     def put_back(self) -> None:
@@ -111,9 +156,8 @@ class RankProcesses:
                 held.board.close()
                 held = held._replace(board=BoardFile(held.assignment.path("board")))
             self._held[key] = held
-        job, self._job = self._job, None
-        if job and self._view:
-            self.announce(job, self._view)
+        self._written = (None, None)
+        self.catch_up()
 
     def disown(self) -> None:
         """Puts a blank board in the place of each rank's, so that no agent reads them again."""
@@ -125,12 +169,21 @@ class RankProcesses:
     def start(self, key: Key) -> None:
         if key in self._held:  # by a rank from under another ledger
             self._let_go(key)
+        self._postponed.append(key)
+        self.catch_up()
+
+    def _start(self, key: Key) -> None:
         try:
-            assignment = self._assignment(key, self._job or files.read_job(self._run_dir))
-            assignment.path("board").unlink(missing_ok=True)
+            assignment = self._assignment(key, self._ordered_job)
+            Path(assignment.log_path).unlink(missing_ok=True)  # others may yet read or write it
             open_private(Path(assignment.log_path), "wb").close()
             self._hold(key, assignment, START)
             self._launcher.start(assignment, partial(self._on_exit, key))
+        except PortTaken as error:
+            # No host is at fault, and it says so as a rank would, which ends the job.
+            at = Progress(0, 0, 0, "loading", (), {}, time.monotonic(), refusal=str(error))
+            self._held[key].board.write(replace(at, epoch=key[1]))
+            asyncio.get_running_loop().call_soon(self._on_exit, key, CANNOT_RUN)
         except OSError as error:
             # It is told as the rank's own error, since the rank's log may be what is wrong.
             later = asyncio.get_running_loop().call_soon
@@ -164,6 +217,9 @@ class RankProcesses:
     def stop(self, key: Key) -> None:
         if held := self._held.get(key):
             self._launcher.stop(held.assignment)
+        elif key in self._postponed:
+            self._postponed.remove(key)
+            asyncio.get_running_loop().call_soon(self._on_exit, key, None)
 
     def drain(self, key: Key) -> None:
         if held := self._held.get(key):
@@ -190,24 +246,28 @@ class RankProcesses:
 
     def keep_only(self, keys: set[Key]) -> None:
         """Lets go of ranks that the core has forgotten, and of all but the newest old logs."""
+        self._postponed = [key for key in self._postponed if key in keys]
         gone = [key for key in self._held if key not in keys]
         for key in gone:
             self._let_go(key)
         if gone:
             in_use = {files.stem(*key) for key in keys}
             old = [path for path in self._log_dir.glob("rank-*.log") if path.stem not in in_use]
-            if len(old) > MAX_OLD_LOGS:
+            with suppress(OSError):  # someone else is clearing up, or the disk is failing
                 for path in sorted(old, key=os.path.getmtime)[:-MAX_OLD_LOGS]:
                     path.unlink(missing_ok=True)
 
     def trim_logs(self) -> None:
         unread = {key for key, _ in self._stretches}
         for key in self._held.keys() - unread:
-            self._held[key].log.keep_last(MAX_LOG_BYTES)
+            log = self._held[key].log
+            shown = self._screen.shown_to(self._log_path(key)) if self._screen else None
+            unshown = 0 if shown is None else log.cursor.offset - shown
+            log.keep_last(MAX_LOG_BYTES + max(0, unshown))
 
     @property
     def empty(self) -> bool:
-        return not self._held
+        return not self._held and not self._postponed
 
     def close(self) -> None:
         self._launcher.close()
@@ -220,7 +280,7 @@ class RankProcesses:
     def _let_go(self, key: Key) -> None:
         held = self._held.pop(key)
         held.close()
-        for suffix in ("board", "bell", "pid", "exit"):
+        for suffix in ("board", "bell", "out", "pid", "exit", "exit.new"):
             held.assignment.path(suffix).unlink(missing_ok=True)
 
     def _assignment(self, key: Key, job: Job) -> Assignment:
@@ -247,6 +307,8 @@ class RankProcesses:
         log = FileFollower(
             Path(assignment.log_path), partial(self._on_lines, key), cursor, LOG_GAP_S
         )
+        if self._screen:
+            self._screen.follow(key[0], Path(assignment.log_path), log.cursor.offset)
         ringer = files.open_bell(bell) if bell else None
         self._held[key] = _Held(
             assignment, BoardFile(board or assignment.path("board")), log, ringer

@@ -10,7 +10,8 @@ import signal
 import socket
 import subprocess
 import sys
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from functools import cache, partial
 from importlib.util import find_spec
 from pathlib import Path
@@ -26,11 +27,36 @@ from firstfault.store.disk import open_private
 MASTER_PORTS = 8
 BACKLOG = 1 << 16  # every rank may connect before the server has started; the kernel caps it
 EXIT_WAIT_S = 5.0
+EPHEMERAL_PORTS = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 
-def master_port(first: int, job: Job, view: View) -> int:
+class PortTaken(OSError):
+    pass
+
+
+def master_port(row: int, first: int | None, job: Job, view: View) -> int:
     """Hosts restart at their own pace, so a life's port differs from the last one's."""
-    return first + (view.lineage % MASTER_PORTS if len(job.hosts) > 1 else 0)
+    life = view.lineage if len(job.hosts) > 1 else 0
+    return first if first and not life else row + life % MASTER_PORTS
+
+
+def ephemeral_ports() -> range:
+    """Those that the kernel may give to any connection."""
+    first, last = map(int, EPHEMERAL_PORTS.read_text().split())
+    return range(first, last + 1)
+
+
+@contextmanager
+def reserving(row: int) -> Iterator[None]:
+    """The kernel gives no connection a port that is bound. A store can still listen on these."""
+    with ExitStack() as sockets:
+        with suppress(OSError):
+            for port in filter(ephemeral_ports().__contains__, range(row, row + MASTER_PORTS)):
+                holder = sockets.enter_context(socket.socket())
+                holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                with suppress(OSError):  # such as by the store of a job that is running
+                    holder.bind(("", port))
+        yield
 
 
 def agent_has_store(job: Job) -> bool:
@@ -39,7 +65,7 @@ def agent_has_store(job: Job) -> bool:
 
 
 def listen(assignment: Assignment, port: int) -> socket.socket:
-    """Ends this host's last store, and binds the next one's port. Raises OSError if it is taken."""
+    """Ends this host's last store, and binds the next one's port. Raises PortTaken if it cannot."""
     _end_last(assignment)
     both = socket.has_dualstack_ipv6()
     family = socket.AF_INET6 if both else socket.AF_INET
@@ -47,7 +73,7 @@ def listen(assignment: Assignment, port: int) -> socket.socket:
         return socket.create_server(("", port), family=family, backlog=BACKLOG, dualstack_ipv6=both)
     except OSError as error:
         cause = os.strerror(error.errno or 0)
-        raise OSError(
+        raise PortTaken(
             f"the ranks cannot meet on port {port} of {assignment.host} ({cause}); "
             "choose another with --master-port or agent.master_port"
         ) from None

@@ -13,6 +13,7 @@ from pathlib import Path
 import structlog
 
 from firstfault.agent.core.contract import Effect, Settings
+from firstfault.agent.shell.rank_processes import Screen
 from firstfault.agent.shell.spool import StateError
 from firstfault.config.cluster import Config
 from firstfault.evidence.batch import Batch
@@ -35,10 +36,11 @@ class Paths:
 
     @classmethod
     def of(cls, config: Config, host: str) -> "Paths":
+        """The same however the file's path is spelled, unless 0.2.0.dev1 left ranks under one."""
         state = (config.agent.data / host).absolute()
-        memory = SHARED_MEMORY if SHARED_MEMORY.is_dir() else Path(tempfile.gettempdir())
-        run = memory / f"firstfault-{hashlib.sha256(os.fsencode(state)).hexdigest()[:16]}"
-        return cls(state, run, _kernel_log(config))
+        if not _run_folder(state).exists():
+            state = Path(os.path.realpath(state))
+        return cls(state, _run_folder(state), _kernel_log(config))
 
     @property
     def logs(self) -> Path:
@@ -64,7 +66,9 @@ class Seams:
     gate: Gate | None = None  # asked about coordinators' links, and about probes of hosts
     observe: Callable[[Effect], None] | None = None  # sees each effect before it is carried out
     courier: Callable[[Batch, Callable[[], None]], None] | None = None  # calls it to send a batch
-    echo: Callable[[int, list[str]], None] | None = None  # sees each rank's lines
+    screen: Screen | None = None
+    # If set, it serves only the first job that runs and began at this slot or later.
+    one_job_from: int | None = None
 
 
 def settings_for(config: Config, host: str, spare: bool) -> Settings:
@@ -93,6 +97,11 @@ def host_name(config: Config, given: str | None) -> str:
     if not is_host_name(name):
         raise ValueError(f"{name!a} is not a host's name; give one with --host")
     return name
+
+
+def _run_folder(state: Path) -> Path:
+    memory = SHARED_MEMORY if SHARED_MEMORY.is_dir() else Path(tempfile.gettempdir())
+    return memory / f"firstfault-{hashlib.sha256(os.fsencode(state)).hexdigest()[:16]}"
 
 
 def _kernel_log(config: Config) -> Path | None:

@@ -11,7 +11,7 @@ import signal
 import subprocess
 import sys
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
@@ -86,15 +86,18 @@ def spawn(
     assignment.path("exit").unlink(missing_ok=True)
     reading, writing = os.pipe()
     with open(reading, "rb") as pipe:
-        with open(writing, "wb"), open_private(Path(assignment.log_path), "ab") as log:
+        with open(writing, "wb"), ExitStack() as opened:
+            log = opened.enter_context(open_private(Path(assignment.log_path), "ab"))
+            output, kept = _open_output(assignment.path("out"), opened)
+            ending = (str(assignment.path("exit")), str(int(fenced_whole)))
             child = subprocess.Popen(
                 command,
                 env=environment,
                 stdin=stdin,
-                stdout=log,
-                stderr=log,
+                stdout=output,
+                stderr=output,
                 start_new_session=True,
-                preexec_fn=partial(_split, writing, str(assignment.path("exit")), fenced_whole),
+                preexec_fn=partial(_split, writing, kept, log.fileno(), ending),
             )
         if not (told := pipe.read()):
             raise OSError(f"rank {assignment.rank}'s waiter ended with status {child.wait()}")
@@ -152,6 +155,17 @@ def open_files(pid: int) -> Iterator[tuple[Path, str]]:
                 yield Path(entry.path), os.readlink(entry.path)
 
 
+def take_over_output(assignment: Assignment, rank: Pid) -> waiter.Copier | None:
+    """For a rank whose waiter was killed. The caller closes the copier's descriptors."""
+    pipe = str(assignment.path("out").resolve())
+    for path, name in open_files(rank.number):
+        if name.removesuffix(" (deleted)") == pipe:
+            with suppress(OSError), open_private(Path(assignment.log_path), "ab") as log:
+                reading = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+                return waiter.Copier(reading, os.dup(log.fileno()))
+    return None
+
+
 def exit_status(assignment: Assignment) -> int | None:
     """Negative for a signal. None if the waiter was killed first."""
     try:
@@ -165,7 +179,16 @@ def boot_id() -> str:
     return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
-def _split(pipe: int, exit_path: str, fenced_whole: bool) -> None:
+def _open_output(path: Path, opened: ExitStack) -> tuple[int, int]:
+    """A new pipe's ends. The rank's can read too, so a waiter that dies brings it no SIGPIPE."""
+    path.unlink(missing_ok=True)
+    os.mkfifo(path, 0o600)
+    opened.callback(os.close, output := os.open(path, os.O_RDWR))
+    opened.callback(os.close, kept := os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+    return output, kept
+
+
+def _split(pipe: int, output: int, log: int, ending: tuple[str, str]) -> None:
     """Runs between fork and exec. The half that returns becomes the rank, and the other waits.
 
     So the rank never waits for an interpreter to start, and the agent has its pid at once.
@@ -176,9 +199,10 @@ def _split(pipe: int, exit_path: str, fenced_whole: bool) -> None:
     if pid := os.fork():
         try:
             os.write(pipe, b"%d" % pid)
+            for standard, descriptor in enumerate((output, log, log)):
+                os.dup2(descriptor, standard)
             python = sys.executable
-            arguments = (str(pid), exit_path, str(int(fenced_whole)))
-            os.execv(python, [python, "-I", "-S", waiter.__file__, *arguments])
+            os.execv(python, [python, "-I", "-S", waiter.__file__, str(pid), *ending])
         finally:
             os._exit(1)
     os.setsid()

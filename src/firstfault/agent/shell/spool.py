@@ -86,7 +86,12 @@ class Spool:
 
     def remember(self, memory: Memory, sync: bool) -> None:
         with self._best_effort():
-            replace_file(self._folder / "memory", _encode(memory), sync)
+            try:
+                replace_file(self._folder / "memory", _encode(memory), sync)
+            except OSError:
+                # A successor would trust the old one, and not look for the ranks started since.
+                (self._folder / "memory").unlink(missing_ok=True)
+                raise
 
     def add(self, record: Batch | Bookmarks) -> None:
         self._write(record)

@@ -101,7 +101,7 @@ class StandIn:
             alive=[key for key in keys if memory.job and assignments.adopt(key, memory.job, tails)],
             classify=classifier_for(config), inventory=HostInventory(assignments.pids),
         )  # fmt: skip
-        handlers = self._on_datagram, self._on_refused, self._on_answer
+        handlers = self._on_datagram, self._on_refused, self._on_answer, self._on_unsent
         probes = ProbeSocket(config, self._host, None, *handlers)
         self._probes = cleanup.enter_context(closing(probes))
         is_monitor = dict.fromkeys(config.agent.logs, True)
@@ -124,6 +124,9 @@ class StandIn:
 
     def _on_answer(self, host: str) -> None:
         self._apply(partial(self._core.on_answer, host))
+
+    def _on_unsent(self, host: str) -> None:
+        self._apply(partial(self._core.on_unsent, host))
 
     def _on_host_lines(self, monitor: bool, lines: list[str], epoch: int | None) -> None:
         self._apply(lambda now: self._core.on_lines(lines, now, None, epoch, monitor=monitor))

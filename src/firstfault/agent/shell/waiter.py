@@ -1,30 +1,109 @@
-"""A rank's parent. It outlives the agent, and writes down how the rank ended.
+"""A rank's parent. It outlives the agent, keeps the rank's output, and writes down how it ended.
 
-Only a process's parent learns its exit status, and a restarted agent is nobody's parent. This
-file runs as a script, once for each rank, so it imports only what a bare interpreter holds.
+Only a process's parent learns its exit status, and a restarted agent is nobody's parent. The rank
+writes to a pipe: had it the log itself, opening /dev/stderr would empty that, and a full disk would
+fail its prints. This file runs as a script, once for each rank, with that pipe as its standard
+input and the log as its standard output. So it imports little.
 """
 
 import os
+import select
+import signal
 import sys
+import time
 
-SIGKILL = 9
 INHERITED_DESCRIPTORS = 1024
+PIPE_BYTES = 1 << 20  # the most that a pipe can be made to hold, so one read empties it
+MAX_HELD_BYTES = 16 << 20  # of output, while the disk is full
+RETRY_S = 0.2
+LAST_RETRY_S = 600.0  # after the last writer has gone
+
+
+class Copier:
+    """From a pipe that does not block, to a log. What the disk refuses is held, or else counted."""
+
+    def __init__(self, pipe: int, log: int) -> None:
+        self.pipe, self.log = pipe, log
+        self.has_writers = True
+        self.held = bytearray()
+        self._lost = 0
+
+    def copy(self) -> None:
+        try:
+            data = os.read(self.pipe, PIPE_BYTES)
+            self.has_writers = bool(data)
+        except BlockingIOError:
+            data = b""
+        self._flush()
+        if len(self.held) >= MAX_HELD_BYTES:
+            self._lost += len(data)
+        else:
+            self.held += data
+            self._flush()
+
+    def _flush(self) -> None:
+        try:
+            while self.held:
+                del self.held[: os.write(self.log, self.held)]
+                if self._lost:
+                    self.held += b"\nfirstfault: the log's disk refused %d bytes\n" % self._lost
+                    self._lost = 0
+        except OSError:
+            pass
 
 
 def wait(pid: int, path: str, fenced_whole: bool) -> None:
     """Writes the status to `path` as one line. It is negative for a signal."""
     os.closerange(3, INHERITED_DESCRIPTORS)
-    # Until it is reaped, no other process can take its number, and so its group's.
-    ending = os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+    draft = f"{path}.new"
+    _write(draft, b"\n")  # takes the room now, in case there is none later
+    output = Copier(0, 1)
+    failed = _copy_until_exit(pid, output)
     try:
-        if fenced_whole and ending and ending.si_status:
-            os.killpg(pid, SIGKILL)  # the job goes on, so what the rank began must not
+        if fenced_whole and failed:
+            os.killpg(pid, signal.SIGKILL)  # the job goes on, so what the rank began must not
     finally:
-        code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
-        folder = os.path.dirname(path)
+        output.copy()
+        _write(draft, b"%d\n" % os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]), then_at=path)
+        # This process's exit tells of the rank's, so another serves the children that it left.
+        if (output.has_writers or output.held) and not os.fork():
+            _copy_to_the_end(output)
+
+
+def _copy_until_exit(pid: int, output: Copier) -> bool:
+    """Whether it failed. It is not reaped, so no other process can take its group's number."""
+    woken, wake = os.pipe2(os.O_NONBLOCK)
+    signal.set_wakeup_fd(wake)
+    signal.signal(signal.SIGCHLD, lambda *_: None)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGCHLD])
+    while not (ending := os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT | os.WNOHANG)):
+        sources = [woken, output.pipe] if output.has_writers else [woken]
+        if woken in select.select(sources, [], [], RETRY_S if output.held else None)[0]:
+            os.read(woken, PIPE_BYTES)
+        output.copy()
+    return bool(ending.si_status)
+
+
+def _copy_to_the_end(output: Copier) -> None:
+    while output.has_writers:
+        select.select([output.pipe], [], [], RETRY_S if output.held else None)
+        output.copy()
+    deadline_s = time.monotonic() + LAST_RETRY_S
+    while output.held and time.monotonic() < deadline_s:
+        time.sleep(RETRY_S)
+        output.copy()
+
+
+def _write(path: str, line: bytes, then_at: str = "") -> None:
+    folder = os.path.dirname(path)
+    try:
         os.makedirs(folder, 0o700, exist_ok=True)  # it may have been removed
         if os.lstat(folder).st_uid == os.geteuid():
-            os.write(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), b"%d\n" % code)
+            with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                file.write(line)
+            os.replace(path, then_at or path)
+    except OSError:
+        pass  # the rank is then judged by its board and its log
 
 
 if __name__ == "__main__":

@@ -2,9 +2,11 @@
 
 import os
 import shutil
+import signal
 import socket
 import sys
 import tempfile
+import tomllib
 import uuid
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
@@ -23,8 +25,9 @@ from firstfault.cli.logfmt import log_to_stderr
 from firstfault.cli.options import DEFAULT_CONFIG, plain_errors
 from firstfault.cli.run import local
 from firstfault.cli.run.host import LocalHost
-from firstfault.cli.run.session import Session, Terms
-from firstfault.cli.run.torchrun import Flags, torchrun_options
+from firstfault.cli.run.meeting import Head, Invitation, Member, meet
+from firstfault.cli.run.session import FAILED, Session, Terms
+from firstfault.cli.run.torchrun import Flags, substitute, torchrun_options
 from firstfault.config import CONFIG_VARIABLE
 from firstfault.config.cluster import Config, load_config
 from firstfault.config.loading import validate
@@ -34,6 +37,7 @@ from firstfault.job.spec import CAUTIOUS_TIMING, MAX_RANKS, NO_TIMER_S, Policy
 from firstfault.store.disk import open_private
 
 ELASTIC_START_S = 1800.0
+LAST_OUTPUT_S = 10.0  # that a command which was told to end waits for a slow reader
 
 
 @dataclass(frozen=True)
@@ -100,37 +104,50 @@ def run(script: str, arguments: tuple[str, ...], **given: Any) -> None:
     log_to_stderr()
     options = Options(**{name: given.pop(name) for name in Options.__dataclass_fields__})
     flags = Flags.of(given)
+    if arguments[:1] == ("--",):  # which torchrun's parser takes for its own
+        arguments = arguments[1:]
     command = [*_interpreter(script, flags), script, *arguments]
-    with plain_errors(), ExitStack() as stack:
-        console = stack.enter_context(closing(Console(flags.local_ranks_filter)))
-        stack.enter_context(local.leaving_no_process())
-        if options.config:
-            path, config = options.config, load_config(options.config)
-            _check_agreement(config, flags, options)
-            hosts = [host_name(config, options.host or _listed_host(config, flags))]
-            terms = Terms(
-                lasting=True, shutdown_s=flags.shutdown_timeout, signals=flags.signals_to_handle
-            )
-        else:
-            path, hosts, terms = _own_cluster(flags, options, stack)
-            config = load_config(path)
-            console.say(
-                f"logs and evidence are in {path.parent}; see `firstfault status -c {path}`"
-            )
-        console.ranks_per_host = config.job.ranks_per_host if config.job else 1
-        environment = _environment(path, flags, len(hosts) * console.ranks_per_host)
-        if not options.config:
-            environment["TORCHELASTIC_RUN_ID"] = _run_id(flags)
-        launcher = partial(Subprocesses, config, command, environment, terms.shutdown_s, stdin=None)
-        played = [
-            LocalHost(config, host, _paths(config, host, options), launcher(), console.echo)
-            for host in hosts
-        ]
+    console, status = Console(flags.local_ranks_filter), None
+    try:
+        with plain_errors(Rejected, Unreachable), ExitStack() as stack:
+            stack.enter_context(local.leaving_no_process())
+            status = _launch(command, flags, options, console, stack)
+    except KeyboardInterrupt:
+        status = 128 + signal.SIGINT
+    finally:
+        is_whole = console.close(None if status in (0, FAILED) else LAST_OUTPUT_S)
+    sys.exit(status or (0 if is_whole else FAILED))
+
+
+def _launch(
+    command: list[str], flags: Flags, options: Options, console: Console, stack: ExitStack
+) -> int:
+    terms = Terms(lasting=True, shutdown_s=flags.shutdown_timeout, signals=flags.signals_to_handle)
+    if options.config:
+        path, config, port = options.config, load_config(options.config), None
+        _check_agreement(config, flags, options)
+        hosts = [host_name(config, options.host or _listed_host(config, flags))]
+    else:
         try:
-            status = uvloop.run(Session(played, connect(path, (), None), console, terms).run())
-        except (Rejected, Unreachable) as error:
-            raise click.ClickException(str(error)) from error
-    sys.exit(status)
+            path, hosts, port, terms = _own_cluster(flags, options, terms, console, stack)
+        except TimeoutError as error:
+            console.say(f"giving up: {error}")
+            return FAILED
+        config = load_config(path)
+        console.say(f"logs and evidence are in {path.parent}; see `firstfault status -c {path}`")
+    console.ranks_per_host = config.job.ranks_per_host if config.job else 1
+    environment = _environment(path, flags, len(hosts) * console.ranks_per_host)
+    if not options.config:
+        environment["TORCHELASTIC_RUN_ID"] = _run_id(flags)
+    launcher = partial(
+        Subprocesses, config, command, environment, terms.shutdown_s,
+        stdin=None, expand=substitute, first_port=port,
+    )  # fmt: skip
+    played = [
+        LocalHost(config, host, _paths(config, host, options), launcher(), console)
+        for host in hosts
+    ]
+    return uvloop.run(Session(played, connect(path, (), None), console, terms).run())
 
 
 def _interpreter(script: str, flags: Flags) -> list[str]:
@@ -176,35 +193,56 @@ def _check_agreement(config: Config, flags: Flags, options: Options) -> None:
             raise click.UsageError(f"{flag} is {value}, but the cluster's file says {expected}")
 
 
-def _own_cluster(flags: Flags, options: Options, stack: ExitStack) -> tuple[Path, list[str], Terms]:
-    """Writes a cluster's file, and on node 0 starts its coordinator."""
+def _own_cluster(
+    flags: Flags, options: Options, terms: Terms, console: Console, stack: ExitStack
+) -> tuple[Path, list[str], int | None, Terms]:
+    """Meets the other nodes, writes a cluster's file, and on node 0 starts its coordinator.
+
+    Returns that file, the hosts to play, and the first MASTER_PORT unless any will do.
+    """
     nodes = flags.nnodes or 1
     if nodes > 1 and options.local_hosts > 1:
         raise click.UsageError("--local-hosts plays every host, so it does not go with --nnodes")
     node, port = flags.place_on_loopback()
-    data = _tables(flags, options, max(nodes, options.local_hosts), port)
+    data = _tables(flags, options, max(nodes, options.local_hosts))
     validate(data, Config, "the job that these flags describe")
+    hosts, spares = data["job"]["hosts"], data["job"]["spares"]
+    terms, meeting = replace(terms, lasting=False), None
+    if nodes > 1 and port:
+        invitation = Invitation(port, flags.rdzv_id, nodes, _shape(flags, options))
+        meeting = stack.enter_context(closing(meet(invitation, node, flags.rdzv_conf, console.say)))
+        terms = replace(terms, join_s=flags.rdzv_conf, meeting=meeting)
+        port = None if flags.rdzv_endpoint else port  # jobs may share an endpoint
     if flags.log_dir:
         flags.log_dir.mkdir(parents=True, exist_ok=True)
     folder = Path(tempfile.mkdtemp(prefix="firstfault-", dir=flags.log_dir)).absolute()
-    path, log = folder / DEFAULT_CONFIG, folder / "coordinator.log"
-    hosts, spares = data["job"]["hosts"], data["job"]["spares"]
-    # Several commands have no folder in common but the user's own.
-    keeper = folder if nodes == 1 else Path(click.get_app_dir("firstfault")).absolute()
-    data["credentials"] = str(keeper / "credentials")
-    local.keep_strangers_out(keeper / "credentials", [*hosts, *spares])
+    path = folder / DEFAULT_CONFIG
+    if isinstance(meeting, Member):
+        own, data = data["agent"], tomllib.loads(Path(meeting.place.config).read_text("utf-8"))
+        data["agent"] = own | {"master_port": data["agent"]["master_port"]}
+    else:
+        data["credentials"] = str(folder / "credentials")
+        local.keep_strangers_out(folder / "credentials", [*hosts, *spares])
     with open_private(path, "wb") as file:
         file.write(dump_toml(data).encode())
-    terms = Terms(lasting=False, shutdown_s=flags.shutdown_timeout, signals=flags.signals_to_handle)
-    terms = replace(terms, join_s=flags.rdzv_conf if nodes > 1 else terms.join_s)
-    if node:
-        return path, [hosts[node]], terms
-    coordinator = stack.enter_context(local.coordinator(path, log))
-    terms = replace(terms, serves_others=nodes > 1, coordinator=coordinator)
-    return path, [*hosts[: options.local_hosts], *spares], terms
+    if isinstance(meeting, Member):
+        return path, [hosts[meeting.place.node]], port, terms
+    if isinstance(meeting, Head):
+        meeting.open(path, takes_back=options.elastic or bool(flags.max_restarts))
+    coordinator = stack.enter_context(local.coordinator(path, folder / "coordinator.log"))
+    terms = replace(terms, coordinator=coordinator)
+    return path, [*hosts[: options.local_hosts], *spares], port, terms
 
 
-def _tables(flags: Flags, options: Options, hosts: int, port: int | None) -> dict[str, Any]:
+def _shape(flags: Flags, options: Options) -> dict[str, Any]:
+    return {
+        "--nnodes": flags.nnodes,
+        "--nproc-per-node": flags.nproc_per_node or 1,
+        "--elastic": options.elastic,
+    }
+
+
+def _tables(flags: Flags, options: Options, hosts: int) -> dict[str, Any]:
     per_host = flags.nproc_per_node or 1
     ranks = hosts * per_host
     # With no shape given, no two ranks can be assumed to run the same code: it is one replica.
@@ -227,8 +265,6 @@ def _tables(flags: Flags, options: Options, hosts: int, port: int | None) -> dic
     agent: dict[str, Any] = {}
     if options.kernel_log:
         agent["kernel_log"] = str(options.kernel_log.absolute())
-    if port and (flags.nnodes or 1) == 1:  # no other command has to find the rest of the ports
-        agent["master_port"], port = port, None
     start_s, timeout_s = NO_TIMER_S, NO_TIMER_S
     if options.elastic:
         start_s, timeout_s = ELASTIC_START_S, CAUTIOUS_TIMING.collective_timeout_s
@@ -236,7 +272,7 @@ def _tables(flags: Flags, options: Options, hosts: int, port: int | None) -> dic
     policy["join_timeout_s"] = NO_TIMER_S  # the job never begins short of a node; the run gives up
     if options.startup_timeout and not options.elastic:
         policy["startup_timeout_s"] = options.startup_timeout
-    return local.tables(job, port, agent) | {
+    return local.tables(job, None, agent) | {
         "timing": {
             "step_s": options.step_time,
             "collective_timeout_s": options.collective_timeout or timeout_s,

@@ -1,11 +1,11 @@
 """One of the hosts that `firstfault run` plays: an agent, and the ranks that it starts."""
 
 import asyncio
-from collections.abc import Callable
 from functools import partial
 
 from firstfault.agent.shell.host import HostAgent
 from firstfault.agent.shell.launch import Subprocesses
+from firstfault.agent.shell.rank_processes import Screen
 from firstfault.agent.shell.setup import Paths, Seams
 from firstfault.config.cluster import Config
 
@@ -17,13 +17,12 @@ class LocalHost:
         host: str,
         paths: Paths,
         launcher: Subprocesses,
-        echo: Callable[[int, list[str]], None],
+        screen: Screen,
     ) -> None:
-        self.paths = paths
+        self.name, self.paths = host, paths
         self.launcher = launcher
-        self._new_agent = partial(
-            HostAgent, config, host, paths, self.launcher, seams=Seams(echo=echo)
-        )
+        self._screen = screen
+        self._new_agent = partial(HostAgent, config, host, paths, launcher)
         self._agent: HostAgent | None = None
 
     @property
@@ -34,11 +33,11 @@ class LocalHost:
     def idle(self) -> bool:
         return self._agent is None or self._agent.idle
 
-    async def start(self) -> None:
+    async def start(self, first_slot: int) -> None:
         """A later agent adopts the ranks of the one before, as it would under systemd."""
         self.close()
         await asyncio.sleep(0)  # its sockets close in the loop's next turn
-        agent = self._new_agent()
+        agent = self._new_agent(seams=Seams(screen=self._screen, one_job_from=first_slot))
         await agent.start()
         self._agent = agent
 

@@ -1,12 +1,10 @@
 """A cluster for one run, on this machine's loopback interface.
 
-Every port follows from the master port, so several `firstfault run` commands with the same
-torchrun flags arrive at the same cluster without talking first.
+It has ports and credentials of its own, which node 0 tells the other commands of: see `meeting`.
 """
 
 import atexit
 import ctypes
-import fcntl
 import itertools
 import random
 import signal
@@ -20,7 +18,7 @@ from typing import Any
 
 import psutil
 
-from firstfault.agent.shell.rendezvous import MASTER_PORTS
+from firstfault.agent.shell.rendezvous import MASTER_PORTS, ephemeral_ports
 from firstfault.store.disk import open_private
 from firstfault.wire.credentials import write_credentials
 
@@ -28,7 +26,6 @@ COORDINATOR = "coordinator"
 LOOPBACK = "127.0.0.1"
 COORDINATOR_PORTS = 4
 FREE_BLOCKS = range(10_000, 29_000, 16)  # of ports
-EPHEMERAL_PORTS = Path("/proc/sys/net/ipv4/ip_local_port_range")  # which the kernel hands out
 MAX_PORT_DRAWS = 100
 EXIT_WAIT_S = 5.0
 _PR_SET_PDEATHSIG = 1
@@ -53,11 +50,9 @@ def tables(
 
 
 def keep_strangers_out(folder: Path, hosts: Iterable[str]) -> None:
-    """Writes credentials, since other users reach loopback too. Commands may share the folder."""
-    folder.mkdir(0o700, parents=True, exist_ok=True)
-    with (folder / "lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        write_credentials(folder, {COORDINATOR: LOOPBACK}, hosts)
+    """Writes credentials, since other users reach loopback too."""
+    folder.mkdir(0o700)
+    write_credentials(folder, {COORDINATOR: LOOPBACK}, hosts)
 
 
 class Coordinator:
@@ -69,7 +64,7 @@ class Coordinator:
 
     def start(self) -> None:
         prctl = ctypes.CDLL(None).prctl
-        command = [sys.executable, "-m", "firstfault", "coordinator", "--config"]
+        command = [sys.executable, "-P", "-m", "firstfault", "coordinator", "--config"]
         with open_private(self._log_path, "ab") as log:
             self._process = subprocess.Popen(
                 [*command, str(self._config_path)],
@@ -119,17 +114,6 @@ def leaving_no_process() -> Iterator[None]:
                 process.kill()
 
 
-def take_node(port: int, nodes: int) -> int:
-    """The first node of the job on this port that no other command has taken."""
-    for node in range(nodes):
-        claim = socket.socket(socket.AF_UNIX)
-        atexit.register(claim.close)
-        with suppress(OSError):
-            claim.bind(f"\0firstfault-node-{port}-{node}")
-            return node
-    raise OSError(f"the job on port {port} has all its {nodes} nodes already")
-
-
 def free_ports(count: int) -> int:
     """The first of a row that is free now, and that no other run takes while this process lives.
 
@@ -137,8 +121,8 @@ def free_ports(count: int) -> int:
     claimed by a socket in the abstract namespace, which like a port ends with its process. And it
     lies outside the ports that any connection may be given, if the machine leaves any.
     """
-    first, last = map(int, EPHEMERAL_PORTS.read_text().split())
-    safe = [base for base in FREE_BLOCKS if base + count <= first or base > last]
+    given = ephemeral_ports()
+    safe = [base for base in FREE_BLOCKS if base + count <= given.start or base >= given.stop]
     for _ in range(MAX_PORT_DRAWS):
         base = random.choice(safe or FREE_BLOCKS)
         with ExitStack() as claims, ExitStack() as probes:
@@ -153,4 +137,4 @@ def free_ports(count: int) -> int:
                 continue
             atexit.register(claims.pop_all().close)
             return base
-    raise OSError(f"found no {count} free ports in a row; choose some with --master-port")
+    raise OSError(f"found no {count} free ports in a row")

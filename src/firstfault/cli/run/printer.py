@@ -1,41 +1,148 @@
-"""Shows the ranks' output, from a thread: a terminal that stops reading must not stop an agent."""
+"""Shows the ranks' output, from a thread: a terminal that stops reading must stop no agent or rank.
 
-import queue
+It reads the ranks' logs for itself, so it shows all of each, in order, whatever the evidence keeps.
+A file or a pipe gets the bytes as they were written. A terminal gets no control sequence.
+"""
+
+import codecs
+import os
+import re
+import select
 import threading
-from collections.abc import Callable
+import time
+from collections import deque
 from contextlib import suppress
+from pathlib import Path
 
-MAX_WAITING_CHUNKS = 1024  # of at most 64 KiB each
-FLUSH_WAIT_S = 10.0
+import click
+
+from firstfault.agent.core.contract import METRIC_PREFIX
+from firstfault.cli.render import inert
+from firstfault.rank.run_folder import EPOCH_PREFIX
+
+STDOUT = 1
+POLL_S = 0.02
+CHUNK_BYTES = 1 << 20
+MAX_LINE_BYTES = 64 << 20  # a longer one is shown in pieces, with other ranks' lines between them
+UNFINISHED_S = 0.5  # a line that has no end by then, such as a prompt, is shown without
+
+# What the library tells the agent through the log.
+_OWN_LINES = re.compile(rf"\n{EPOCH_PREFIX}[0-9]+\n|{METRIC_PREFIX}.*\n".encode())
+
+
+class _Log:
+    def __init__(self, path: Path, offset: int) -> None:
+        self.descriptor = os.open(path, os.O_RDONLY)
+        self.offset = offset
+        self._unfinished = bytearray()
+        self._since_s = 0.0
+
+    def take(self, end: int) -> bytes:
+        """The next whole lines."""
+        data = os.pread(self.descriptor, min(CHUNK_BYTES, end - self.offset), self.offset)
+        self.offset = self.offset + len(data) if data else end
+        if cut := max(data.rfind(b"\n"), data.rfind(b"\r")) + 1:
+            self._unfinished += data[:cut]
+        lines = self.take_rest() if cut or len(self._unfinished) > MAX_LINE_BYTES else b""
+        self._unfinished += data[cut:]
+        self._since_s = time.monotonic()
+        return lines
+
+    def take_rest(self, after_s: float = 0.0) -> bytes:
+        if time.monotonic() - self._since_s < after_s:
+            return b""
+        rest, self._unfinished = self._unfinished, bytearray()
+        return _OWN_LINES.sub(b"", rest)
 
 
 class Printer:
-    """What does not fit is left out, and said to be. The ranks' log files have all of it."""
-
-    def __init__(self, write: Callable[[str, bool], None]) -> None:
-        self._write = write
-        self._waiting: queue.Queue[tuple[str, bool] | None] = queue.Queue(MAX_WAITING_CHUNKS)
-        self._skipped = False
+    def __init__(self) -> None:
+        self.failed = False  # some output could not be written, though it had a reader
+        self._logs: dict[tuple[int, int], _Log] = {}  # by device and inode, oldest first
+        self._messages: deque[str] = deque()
+        self._closing = threading.Event()
         self._thread = threading.Thread(target=self._print_all, daemon=True)
+        self._terminal = codecs.getincrementaldecoder("utf-8")("backslashreplace")
+        self._is_terminal = os.isatty(STDOUT)
+        self._is_read = True
+        self._in_a_line = False
 
-    def print(self, text: str, err: bool = False) -> None:
+    def follow(self, path: Path, offset: int) -> None:
+        """A log that it follows already goes on from where it is."""
+        if (key := _identity(path)) and key not in self._logs:
+            self._logs[key] = _Log(path, offset)
+            self._start()
+
+    def shown_to(self, path: Path) -> int | None:
+        log = self._logs.get(key) if (key := _identity(path)) else None
+        return log.offset if log else None
+
+    def say(self, text: str) -> None:
+        """On standard error, after all that the ranks have written so far."""
+        self._messages.append(text)
+        self._start()
+
+    def close(self, timeout_s: float | None = None) -> None:
+        """Waits for a slow reader to take everything."""
+        self._closing.set()
+        if self._thread.ident is not None:
+            self._thread.join(timeout_s)
+
+    def _start(self) -> None:
         if self._thread.ident is None:  # not sooner: the coordinator is forked with no thread
             self._thread.start()
-        try:
-            if self._skipped:
-                self._waiting.put_nowait(("[firstfault] output was skipped; see the logs", True))
-                self._skipped = False
-            self._waiting.put_nowait((text, err))
-        except queue.Full:
-            self._skipped = True
-
-    def close(self) -> None:
-        if self._thread.ident is not None:
-            with suppress(queue.Full):
-                self._waiting.put(None, timeout=FLUSH_WAIT_S)
-            self._thread.join(FLUSH_WAIT_S)
 
     def _print_all(self) -> None:
-        while item := self._waiting.get():
-            with suppress(OSError):  # such as a closed pipe; the job goes on
-                self._write(*item)
+        last = False
+        while not last:
+            last, messages = self._closing.wait(POLL_S), len(self._messages)
+            for key, log in list(self._logs.items()):
+                try:
+                    self._show(key, log, last)
+                except OSError as error:
+                    self._fail(f"cannot read a rank's log: {error}")
+                    os.close(self._logs.pop(key).descriptor)
+            for _ in range(messages):
+                self._tell(self._messages.popleft())
+
+    def _show(self, key: tuple[int, int], log: _Log, last: bool) -> None:
+        found = os.fstat(log.descriptor)
+        while log.offset < found.st_size:
+            self._write(log.take(found.st_size))
+        done = last or not found.st_nlink
+        if done or os.fstat(log.descriptor).st_size == log.offset:
+            self._write(log.take_rest(0.0 if done else UNFINISHED_S))
+        if done:
+            os.close(self._logs.pop(key).descriptor)
+
+    def _write(self, data: bytes) -> None:
+        if self._is_terminal:
+            text = click.unstyle(self._terminal.decode(data))
+            data = re.sub(r"\S+", lambda word: inert(word[0]), text).encode()
+        left = memoryview(data)
+        while left and self._is_read:
+            try:
+                left = left[os.write(STDOUT, left) :]
+                self._in_a_line = not data.endswith(b"\n")
+            except BlockingIOError:
+                select.select([], [STDOUT], [])
+            except OSError as error:  # the job goes on
+                self._is_read = False
+                if not (isinstance(error, BrokenPipeError) or self._is_terminal):
+                    self._fail(f"cannot write the ranks' output ({error.strerror}); see their logs")
+
+    def _fail(self, why: str) -> None:
+        self.failed = True
+        self._tell(why)
+
+    def _tell(self, text: str) -> None:
+        start, self._in_a_line = "\n" * self._in_a_line, False
+        with suppress(OSError):
+            click.echo(f"{start}[firstfault] {inert(text)}", err=True)
+
+
+def _identity(path: Path) -> tuple[int, int] | None:
+    with suppress(OSError):
+        found = path.stat()
+        return found.st_dev, found.st_ino
+    return None

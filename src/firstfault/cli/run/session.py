@@ -19,6 +19,7 @@ from typing import Any, Protocol
 
 from firstfault.cli.run.host import LocalHost
 from firstfault.cli.run.local import Coordinator
+from firstfault.cli.run.meeting import Head, Member
 from firstfault.cli.run.torchrun import DEFAULT_JOIN_S
 from firstfault.coordinator.api.client import Client
 from firstfault.coordinator.api.errors import Rejected, Unreachable
@@ -41,6 +42,7 @@ KILL_WAIT_S = 10.0
 RETURN_WAIT_S = 20.0  # for a coordinator that is starting again, on a busy machine
 REVIVE_GAP_S = 5.0  # so that a coordinator that cannot start does not take a core from the job
 LINGER_S = 2.0  # so that the other commands of this run, or `firstfault stop`, read its end too
+STRANDED_S = 10.0  # for a verdict, once a node's command has gone and no other has a rank
 MAX_AGENT_FAILURES = 3  # within this time; then a new agent will do no better
 AGENT_FAILURES_S = 60.0
 REPORT_WAIT_S = 2.0  # for the agents' last evidence to be acknowledged
@@ -57,11 +59,11 @@ class Console(Protocol):
 @dataclass(frozen=True, kw_only=True)
 class Terms:
     lasting: bool  # the cluster outlives this run, and has an operator to end a hold
-    serves_others: bool = False  # this command runs the coordinator of other commands
     shutdown_s: float
     join_s: float = DEFAULT_JOIN_S  # for the run's own coordinator, and for its other nodes
     signals: Sequence[int] = ()  # that are passed on to the ranks as they are
     coordinator: Coordinator | None = None  # if this command runs it
+    meeting: Head | Member | None = None  # if the job has other commands, and no lasting cluster
 
 
 class Session:
@@ -73,10 +75,11 @@ class Session:
         self._status: Status | None = None
         self._signal = 0
         self._heard = False
-        self._took_part = not terms.lasting  # a lasting cluster may show an earlier job's end
+        self._caught_up = not terms.lasting  # a lasting cluster's ledger has earlier jobs in it
+        self._took_part = not terms.lasting
         self._began_at_s = self._answered_at_s = time.monotonic()
         self._status_at_s = self._revived_at_s = -inf
-        self._held_at_s = inf
+        self._held_at_s = self._stranded_at_s = inf
         self._agent_error: BaseException | None = None
         self._agents_failed_at_s: list[float] = []
 
@@ -88,12 +91,15 @@ class Session:
             loop.add_signal_handler(number, self._interrupt, number)
         loop.set_exception_handler(self._on_error)
         warm()
+        meeting = self._terms.meeting
         try:
-            for host in self._hosts:
-                await host.start()
+            if meeting:
+                meeting.start()
             status = await self._follow()
+            if meeting and (isinstance(meeting, Head) or not self._signal):
+                meeting.end()
             self._shut_down()
-            if self._terms.serves_others or self._state.ended == "stopped":
+            if self._terms.coordinator and (meeting or self._state.ended == "stopped"):
                 await asyncio.sleep(LINGER_S)
             return status
         finally:
@@ -121,22 +127,44 @@ class Session:
 
     async def _follow(self) -> int:
         while not self._signal:
+            await self._start_hosts()
             answered = await self._read()
             if self._signal:
                 break
             if self._took_part and self._state.ended:
-                return 0 if self._state.ended in SUCCESSES else FAILED
+                return self._exit_status()
             reason = self._why_held() if answered else self._mend_coordinator()
-            if reason := reason or await self._mend_agents():
+            if reason := reason or self._why_stranded() or await self._mend_agents():
                 self._console.say(f"giving up: {reason}")
                 return FAILED
         await self._until_idle()
         await self._read()
         return 128 + self._signal
 
+    async def _start_hosts(self) -> None:
+        """Not sooner, or a short job could come and go among the earlier ones, unnoticed."""
+        for host in self._hosts if self._caught_up else ():
+            if not host.has_started:
+                await host.start(self._first_slot)
+
+    @property
+    def _first_slot(self) -> int:
+        """Its job began no sooner."""
+        return self._state.begun if self._took_part else self._state.slot
+
+    def _exit_status(self) -> int:
+        places = self._state.places if self._terms.lasting else ()
+        if self._state.ended == "finished" and any(
+            host.name in places and not host.launcher.has_had_ranks for host in self._hosts
+        ):
+            self._console.say("that job's ranks here were an earlier command's; this one ran none")
+            return FAILED
+        return 0 if self._state.ended in SUCCESSES else FAILED
+
     async def _read(self) -> bool:
         try:
-            self._tell(await asyncio.to_thread(self._client.entries, self._state.slot, POLL_S))
+            wait_s = POLL_S if self._caught_up else 0.0
+            self._tell(await asyncio.to_thread(self._client.entries, self._state.slot, wait_s))
             period_s = len(self._state.job.hosts) / STATUS_READS_PER_S
             if not self._terms.lasting or time.monotonic() - self._status_at_s >= period_s:
                 self._status_at_s = time.monotonic()
@@ -151,14 +179,19 @@ class Session:
         return True
 
     def _tell(self, entries: Sequence[Entry]) -> None:
+        """Its job is the first that runs once it has read all that the ledger held."""
+        self._heard = True
         for entry in entries:
+            if self._took_part and self._state.ended:
+                return  # the rest is the next job's
             self._state.apply(entry)
+            self._took_part |= self._caught_up and self._state.running
             if self._took_part:
                 self._console.record(entry)
-        if not self._took_part and not self._heard and self._state.ended:
-            self._console.say("the last job has ended; waiting for `firstfault start`")
-        self._heard = True
-        self._took_part |= self._state.running
+        if not (entries or self._caught_up or self._client.stale):
+            self._caught_up, self._took_part = True, self._state.running
+            if self._state.ended:
+                self._console.say("the last job has ended; waiting for `firstfault start`")
 
     def _take_in(self, status: Status) -> None:
         if status.slot != self._state.slot:
@@ -183,6 +216,17 @@ class Session:
         unready = set(self._status.spares).difference(self._status.ready_spares)
         patience_s = SPARE_PATIENCE_S if unready else 0.0
         return self._status.held if time.monotonic() - self._held_at_s >= patience_s else ""
+
+    def _why_stranded(self) -> str:
+        """Nobody is left to tell how that node's ranks ended."""
+        if (meeting := self._terms.meeting) is None:
+            return ""
+        meeting.report(idle=all(host.idle for host in self._hosts))
+        now_s, gone = time.monotonic(), meeting.stranded_by
+        self._stranded_at_s = min(self._stranded_at_s, now_s) if gone else inf
+        if now_s - self._stranded_at_s < STRANDED_S:
+            return ""
+        return f"the command of node {gone[0]} has gone, and how the job's ranks ended is not known"
 
     def _mend_coordinator(self) -> str:
         """Returns the reason to give up, if there is one."""
@@ -214,7 +258,7 @@ class Session:
             return f"the agent keeps failing: {cause}"
         self._console.say(f"an agent failed ({cause}); starting it again")
         for host in self._hosts:
-            await host.start()
+            await host.start(self._first_slot)
         return ""
 
     async def _until_idle(self) -> None:

@@ -5,12 +5,12 @@ import signal
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from string import Template
 from typing import Any, TypeVar
 
 import click
 
 from firstfault.agent.shell.launch import SHUTDOWN_S
-from firstfault.cli.run.local import take_node
 from firstfault.wire.peers import is_loopback, parse_address
 
 DEFAULT_MASTER_PORT = 29_500
@@ -54,15 +54,15 @@ class Flags:
             raise click.UsageError("--module needs Python, so it does not go with --no-python")
         return flags
 
-    def place_on_loopback(self) -> tuple[int, int | None]:
-        """This command's node, and the master port unless any free one will do."""
+    def place_on_loopback(self) -> tuple[int | None, int | None]:
+        """This command's node, and the port that it was given. For each, None if any will do."""
         nodes, node = self.nnodes or 1, self.node_rank
         if (node or 0) >= nodes:
             raise click.UsageError(f"--node-rank must be below --nnodes, which is {nodes}")
         if self.standalone and nodes > 1:
             raise click.UsageError("--standalone is for one node; see --local-hosts")
         if nodes == 1:
-            return 0, None if self.standalone else self.master_port
+            return 0, None if self.standalone else self.master_port or None
         host, port = self.master_addr, self.master_port or DEFAULT_MASTER_PORT
         if self.rdzv_endpoint:
             host, port = parse_address(self.rdzv_endpoint, DEFAULT_RENDEZVOUS_PORT)
@@ -71,11 +71,14 @@ class Flags:
                 f"{host} is not a loopback address, and several machines need credentials: "
                 "run `firstfault init`, start the coordinators, and pass --config"
             )
-        if node is None and self.rdzv_endpoint:
-            return take_node(port, nodes), port
-        if node is None:
+        if node is None and not self.rdzv_endpoint:
             raise click.UsageError("with --nnodes above 1, give each command its --node-rank")
         return node, port
+
+
+def substitute(argument: str, local_rank: int) -> str:
+    """As torchrun treats each of the script's arguments."""
+    return Template(argument).safe_substitute(local_rank=local_rank)
 
 
 def _nodes(_: click.Context, __: click.Parameter, text: str | None) -> int | None:
@@ -147,9 +150,9 @@ def torchrun_options(command: _Command) -> _Command:
         ),
         _option("node-rank", type=click.IntRange(0), help="Which of the hosts this is."),
         _option("master-addr", default="127.0.0.1", help="Loopback, unless there is a --config."),
-        _option("master-port", type=click.IntRange(1, 65_000), help="The first of a row of ports."),
+        _option("master-port", type=click.IntRange(0, 65_535), help="For the ranks' store."),
         _option("standalone", is_flag=True, help="One host, on any free ports."),
-        _option("rdzv-endpoint", metavar="HOST:PORT", help="The same as the master's."),
+        _option("rdzv-endpoint", metavar="HOST:PORT", help="With --rdzv-id, names the job."),
         _option("rdzv-conf", callback=_join_s, metavar="join_timeout=S", help="To wait for nodes."),
         _option("rdzv-id", help="The job's name."),
         _option(

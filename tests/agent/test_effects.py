@@ -1,0 +1,185 @@
+"""Each of the core's effects is carried out, tried again, or ends the agent."""
+
+import asyncio
+import errno
+import os
+import socket
+import subprocess
+import sys
+
+import psutil
+import pytest
+import uvloop
+from msgspec.structs import replace
+
+from firstfault.agent.core.contract import Memory
+from firstfault.agent.shell import datagrams, rendezvous, spool
+from firstfault.agent.shell.rank_processes import RankProcesses
+from firstfault.agent.shell.setup import Paths, Seams
+from firstfault.config.cluster import load_config
+from firstfault.job.view import View
+from firstfault.rank import run_folder
+from firstfault.wire.messages import Ask
+from tests.agent.driver import orders
+from tests.agent.test_host import cluster_in
+from tests.wire.waiting import until
+
+RESTARTED = View(number=2, epoch=1, regroup=2, lineage=1)
+
+
+def no_room(*_):
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+
+def test_a_full_run_folder_holds_up_no_stop_and_only_delays_a_start(tmp_path, monkeypatch):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            _, pids = await cluster.train()
+            with monkeypatch.context() as full:
+                full.setattr(run_folder, "replace_file", no_room)
+                cluster.tell("h0", orders(2, RESTARTED))
+                await until(lambda: not any(map(psutil.pid_exists, pids.values())))
+                await until(lambda: [d.generation for d in cluster.beats["h0"].duties] == [1])
+                assert not list((tmp_path / "h0/run").glob("*-g1.pid"))
+            await until(lambda: len(cluster.found("has view 2")) == 2)
+            assert not cluster.faults()
+
+    uvloop.run(scenario())
+
+
+def test_an_effect_that_fails_is_not_taken_for_a_connections_trouble(tmp_path, monkeypatch):
+    async def scenario():
+        told = []
+        asyncio.get_running_loop().set_exception_handler(lambda _, context: told.append(context))
+        async with cluster_in(tmp_path) as cluster:
+            await cluster.train()
+            monkeypatch.setattr(RankProcesses, "stop", no_room)
+            cluster.tell("h0", orders(2, RESTARTED))
+            await until(lambda: told)
+            assert not isinstance(told[0]["exception"], OSError)
+
+    uvloop.run(scenario())
+
+
+def test_a_memory_that_cannot_be_replaced_is_not_left_for_a_successor(tmp_path, monkeypatch):
+    kept = spool.Spool(tmp_path)
+    kept.remember(Memory(slot=1), sync=True)
+    monkeypatch.setattr(spool, "replace_file", no_room)
+    kept.remember(Memory(slot=2), sync=True)
+    assert kept.memory() is None
+    kept.close()
+
+
+def test_the_agent_of_one_job_starts_no_rank_of_another(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            await cluster.start("h0", seams=Seams(one_job_from=5))
+            later = View(number=9, epoch=1, regroup=9, lineage=1)
+            cluster.tell("h0", replace(orders(2, View(number=7)), begun=1))  # from a laggard
+            cluster.tell("h0", replace(orders(5), begun=5))
+            await until(lambda: len(cluster.found("has view 0")) == 2)
+            cluster.tell("h0", replace(orders(7, later), begun=7))
+            cluster.tell("h0", replace(orders(6, View(number=1)), begun=5))
+            await until(lambda: len(cluster.found("has view 1")) == 2)
+            assert not cluster.found("has view 7") and not cluster.found("has view 9")
+
+    uvloop.run(scenario())
+
+
+def test_every_spelling_of_the_files_path_gives_one_run_folder(tmp_path, monkeypatch):
+    (site := tmp_path / "site").mkdir()
+    (site / "firstfault.toml").write_text('[[coordinator]]\nname = "c0"\n')
+    (tmp_path / "link").symlink_to(site)
+    monkeypatch.chdir(site)
+    folders = site, site / "../site", tmp_path / "link", type(site)()
+    assert len({Paths.of(load_config(f / "firstfault.toml"), "h0").run for f in folders}) == 1
+
+
+def test_a_log_line_that_cannot_be_written_ends_nothing():
+    code = "from firstfault.cli.logfmt import log_to_stderr as f; f(); import structlog as s; s.get_logger().error('x')"
+    with open("/dev/full", "wb") as full:
+        assert subprocess.run([sys.executable, "-c", code], stderr=full).returncode == 0
+
+
+def test_a_stores_port_is_kept_from_other_connections():
+    with socket.create_server(("", 0)) as free:
+        port = free.getsockname()[1]
+    with rendezvous.reserving(port):
+        with socket.socket() as other, pytest.raises(OSError, match="in use"):
+            other.bind(("", port))
+        socket.create_server(("", port)).close()
+
+
+@pytest.fixture
+def names(monkeypatch):
+    """A name service. It gives an address to each host that a test puts in it."""
+    known = {}
+
+    async def look_up(host, port, **_):
+        if host not in known:
+            raise socket.gaierror(socket.EAI_AGAIN, "no answer")
+        return [(0, 0, 0, "", (known[host], port))]
+
+    def by_name(cluster, agent, host):
+        addresses = cluster.config.network.addresses
+        port = cluster.config.network.probe_address(host).port
+        network = cluster.config.network.model_copy(
+            update={"addresses": addresses | {host: f"{host}:{port}"}}
+        )
+        agent._probes._config = cluster.config.model_copy(update={"network": network})
+        agent._probes._loop = Resolving(agent._probes._loop)
+
+    class Resolving:
+        def __init__(self, loop):
+            self.loop, self.getaddrinfo = loop, look_up
+
+        def __getattr__(self, name):
+            return getattr(self.loop, name)
+
+    monkeypatch.setattr(datagrams, "LOOKUP_LASTS_S", 0.1, raising=False)
+    return known, by_name
+
+
+def probed(cluster, *hosts):
+    cluster.tell("h0", Ask(probe=hosts))
+    return {probe.host: probe.result for probe in cluster.beats["h0"].probes}
+
+
+def test_a_host_that_has_a_new_address_is_found_there(tmp_path, names):
+    async def scenario():
+        known, by_name = names
+        async with cluster_in(tmp_path, secure=True) as cluster:
+            by_name(cluster, await cluster.start("h0"), "h1")
+            await cluster.start("h1")
+            known["h1"] = "127.0.0.9"
+            await until(lambda: probed(cluster, "h1") == {"h1": "refused"})
+            known["h1"] = "127.0.0.1"
+            await until(lambda: probed(cluster, "h1") == {"h1": "answered"})
+
+    uvloop.run(scenario())
+
+
+def test_a_probe_that_was_never_sent_is_no_silence(tmp_path, names):
+    async def scenario():
+        async with cluster_in(tmp_path, secure=True) as cluster:
+            seams = Seams(gate=lambda peer, _: peer.name != "s0")
+            names[1](cluster, await cluster.start("h0", seams=seams), "h1")
+            await until(lambda: probed(cluster, "h1", "s0").get("s0") == "silent")
+            assert probed(cluster, "h1", "s0") == {"s0": "silent"}
+
+    uvloop.run(scenario())
+
+
+def test_a_host_whose_own_name_means_loopback_answers_on_every_interface(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path, secure=True) as cluster:
+            network = cluster.config.network
+            port = network.probe_address("h0").port
+            # A name for 127.0.0.1 that needs no name service, and is not an address.
+            network.addresses["h0"] = f"LOCALHOST:{port}"
+            await cluster.start("h0")
+            assert ("0.0.0.0", port) in [
+                each.laddr for each in psutil.Process().net_connections("udp")
+            ]
+
+    uvloop.run(scenario())
