@@ -177,10 +177,13 @@ def test_a_place_moves_from_its_host_to_a_spare():
     assert not old.beat.duties and not old.of(StartRank)
 
 
-def test_observe_only_stops_nothing():
+def test_observe_only_stops_nothing_until_the_job_ends():
     driver = Driver.training(replace(JOB, policy=Policy(observe_only=True)))
-    driver.do("on_message", "c0", orders(2, running=False))
+    driver.do("on_exit", 0, 0, -9)
+    driver.do("on_message", "c0", orders(2))
     assert not driver.of(StopRank)
+    driver.do("on_message", "c0", orders(3, running=False))
+    assert driver.of(StopRank) == [StopRank(1, 0)]
 
 
 def test_a_host_with_other_code_starts_nothing():

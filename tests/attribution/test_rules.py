@@ -118,7 +118,7 @@ def test_an_exception_blames_nobody_if_other_trouble_stopped_its_twins_sooner(sc
     assert scene.verdict(ended_s={"h2": SHORT}) is None  # they may yet get there
     scene.report(2, state="crashed", enqueued=6, done=[dp(0)])
     (finding,) = scene.verdict().findings
-    assert (finding.rule, finding.hosts, finding.ranks) == ("untried_exception", (), ())
+    assert (finding.rule, finding.hosts, finding.ranks) == ("untried_exception", (), (2,))
     scene.report(4, dp(0), port_down_s=SHORT)
     assert scene.answer() is None  # with that host out of the way, they still may
 

@@ -146,5 +146,5 @@ def test_a_fatal_record_clears_the_other_suspects_only_of_a_stall(shape, release
     roster = Roster("c0", 1, 0.0)
     assert returns.next_record(cluster.state, roster, 0.0) is None
     cluster.apply(records.SetAside({"h3": records.Aside("quarantined", "Xid 79")}))
-    expected = records.Release(("h2",)) if released else None
+    expected = records.Release(("h2",), automatic=True) if released else None
     assert returns.next_record(cluster.state, roster, 0.0) == expected

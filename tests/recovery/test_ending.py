@@ -31,6 +31,14 @@ class Pair(Cluster):
         self.roster.hear(host, beat, view.lineage, self.now_s)
         self.ending.hear(host, beat)
 
+    def hearing(self, replica, phase, seconds):
+        """The first record within that time, while only this replica's host is heard."""
+        for _ in range(int(seconds * 4)):
+            self.say(replica, phase)
+            if record := self.after(0.25):
+                return record
+        return None
+
     def after(self, seconds, inquiring=False):
         self.now_s += seconds
         planner = partial(self.planner, {})
@@ -84,8 +92,29 @@ def test_a_host_that_is_unheard_for_a_moment_may_still_be_exporting():
     job.say(0, "training")
     job.say(1, "finished")
 
-    assert job.after(60) is None and job.after(60) is None
-    assert (job.after(EXIT_BARRIER_S) or job.after(VERDICT_WAIT_S)).reason == "failed"
+    assert job.hearing(1, "finished", EXIT_BARRIER_S) is None
+    assert job.hearing(1, "finished", VERDICT_WAIT_S + 1).reason == "failed"
+
+
+@pytest.mark.parametrize("phase", ["terminated", "down"])
+def test_a_coordinator_that_hears_nobody_does_not_take_the_job_to_have_ended(phase):
+    job = Pair()
+    job.say(0, phase, 5)
+    job.fail(verdict("h0", sound=True))
+    job.say(1, "training", 5)
+
+    assert [job.after(EXIT_BARRIER_S) for _ in range(3)] == [None] * 3
+    assert job.hearing(0, "loading", 2 * EXIT_BARRIER_S) is None
+
+
+def test_a_coordinator_that_hears_nobody_does_not_cut_the_last_checkpoint_short():
+    job = Pair()
+    job.say(0, "training", 5)
+    job.say(1, "training", 5)
+    job.roster.checkpoint = Checkpoint(0, 5)
+    job.apply(records.Stop())
+
+    assert job.after(60) is None
 
 
 def test_a_job_does_not_finish_without_a_replica_that_evaluates():

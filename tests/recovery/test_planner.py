@@ -208,3 +208,17 @@ def test_a_few_hosts_that_stay_stuck_alike_move_to_spares_with_no_blame():
     assert (first.escalation, first.moves) == ("no_root", {})
     assert (second.escalation, second.moves) == ("no_root", {0: "spare0", 2: "spare1"})
     assert not cluster.state.aside and not cluster.state.strikes
+
+
+def test_a_job_that_cannot_do_without_a_hung_host_is_not_restarted_on_it_as_it_is_evicted():
+    cluster = Cluster(elastic=False)
+    planner = cluster.planner({1: verdict("h1", trouble="stuck")})
+    assert isinstance(planner.for_eviction(["h1"], "by hand"), Hold)
+
+
+def test_failures_that_get_no_verdict_use_up_the_full_restarts():
+    cluster = Cluster(elastic=False, policy=Policy(max_full_restarts=2))
+    for _ in range(2):
+        cluster.apply(records.Replan(cluster.planner({}).for_failed_life("a rank has failed")))
+        cluster.apply(records.Healed((0, 1, 2, 3)))
+    assert isinstance(cluster.planner({}).for_failed_life("a rank has failed"), Hold)

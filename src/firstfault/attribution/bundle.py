@@ -58,6 +58,7 @@ class Ruled(Struct, frozen=True, array_like=True):
     may_resume: bool
     away: bool = False  # so it says nothing of what its hosts' own reports show once they are back
     incident: int | None = None
+    on_record: bool = True  # it holds a fatal record against its hosts, so another adds nothing
 
 
 class Bundle(Struct, frozen=True, kw_only=True):

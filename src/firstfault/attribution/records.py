@@ -9,7 +9,15 @@ needs a control, which is a rank that survived the same point.
 from collections.abc import Iterable, Sequence
 from math import inf
 
-from firstfault.attribution.case import NOBODY, Case, Claim, count_hosts, name_ranks
+from firstfault.attribution.case import (
+    NOBODY,
+    Case,
+    Claim,
+    count_hosts,
+    name_hosts,
+    name_ranks,
+    outcome_for,
+)
 from firstfault.attribution.controls import LATEST_S, progress
 from firstfault.attribution.facts import position_in
 from firstfault.attribution.recurrence import failure_of
@@ -18,6 +26,8 @@ from firstfault.evidence.events import Event
 from firstfault.evidence.positions import Position
 
 MOMENT_S = 0.25  # for the records of deaths that came together; a settle time if no twin is ahead
+MAX_RECORDS_SHOWN = 3
+NVLINK = "nvlink_error"
 MIN_KILLED_ALIKE_HOSTS = 3  # two hosts do run out of memory, or get killed, together
 
 _TROUBLE: dict[str, Trouble] = {
@@ -61,9 +71,39 @@ def deaths(case: Case) -> None:
             if _is_shared(case, cause, ranks):
                 case.claim(job_wide_claim(case, events[0], ranks))
                 continue
+            for linked in _linked(case, events) if cause == "device" else ():
+                case.claim(_linked_claim(case, linked))
+                events = [event for event in events if event not in linked]
             for event in events:
                 if event.host not in case.blamed:
                     _judge_death(case, event, cause)
+
+
+def _linked(case: Case, events: Sequence[Event]) -> list[list[Event]]:
+    """The deaths on several hosts that one device may explain: of a link, or in one replica."""
+    groups: dict[int, list[Event]] = {}
+    for event in events:
+        replica = case.facts.topology.replica(_ranks(case, event)[0])
+        groups.setdefault(-1 if event.kind == NVLINK else replica, []).append(event)
+    return [each for each in groups.values() if len({event.host for event in each}) > 1]
+
+
+def _linked_claim(case: Case, events: Sequence[Event]) -> Claim:
+    ranks = sorted({rank for event in events for rank in _ranks(case, event)})
+    hosts, shown = case.facts.hosts(ranks), events[:MAX_RECORDS_SHOWN]
+    if outcome_for(hosts) == "unattributed":
+        return job_wide_claim(case, events[0], ranks)
+    return Claim(
+        rule="fatal_record",
+        trouble="broken",
+        outcome="ambiguous",
+        summary=f"ranks on {name_hosts(hosts)} died of one hardware error ({events[0].kind})",
+        hosts=hosts,
+        ranks=tuple(ranks),
+        proof=Proof("record", events=tuple(event.id for event in events)),
+        links=[Link("record", event.host, event.text, (event.id,)) for event in shown],
+        check="One dead GPU fails those that are linked to it. Read these hosts' kernel logs.",
+    )
 
 
 def _caused_by(case: Case, cause: str) -> list[Event]:
@@ -87,7 +127,7 @@ def _is_shared(case: Case, cause: str, dead: Sequence[int]) -> bool:
     for rank in {facts.topology.shard(rank): rank for rank in dead}.values():
         died = sum(twin in alike for twin in facts.topology.data_group(rank)) - 1
         living = sum(twin not in alike for twin in case.controls.twins(rank))
-        if cause == "device" or facts.bundle.final or died > living or not living:
+        if facts.bundle.final or died > living or not living:
             return True
     return False
 
@@ -217,6 +257,7 @@ def _untried_claim(event: Event, rank: int) -> Claim:
         trouble="raised",
         outcome="unattributed",
         summary=f"rank {rank} on {event.host} raised an error at a point that no twin has reached",
+        ranks=(rank,),
         proof=NOBODY,
         links=[Link("record", event.host, event.text, (event.id,))],
         check="The error may be the job's. Check it, and what held the twins up.",
@@ -232,5 +273,5 @@ def job_wide_claim(case: Case, event: Event, ranks: list[int]) -> Claim:
         summary=f"{len(ranks):,} ranks on {count_hosts(hosts)} failed with the same error",
         proof=NOBODY,
         links=[Link("record", event.host, event.text, (event.id,))],
-        check="No host is at fault. Check the job's code, configuration and data at this step.",
+        check="Nothing singles out a host. Check the job's code, configuration, data and storage.",
     )

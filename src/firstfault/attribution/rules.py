@@ -137,6 +137,7 @@ def _already_ruled(claim: Claim, case: Case) -> bool:
         for ruled in bundle.ruled
         if ruled.outcome == claim.outcome
         and not (ruled.away and is_own)
+        and (ruled.on_record or not (is_own and claim.trouble == "broken"))
         and (ruled.rule == claim.rule or claim.may_resume or not ruled.may_resume)
     ]
     return bool(earlier) and set(claim.hosts) <= {host for each in earlier for host in each.hosts}

@@ -14,7 +14,7 @@ records, state, standing        the records, and what they add up to
 roster, motion, outlook         who is heard, and whether the job moves
 incidents, holds, rescue        a verdict, and when it gets its plan
 planner, placement, supply      which replicas restart, and on which hosts
-healing, retries                a replica that fails to heal; when another try cannot help
+healing, unstarted, retries     ranks that fail to heal or to start; when another try cannot help
 closings, sanctions, returns    how a verdict closes, and what that means for its hosts
 sit_out                         going on without a replica, and taking it back
 laggards, speeds                hosts that stay slow, or keep dropping out

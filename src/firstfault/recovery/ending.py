@@ -9,7 +9,7 @@ so. But ending is decided from exits alone, so that a job never idles for want o
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 
 from firstfault.attribution.recurrence import HANG
 from firstfault.job import hostlist
@@ -64,11 +64,12 @@ class JobEnd:
             return End("failed", roster.checkpoint, failure=self.refusal)
         if not self._has_exits and not state.view.stopping:
             return None
-        everyone = self._count_phases(state.view.members(state.job), now_s)
+        unheard = roster.agreed_unheard_s(state.places, now_s)
+        everyone = self._count_phases(state.view.members(state.job), unheard)
         if 2 * everyone["terminated"] > everyone.total():
             return End("terminated", roster.checkpoint)
         # A replica that was admitted after the others' last vote never joins them.
-        phases = self._count_phases(state.holders_of_state(), now_s)
+        phases = self._count_phases(state.holders_of_state(), unheard)
         if state.view.stopping:
             # The last checkpoint is all that a stop is for, however the processes then exit.
             saved = roster.checkpoint is not None and roster.checkpoint.step >= roster.step
@@ -105,15 +106,18 @@ class JobEnd:
             return f"a rank on {hostlist.brief(hosts)} has failed"
         if not self._has_exits and not self._failed_last():
             return ""
-        running = {
-            host
+        phases = [
+            each
             for replica in state.holders_of_state() - self._failed_last().keys()
-            for host, phase in phases_of(replica, state, roster).items()
-            if phase != "finished"
-        }
+            for each in phases_of(replica, state, roster).items()
+        ]
+        running = {host for host, phase in phases if phase != "finished"}
         if not running and (last := self._failed_last()):
             return f"a rank on {hostlist.brief(last.values())} failed after the last step"
-        if running and all(roster.silent_s(host, now_s) > EXIT_BARRIER_S for host in running):
+        # Until some script is seen to have finished, hosts that are not heard may be training.
+        is_ending = any(phase == "finished" for _, phase in phases)
+        unheard_s = roster.agreed_unheard_s(running, now_s) if is_ending else {}
+        if running and all(unheard_s.get(host, 0.0) > EXIT_BARRIER_S for host in running):
             return f"how the ranks on {hostlist.brief(running)} ended was never heard"
         return ""
 
@@ -143,13 +147,12 @@ class JobEnd:
             for duty in (beats[host].duties if host in beats else ())
         )
 
-    def _count_phases(self, replicas: Iterable[int], now_s: float) -> Counter[str]:
+    def _count_phases(self, replicas: Iterable[int], unheard: Container[str]) -> Counter[str]:
         roster, phases = self._roster, Counter[str]()
         for replica in replicas:
             for host, phase in phases_of(replica, self._state, roster).items():
-                gone = roster.silent_s(host, now_s) > roster.patience_s
                 exited = phase in ("finished", "terminated")
-                phases["unheard" if gone and not exited else phase] += 1
+                phases["unheard" if host in unheard and not exited else phase] += 1
         return phases
 
 

@@ -4,7 +4,8 @@
 |---|---|
 | Is only noted, as no rank is known to depend on it | A note: its host is given no new place |
 | Is of a host that is out already | One more reason, which confirms a verdict that replaced it |
-| Is either, or any other, when no job runs | A quarantine, so that the host is drained |
+| Is of a host that the job does not list, or no job runs | A quarantine, so that it is drained |
+| Is the same, but under observe-only | A reason that keeps its host out, and drains nothing |
 
 Every other fatal record gets a verdict, whose closing sets the host aside.
 """
@@ -40,13 +41,13 @@ class FatalRecords:
             for host, event in self._noting.items()
             if self._is_news(event) and host not in standings.noted
         }
-        if state.job.policy.observe_only:
-            return None
         fatal = {
             host: _words(host, event)
             for host, event in self._convicting.items()
-            if event.slot <= state.slot and (standings.is_condemned(host) or not state.running)
+            if event.slot <= state.slot and self._gets_no_verdict(host)
         }
+        if state.job.policy.observe_only:
+            return records.SetAside(observed=fatal) if fatal else None
         if not state.running:
             notes = standings.noted.items()
             fatal |= {host: note.text for host, note in notes if not standings.has(host, "record")}
@@ -69,12 +70,16 @@ class FatalRecords:
         }
         return records.SetAside(noted=noted) if noted else None
 
+    def _gets_no_verdict(self, host: str) -> bool:
+        state = self._state
+        return not state.running or host not in state.known or state.standings.is_condemned(host)
+
     def _is_news(self, event: Event) -> bool:
         state, host = self._state, event.host
         if event.slot > state.slot:
             return True  # its host knows of records that have yet to get here
         released = event.slot < state.released.get(host, 0)
-        return host in state.known and not released and not state.standings.has(host, "record")
+        return not released and not state.standings.has(host, "record")
 
 
 def _keep_latest(events: dict[str, Event], event: Event) -> None:

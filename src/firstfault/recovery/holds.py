@@ -3,6 +3,7 @@
 | The root | The plan is due |
 |---|---|
 | A process is gone, or there is a fatal record | At once |
+| None, and an error has killed only some replicas | After a step, for those that are dead by then |
 | Between steps, in the script's own code | At the time-out. It sits out meanwhile |
 | Others hold the state, and spares suffice | At once |
 | Silent or unplugged, and the plan is costly | After as long as it would cost, or the time-out |
@@ -25,6 +26,7 @@ from firstfault.evidence.positions import Snapshot
 from firstfault.job.spec import NO_TIMER_S, Timing
 from firstfault.recovery.closings import RESTARTED_ANYWAY, part_of
 from firstfault.recovery.ending import failed_hosts, phases_of
+from firstfault.recovery.planner import leaves_survivors, replicas_that_raised
 from firstfault.recovery.records import Close, Closing, Dismiss, Plan
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.roster import Roster
@@ -174,6 +176,15 @@ class Holds:
             return not finding.may_resume or ran_out or (hidden and has_had_its_time)
 
         return any(map(is_over, verdict.findings))
+
+    def may_spread(self, number: int, verdict: Verdict, supply: Supply, now_s: float) -> bool:
+        """An error with no root may be the job's. The replicas that live get a step to show it."""
+        state, timing = self._state, self._roster.timing
+        raised = [each for each in verdict.findings if each.trouble == "raised"]
+        if not raised or not leaves_survivors(state, replicas_that_raised(state, supply, raised)):
+            return False
+        step_s = min(self._roster.motion.step_s(timing), timing.stall_limit_s)
+        return self._held_s(number, now_s) < step_s + timing.settle_s
 
     def why_wait(
         self, number: int, verdict: Verdict, plan: Plan | Hold, supply: Supply, now_s: float

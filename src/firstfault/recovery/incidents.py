@@ -8,7 +8,7 @@ from firstfault.attribution import bundle as bundles
 from firstfault.attribution.case import Case
 from firstfault.attribution.recurrence import HANG
 from firstfault.attribution.rules import conclude
-from firstfault.attribution.verdict import Verdict
+from firstfault.attribution.verdict import Finding, Verdict
 from firstfault.effects import Now
 from firstfault.evidence.events import Event
 from firstfault.recovery import records
@@ -20,7 +20,7 @@ from firstfault.recovery.rescue import Rescues
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.sanctions import has_record, is_away
-from firstfault.recovery.state import JobState
+from firstfault.recovery.state import Incident, JobState
 from firstfault.recovery.supply import Supply
 
 MAX_PRECEDENTS = 64  # recent incidents that are searched for the same failure
@@ -49,27 +49,38 @@ class Incidents:
     def ruled(self) -> tuple[bundles.Ruled, ...]:
         return tuple(
             bundles.Ruled(
-                each.rule, each.outcome, each.hosts, each.may_resume, is_away(each), incident.number
+                each.rule,
+                each.outcome,
+                each.hosts,
+                each.may_resume,
+                is_away(each),
+                incident.number,
+                on_record=each.trouble == "broken" and not self._was_released(each, incident),
             )
             for incident in self._state.held()
             for each in incident.verdict.findings
         )
+
+    def _was_released(self, finding: Finding, incident: Incident) -> bool:
+        return any(self._state.released.get(host, 0) > incident.slot for host in finding.hosts)
 
     def precedents(self, events: list[Event]) -> tuple[bundles.Precedent, ...]:
         """Earlier process failures that were like one of these."""
         state = self._state
         signatures = {HANG, *(event.fault.signature for event in events if event.fault)}
         return tuple(
-            bundles.Precedent(each.number, failure, each.slot >= state.begun, each.has_recovered)
+            bundles.Precedent(
+                each.number, failure, each.slot >= state.begun, failure.rank in each.trained
+            )
             for each in state.incidents[-MAX_PRECEDENTS:]
             for failure in each.failures()
             if failure.signature in signatures and each.closing and each.closing.how != "resumed"
         )
 
-    def planner(self, case: Case | None, now: Now) -> Planner:
-        """For an operator's plan, which also answers the held verdicts that are due."""
+    def planner(self, case: Case | None, now: Now, answers: bool) -> Planner:
+        """For an operator's plan, which also `answers` the held verdicts that are due."""
         agenda = self._agenda({}, case, now)
-        return Planner(self._state, agenda.supply, agenda.due)
+        return Planner(self._state, agenda.supply, agenda.due if answers else {})
 
     def last_closings(self, case: Case | None, now: Now) -> tuple[Closing, ...]:
         """For the job's end. A root that might still have resumed is not held against its host."""
@@ -159,6 +170,9 @@ class Incidents:
         for number, verdict in verdicts.items():
             if number not in new and not verdict.hosts and _awaits_verdict_on_a_death(case):
                 waits[number] = "a rank has died, and its own verdict may need less"
+                continue
+            if holds.may_spread(number, verdict, supply, now_s):
+                waits[number] = "the other replicas may yet meet the same error"
                 continue
             if number in hopeless or any(map(has_record, verdict.findings)):
                 continue

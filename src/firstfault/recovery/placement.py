@@ -77,14 +77,14 @@ def places_of(topology: Topology, replicas: Iterable[int]) -> list[int]:
 def begin(
     job: Job, restore: Checkpoint | None, barred: Collection[str], spares: Sequence[str]
 ) -> Begin | Hold:
-    """A job's first placement, without the hosts that are set aside or run other code."""
+    """A job's first placement, without the hosts that may have no place."""
     fit = [host for host in spares if host not in barred]
     placement = Placement(Topology(job), dict(enumerate(job.hosts)), barred, fit)
     placement.fill(range(job.dp), at_least=job.min_replicas)
     if job.dp - len(placement.parked) < (job.min_replicas if job.elastic else job.dp):
         unfit = [host for host in job.hosts if host in barred]
         return Hold(
-            f"{len(unfit)} of the job's hosts ({unfit[0]} among them) are set aside or run "
-            "other code, and too few spares are ready"
+            f"{len(unfit)} of the job's hosts ({unfit[0]} among them) are set aside, removed, "
+            "unhealthy or run other code, and too few spares are ready"
         )
     return Begin(job, restore, placement.moves, tuple(sorted(placement.parked)))

@@ -29,6 +29,7 @@ from firstfault.recovery.supply import Supply
 
 # A finding of these kinds may name no host, and yet concern only the replicas of its ranks.
 _OF_SOME_REPLICAS: tuple[Trouble, ...] = ("healing", "recurring", "between_steps")
+_ERRORS: tuple[Trouble, ...] = ("recurring", "raised")  # with no host, they move nothing
 _NONE: frozenset[int] = frozenset()
 _WHY: dict[Escalation, str] = {
     "closure_is_whole_job": "every replica depends on the failed ranks",
@@ -37,6 +38,18 @@ _WHY: dict[Escalation, str] = {
     "no_root": "the job is stuck with no root to replace",
     "operator": "an operator asked",
 }
+
+
+def replicas_that_raised(state: JobState, supply: Supply, findings: Iterable[Finding]) -> set[int]:
+    """Those in which processes have died with no host to blame, by now."""
+    named = (state.topology.replica(rank) for finding in findings for rank in finding.ranks)
+    return {*named, *supply.dead}
+
+
+def leaves_survivors(state: JobState, replicas: Iterable[int]) -> bool:
+    """Whether the job can train on while these restart."""
+    others = state.holders_of_state() - state.topology.closure(replicas)
+    return state.job.elastic and state.has_trained and len(others) >= state.job.min_replicas
 
 
 class Planner:
@@ -50,11 +63,12 @@ class Planner:
         self._findings = [f for verdict in verdicts.values() for f in verdict.findings]
         self._closings = Closings(state, supply, verdicts)
         self._spared: set[str] = set()  # roots that the job cannot do without
+        self._evicted: set[str] = set()  # by the record that this plan is for
         closings = self.closings()
         cleared = {key for each in closings for key in cleared_by(each, verdicts[each.incident])}
         self._barred = state.standings.aside_without(cleared)
         self._barred.update(host for closing in closings for host in closing.aside)
-        self._barred.update(self._closings.hosts_waiting("broken"))
+        self._barred.update(self._closings.hosts_waiting("broken"), supply.unfit)
 
     def closings(self, *, ending: bool = False) -> tuple[Closing, ...]:
         return self._closings.of(self._verdicts, self._spared, ending=ending)
@@ -72,6 +86,7 @@ class Planner:
     def for_eviction(self, hosts: Collection[str], reason: str) -> Plan | Hold | None:
         self._roots.update(hosts)
         self._barred.update(hosts)
+        self._evicted.update(hosts)
         return self._restart("eviction", reason)
 
     def for_stalled_healing(self, replica: int, hosts: Collection[str]) -> Plan | Hold | None:
@@ -85,6 +100,12 @@ class Planner:
             return self._restart("stalled_healing", reason, given_up={replica})
         self._roots.update(hosts)
         return self._restart("stalled_healing", reason, dead={replica})
+
+    def for_unstarted(self, hosts: Collection[str]) -> Plan | Hold:
+        """No step has been trained, so starting again without these hosts loses nothing."""
+        self._barred.update(hosts)
+        reason = f"no rank can be started on {hostlist.brief(hosts)}"
+        return self._restart_all("stalled_healing", "no_live_holder", reason)
 
     def for_operator(self, reason: str) -> Plan | Hold:
         return self._full("operator", "operator", reason)
@@ -120,7 +141,12 @@ class Planner:
     ) -> Plan | Hold | None:
         """Whatever the roots are, `dead` replicas restart, and those `given_up` are stopped."""
         rootless = [finding for finding in self._findings if not finding.hosts]
-        stalled = [rank for f in rootless if f.trouble != "recurring" for rank in f.ranks]
+        if raised := [finding for finding in rootless if finding.trouble == "raised"]:
+            failed = replicas_that_raised(self._state, self._supply, raised)
+            if failed and leaves_survivors(self._state, failed):
+                rootless = [finding for finding in rootless if finding.trouble != "raised"]
+                dead = dead | failed
+        stalled = [rank for f in rootless if f.trouble not in _ERRORS for rank in f.ranks]
         holders = {self._view.holder(self._job, self._topology.place(rank)) for rank in stalled}
         if any(finding.trouble not in _OF_SOME_REPLICAS for finding in rootless):
             if self._state.full_restarts:  # the last one did not help, so try other hosts
@@ -180,7 +206,7 @@ class Planner:
         return None
 
     def _full(self, trigger: Trigger, escalation: Escalation, reason: str) -> Plan | Hold:
-        cap = RestartCap(self._state, self._supply.checkpoint, self._verdicts)
+        cap = RestartCap(self._state, self._supply.checkpoint, self._verdicts, trigger)
         hold = None if trigger == "operator" else cap.hold(self._roots, reason)
         plan = self._restart_all(trigger, escalation, reason)
         if isinstance(plan, Hold):
@@ -197,12 +223,19 @@ class Planner:
         job = self._job
         replicas = set(range(job.dp))
         needed = job.min_replicas if job.elastic else job.dp
-        for spared in (set(), self._worth_another_try()):
-            self._barred -= spared
+        barred = self._barred
+        # An agent that is not heard starts no rank, and every other rank would wait for it.
+        for unheard, spared in (
+            (self._supply.unreachable, set()),
+            ((), set()),
+            ((), self._worth_another_try()),
+        ):
+            self._barred = barred.union(unheard) - spared
             placement = self._placement(replicas)
             placement.fill(replicas, at_least=job.min_replicas)
             if job.dp - len(placement.parked) >= needed:
                 break
+        self._barred = barred - spared
         if (running := job.dp - len(placement.parked)) < needed:
             return Hold(
                 f"a full restart is needed, as {_WHY[escalation]}, but the healthy hosts make "
@@ -219,6 +252,7 @@ class Planner:
         named = {host for f in self._findings if f.trouble in mild for host in f.hosts}
         worse = {host for f in self._findings if f.trouble not in mild for host in f.hosts}
         worse.update(self._supply.unreachable, self._supply.away, self._state.aside)
+        worse.update(self._supply.unfit, self._evicted, self._closings.hosts_waiting("broken"))
         sanctions = Sanctions(self._state, self._supply.wall_ns)
         limit = self._job.policy.max_strikes
         return {host for host in named - worse if sanctions.strikes(host) + 1 < limit}
@@ -237,7 +271,8 @@ class Planner:
         immovable = self._state.standings.noted.keys() | self._closings.hosts_waiting(
             "stuck", "absent"
         )
-        unfit = self._barred | self._roots | immovable
+        immovable.update(self._supply.unready, self._supply.unreachable, self._supply.away)
+        unfit = self._barred | self._roots | immovable.difference(self._supply.unreachable)
         spares = [host for host in self._supply.spares if host not in unfit]
         return Placement(self._topology, holders, self._barred, spares, immovable)
 

@@ -126,6 +126,7 @@ class SetAside(_Record, frozen=True):
     aside: dict[str, Aside] = {}
     noted: dict[str, str] = {}  # host -> the record. It keeps its place, and is given no other
     closings: tuple[Closing, ...] = ()  # of the verdicts that they confirm
+    observed: dict[str, str] = {}  # under observe-only. It gets no place, and is not drained
 
 
 class SitOut(_Record, frozen=True):
@@ -178,6 +179,7 @@ class RemoveSpares(_Record, frozen=True):
 
 class Release(_Record, frozen=True):
     hosts: tuple[str, ...]
+    automatic: bool = False  # nobody has looked at them, so a record that comes late still counts
 
 
 class Pause(_Record, frozen=True):

@@ -26,10 +26,10 @@ def resolve(
     state: JobState,
     roster: Roster,
     upkeep: Upkeep,
-    planner: Callable[[], Planner],
+    planner: Callable[[bool], Planner],
     now_s: float,
 ) -> Record:
-    """`planner` also answers the held verdicts that are due."""
+    """`planner` is told whether it is also to answer the held verdicts that are due."""
     match request:
         case records.Begin():
             if state.running:
@@ -47,7 +47,8 @@ def resolve(
             _refuse("first evict", (h for h in request.hosts if h in state.places))
         case records.Release():
             named = {host for incident in state.held() for host in incident.verdict.hosts}
-            marked = state.standings.reasons.keys() | named
+            broken = {host for host, beat in roster.beats.items() if beat.broken}
+            marked = state.standings.reasons.keys() | named | broken
             _refuse("neither set aside nor struck:", (h for h in request.hosts if h not in marked))
         case records.StopJob():
             return _stop(request, state, roster)
@@ -56,10 +57,11 @@ def resolve(
             if not state.running:
                 return records.Evict(request.hosts, request.reason)
             reason = request.reason or "an operator asked"
-            plan = _acting(state, planner).for_eviction(request.hosts, reason)
+            plan = _acting(state, planner, not state.paused).for_eviction(request.hosts, reason)
+            plan = None if state.places.keys().isdisjoint(request.hosts) else plan
             return records.Evict(request.hosts, reason, _unless_held(plan))
         case records.FullRestart():
-            plan = _acting(state, planner).for_operator(request.reason)
+            plan = _acting(state, planner, True).for_operator(request.reason)
             return records.Replan(_unless_held(plan))
     return request
 
@@ -77,11 +79,11 @@ def _stop(request: records.StopJob, state: JobState, roster: Roster) -> Record:
     return records.Stop()
 
 
-def _acting(state: JobState, planner: Callable[[], Planner]) -> Planner:
+def _acting(state: JobState, planner: Callable[[bool], Planner], answers: bool) -> Planner:
     _require_job(state)
     if state.job.policy.observe_only:
         raise Refused("the job is in observe-only mode, so no plan is carried out")
-    return planner()
+    return planner(answers)
 
 
 def _require_job(state: JobState, *, running: bool = True) -> None:

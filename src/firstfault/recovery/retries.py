@@ -16,7 +16,7 @@ from itertools import islice, takewhile
 
 from firstfault.attribution.verdict import Finding, Verdict
 from firstfault.job.view import Checkpoint
-from firstfault.recovery.records import Plan
+from firstfault.recovery.records import Plan, Trigger
 from firstfault.recovery.state import JobState
 
 MAX_REPEATS = 2
@@ -25,6 +25,10 @@ AFTER_A_FIX = "fix the cause, then run `firstfault resume`"
 _TO_ASK_FOR_RESTARTS = (
     "if the script resumes from its own checkpoint, run `firstfault resume` to restart it once, "
     "or start the job with policy.max_full_restarts = 3"
+)
+_TO_EVICT = (
+    "if the script resumes from its own checkpoint, run `firstfault resume` to allow one restart, "
+    "and evict again"
 )
 
 
@@ -44,8 +48,9 @@ class RestartCap:
     """The limits on a full restart that would answer `verdicts`, and load `checkpoint`."""
 
     def __init__(
-        self, state: JobState, checkpoint: Checkpoint | None, verdicts: Mapping[int, Verdict]
+        self, state: JobState, checkpoint: Checkpoint | None, verdicts: Mapping[int, Verdict], trigger: Trigger
     ) -> None:
+        self._trigger = trigger
         self._state, self._checkpoint, self._verdicts = state, checkpoint, verdicts
 
     def follows_progress(self) -> bool:
@@ -53,6 +58,8 @@ class RestartCap:
         state = self._state
         if state.job.elastic or self._checkpoint or not state.has_trained:
             return False
+        if self._trigger == "failure" and not self._verdicts:
+            return False  # nothing shows that it is not the same fault again
         before = self._roots_of(islice(reversed(state.plans), 1))
         findings = (each for verdict in self._verdicts.values() for each in verdict.findings)
         return all(each.hosts and before.isdisjoint(each.hosts) for each in findings)
@@ -77,6 +84,9 @@ class RestartCap:
             return Hold(reason, f"add spares, or {AFTER_A_FIX}", until_spares=True)
         if any(state.slot_of(number) < state.retried for number in self._verdicts):
             return None  # an operator has asked for this one
+        if self._trigger == "eviction":
+            asked = state.retried > state.planned
+            return None if asked else Hold("an eviction would restart the job", _TO_EVICT)
         return Hold(f"{reason}, and no restart is allowed", _TO_ASK_FOR_RESTARTS)
 
     def _roots_of(self, plans: Iterable[Plan]) -> set[str]:

@@ -27,7 +27,7 @@ def next_record(state: JobState, roster: Roster, now_s: float) -> Record | None:
                 return records.Close((closing,))
     doubted = (host for host, why in state.aside.items() if why.standing in ("suspect", "held"))
     if cleared := tuple(host for host in doubted if _is_cleared(state, host)):
-        return records.Release(cleared)
+        return records.Release(cleared, automatic=True)
     sound = [host for host in candidates(state, roster, now_s) if roster.answers(host, now_s)]
     return records.Return(tuple(sound)) if sound else None
 

@@ -4,7 +4,7 @@ Silence is counted only while this coordinator is itself running and hearing som
 far as it has read what hosts sent. It becomes evidence when a majority of coordinators agree on it.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Iterator
 from math import inf
 
 from firstfault.attribution.bundle import Silence
@@ -22,6 +22,8 @@ RECONNECT_S = 2.0  # the longest that an agent waits between tries to connect
 BEAT_SLACK = 1.2  # periods, for every host's next heartbeat to have come
 MAX_HOSTS = 1 << 17
 
+_ENDED = ("down", "terminated", "finished")
+
 
 class Roster:
     def __init__(self, name: str, coordinators: int, now_s: float) -> None:
@@ -37,6 +39,7 @@ class Roster:
         self.motion = Motion()
         self.checkpoint_troubles: dict[str, str] = {}  # by host
         self._leaving: set[str] = set()
+        self._idle: set[str] = set()
         self._answered_at_s: dict[str, float] = {}  # a probe, while it has failed none since
         self._name, self.majority = name, coordinators // 2 + 1
         self._heard_at_s: dict[str, float] = {}  # longest silent first
@@ -81,6 +84,7 @@ class Roster:
         self.beats[host] = beat
         self.refused += beat.refused - (previous.refused if previous else 0)
         self.phases.pop(host, None)
+        (self._idle.discard if beat.duties else self._idle.add)(host)
         for duty in beat.duties:
             if duty.step > self.step and duty.generation >= lineage:
                 self.step = duty.step
@@ -174,7 +178,15 @@ class Roster:
 
     def unheard_s(self, now_s: float) -> dict[str, float]:
         """As evidence. A coordinator that hears nobody may itself be the one that is cut off."""
-        return self.overdue_s(now_s) if now_s - self._heard_any_at_s <= self.patience_s else {}
+        return {} if self.is_deaf(now_s) else self.overdue_s(now_s)
+
+    def is_deaf(self, now_s: float) -> bool:
+        return now_s - self._heard_any_at_s > self.patience_s
+
+    def agreed_unheard_s(self, hosts: Container[str], now_s: float) -> dict[str, float]:
+        """For how long a majority has not heard these hosts' agents, whatever probes have found."""
+        own = {host: for_s for host, for_s in self.unheard_s(now_s).items() if host in hosts}
+        return {each.host: each.for_s for each in self._agreed(own, now_s)}
 
     def overdue_s(self, now_s: float) -> dict[str, float]:
         overdue: dict[str, float] = {}
@@ -186,22 +198,25 @@ class Roster:
         return overdue
 
     def silences(self, unheard_s: dict[str, float], now_s: float) -> tuple[Silence, ...]:
+        found = []
+        for each in self._agreed(unheard_s, now_s):
+            unseen_s = max(0.0, now_s - self._alive_until_s.get(each.host, -inf))
+            found.append(Silence(each.host, min(each.for_s, unseen_s), each.by))
+        return tuple(found)
+
+    def _agreed(self, unheard_s: dict[str, float], now_s: float) -> Iterator[Silence]:
         peers = [
             (peer, now_s - at_s, silent_s)
             for peer, (at_s, silent_s) in self._peers.items()
             if now_s - at_s <= self.patience_s
         ]
-        found = []
         for host, own_s in unheard_s.items():
             agreed = [
                 (theirs[host] + age_s, peer) for peer, age_s, theirs in peers if host in theirs
             ]
             majority = [(own_s, self._name), *sorted(agreed, reverse=True)][: self.majority]
             if len(majority) == self.majority:
-                by = tuple(sorted(name for _, name in majority))
-                unseen_s = max(0.0, now_s - self._alive_until_s.get(host, -inf))
-                found.append(Silence(host, min(min(majority)[0], unseen_s), by))
-        return tuple(found)
+                yield Silence(host, min(majority)[0], tuple(sorted(name for _, name in majority)))
 
     def duty(self, host: str, replica: int, state: JobState) -> Duty | None:
         """The host's part in the replica, unless it dates from before the replica's last change."""
@@ -214,6 +229,17 @@ class Roster:
             ):
                 return duty
         return None
+
+    def is_unfit(self, host: str, code: str, state: JobState) -> bool:
+        """Whether its own word is that no rank should start there: in any place, old or new."""
+        if (beat := self.beats.get(host)) is None:
+            return False
+        is_news = beat.slot >= state.released.get(host, 0)
+        # A noted record lets a host keep its place, for as long as no spare can take it.
+        is_noted = beat.duties and host in state.standings.noted
+        is_idle = all(duty.phase in _ENDED for duty in beat.duties)
+        is_broken = beat.broken and is_news and not is_noted
+        return is_idle and (is_broken or code not in ("", beat.code))
 
     def is_ready_spare(self, host: str, code: str, now_s: float) -> bool:
         beat = self.beats.get(host)
@@ -235,4 +261,22 @@ class Roster:
         ready.sort(key=lambda h: (h in unheard, h in returned, h in struck, h in used))
         # This coordinator may have heard less than the ledger holds, and earlier ones get pruned.
         checkpoint = max(filter(None, (self.checkpoint, state.checkpoint)), default=None)
-        return Supply(ready, unheard, checkpoint, wall_ns=now.wall_ns)
+        # A host with no ranks is in `_idle`, and one with a rank that has ended is in `phases`.
+        resting = [host for host in (*self._idle, *self.phases) if host in state.places]
+        return Supply(
+            ready,
+            unheard,
+            checkpoint,
+            wall_ns=now.wall_ns,
+            unfit={host for host in resting if self.is_unfit(host, state.job.code, state)},
+            unready={host for host in resting if not self.beats[host].healthy},
+            dead=self._dead_replicas(state),
+        )
+
+    def _dead_replicas(self, state: JobState) -> set[int]:
+        return {
+            duty.replica
+            for host in self.phases
+            for duty in self.beats[host].duties
+            if duty.phase == "down" and duty.generation == state.view.generation(duty.replica)
+        }

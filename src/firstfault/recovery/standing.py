@@ -61,7 +61,8 @@ class Standings:
     def is_condemned(self, host: str) -> bool:
         """Whether it is out for a fault of its own already, so that a verdict would add nothing."""
         asides = (reason.aside for reason in self.reasons.get(host, ()) if reason.aside)
-        return any(why.standing in ("quarantined", "held") and not why.returns for why in asides)
+        out = any(why.standing in ("quarantined", "held") and not why.returns for why in asides)
+        return out or self.has(host, "record")
 
     def add(self, host: str, reason: Reason) -> None:
         self._set(host, [*self.reasons.get(host, ()), reason])
@@ -123,13 +124,17 @@ class Standings:
         _put(self.reasons, host, reasons)
         _put(self.aside, host, gravest.aside if gravest else None)
         _put(self.strikes, host, [each for each in reasons if each.kind == "strike"])
-        _put(self.noted, host, next((each for each in reasons if each.kind == "noted"), None))
+        _put(self.noted, host, next(filter(_is_a_note, reasons), None))
 
 
 def cleared_by(closing: Closing, verdict: Verdict) -> set[FailureKey]:
     """The earlier failures that this one repeats. Others that shared their verdicts stand."""
     failures = (finding.failure for finding in verdict.findings if finding.failure)
     return {(n, each.signature) for each in failures for n in each.earlier if n in closing.clears}
+
+
+def _is_a_note(reason: Reason) -> bool:
+    return reason.kind in ("noted", "record") and reason.aside is None
 
 
 def _kind(why: Aside, finding: Finding | None) -> Kind:

@@ -38,6 +38,7 @@ class Incident(Struct):
     cleared_by: int | None = None  # the incident that showed the last of its hosts to be sound
     cleared: frozenset[str] = frozenset()  # those that have been shown to be so far
     restarted: bool = False  # a plan has ended processes that it named, without answering it
+    trained: frozenset[int] = frozenset()  # ranks that failed, and have trained since its plan
 
     @property
     def has_recovered(self) -> bool:
@@ -73,9 +74,11 @@ class JobState:
         self.standings = Standings()
         self.released: dict[str, int] = {}
         self.unproven: set[int] = set()  # replicas that have not trained since they last joined
+        self.untrained: set[int] = set()  # those of them that never have, in their generation
         self.sitting: dict[int, records.SitOut] = {}  # replicas that sit out, and why
         self.since: dict[int, int] = {}  # replica -> the view in which it last left or joined
         self.stopped: set[int] = set()  # parked replicas that wait for `resume`
+        self.planned = 0  # `slot` at the latest plan, or at the job's start
         self.resumed = 0  # `slot` at the latest `resume`
         self.retried = 0  # likewise, of one that ended no pause, and so asks for another try
         self.resumed_in_view = -1  # the view at the latest `resume`
@@ -192,6 +195,7 @@ class JobState:
                 self.since.update(dict.fromkeys(record.replicas, self.view.number))
             case records.Healed():
                 self.unproven.difference_update(record.replicas)
+                self.untrained.difference_update(record.replicas)
                 self._stop_sitting(record.replicas)
                 self._trained_lineage = self.view.lineage
             case records.Checkpointed():
@@ -208,7 +212,8 @@ class JobState:
                 self.removed |= frozenset(record.hosts)
             case records.Release():
                 self.standings.release(record.hosts)
-                self.released.update(dict.fromkeys(record.hosts, self.slot))
+                if not record.automatic:
+                    self.released.update(dict.fromkeys(record.hosts, self.slot))
             case records.Pause():
                 self.paused = True
             case records.Resume():
@@ -268,8 +273,10 @@ class JobState:
         ]
         self.since, self.stopped, self.restarts = {}, set(), 0
         self.places = self.view.places(self.job)
-        self.known = dict.fromkeys(record.job.hosts + record.job.spares)
+        listed = record.job.hosts + record.job.spares
+        self.known = {host: None for host in listed if host not in self.removed}
         self.unproven, self.sitting = set(range(record.job.dp)), {}
+        self.untrained, self.planned = set(self.unproven), self.slot
 
     def _rule(self, record: records.Ruling, wall_ns: int) -> None:
         incident = Incident(
@@ -291,6 +298,8 @@ class JobState:
             self.standings.add(host, Reason("record", why.reason, wall_ns, None, why))
         for host, text in record.noted.items():
             self.standings.add(host, Reason("noted", text, wall_ns))
+        for host, text in record.observed.items():
+            self.standings.add(host, Reason("record", text, wall_ns))
 
     def _close(self, closing: Closing, wall_ns: int) -> None:
         incident = self.incidents[closing.incident - 1]
@@ -320,6 +329,8 @@ class JobState:
             incident.restarted |= not named.isdisjoint(plan.replicas)
         started = _without(plan.replicas, plan.parked)
         self.unproven.update(plan.replicas)
+        self.untrained.update(plan.replicas)
+        self.planned = self.slot
         self._stop_sitting(plan.replicas)
         self.stopped.difference_update(plan.replicas)
         self.stopped.update(plan.parked if plan.stopped else ())
@@ -359,6 +370,8 @@ class JobState:
         for incident in list(self.unsettled.values()):
             if incident.plan and incident.status in ("healing", "parked"):
                 waiting = self.unproven.intersection(incident.plan.replicas)
+                failed = (each.rank for each in incident.failures())
+                incident.trained |= {r for r in failed if self.topology.replica(r) not in waiting}
                 if not waiting:
                     incident.status, incident.recovered_wall_ns = "recovered", wall_ns
                 else:

@@ -19,6 +19,7 @@ from firstfault.recovery.retries import Hold
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.sit_out.comebacks import Comebacks
 from firstfault.recovery.state import JobState
+from firstfault.recovery.unstarted import Unstarted
 
 CHECKPOINT_EVERY_S = 2.0  # at most. Ranks prune only what such a record has superseded
 
@@ -28,6 +29,7 @@ class Upkeep:
         self._state, self._roster, self._first_job = state, roster, job
         self._comebacks = Comebacks(state, roster)
         self._stalled_healing = StalledHealing(state, roster)
+        self._unstarted = Unstarted(state, roster)
         self.volunteers: dict[str, None] = {}  # unknown hosts that ask to be spares
         self.checkpointed_at_s = -CHECKPOINT_EVERY_S
         self.waiting_for = ""
@@ -59,13 +61,14 @@ class Upkeep:
             or self._checkpoint(now_s)
         )
 
-    def begin(self, job: Job, restore: Checkpoint | None, now_s: float) -> records.Begin | Hold:
-        roster = self._roster
-        other_code = {
-            host for host, beat in roster.beats.items() if job.code not in ("", beat.code)
-        }
+    def begin(
+        self, job: Job, restore: Checkpoint | None, now_s: float, missing: Collection[str] = ()
+    ) -> records.Begin | Hold:
+        state, roster = self._state, self._roster
+        barred = {host for host in job.hosts if roster.is_unfit(host, job.code, state)}
+        barred.update(state.standings.unplaceable, state.removed, missing)
         spares = [host for host in job.spares if roster.is_ready_spare(host, job.code, now_s)]
-        return begin(job, restore, other_code | self._state.standings.unplaceable, spares)
+        return begin(job, restore, barred, spares)
 
     def _begin_first_job(self, now_s: float) -> Record | None:
         job, beats = self._first_job, self._roster.beats
@@ -79,7 +82,9 @@ class Upkeep:
         if missing and waited_s < job.policy.join_timeout_s:
             self.waiting_for = f"{len(missing)} hosts have not joined, {missing[0]} among them"
             return None
-        record = self.begin(job, None, now_s)
+        record = self.begin(job, None, now_s, missing)
+        if isinstance(record, Hold):  # it needs them, so it waits for them, and they get a verdict
+            record = self.begin(job, None, now_s)
         if isinstance(record, Hold):
             self.waiting_for = record.reason
             return None
@@ -118,7 +123,15 @@ class Upkeep:
         state, view = self._state, self._state.view
         self._stalled_healing.look(now.mono_s)
         frozen = state.paused or state.job.policy.observe_only or view.stopping
-        if frozen or self._roster.is_shutting_down(state) or not (view.parked or view.healing):
+        unstarted = self._unstarted.hosts(now.mono_s)
+        if frozen or self._roster.is_shutting_down(state):
+            return None
+        if unstarted:
+            anew = Planner(state, self._roster.supply(state, now), {}).for_unstarted(unstarted)
+            if isinstance(anew, records.Plan):
+                return records.Replan(anew)
+            self.waiting_for = f"no rank can be started on {unstarted[0]}, and no spare is ready"
+        if not (view.parked or view.healing):
             return None
         supply = self._roster.supply(state, now)
         if vacant := set(view.parked) - state.stopped:

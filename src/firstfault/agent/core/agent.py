@@ -7,6 +7,7 @@ the faults behind exits.
 """
 
 from collections.abc import Callable, Collection, Iterable, Sequence
+from math import inf
 
 from msgspec.structs import replace
 
@@ -27,6 +28,7 @@ from firstfault.agent.core.contract import (
 )
 from firstfault.agent.core.hardware import Hardware
 from firstfault.agent.core.knocks import Knocker
+from firstfault.agent.core.last_words import Said
 from firstfault.agent.core.pace import Pace
 from firstfault.agent.core.ports import Ports
 from firstfault.agent.core.probes import Prober
@@ -46,6 +48,8 @@ from firstfault.evidence.positions import Outage
 from firstfault.job.spec import Job
 from firstfault.wire.members import Members
 from firstfault.wire.messages import Ack, Ask, Orders
+
+SYNC_AFTER_S = 0.25  # from a hardware record, until what it means must survive a power loss
 
 
 class Agent:
@@ -100,6 +104,8 @@ class Agent:
             self._ports, now.mono_s,
         )  # fmt: skip
         self._pulse.ledger = memory.ledger
+        self._said = self._last_words()  # as they were last remembered
+        self._sync_at_s = inf
         self.wake_at = now.mono_s
         self._set_job(memory.job)
         self._recorder.slot = memory.slot
@@ -267,6 +273,14 @@ class Agent:
     def on_health(self, passed: bool, now: Now) -> list[Effect]:
         self._enter(now)
         self._passed_check = passed
+        self._obey(now)
+        return self._leave(now, look=True)
+
+    def on_code(self, digest: str, now: Now) -> list[Effect]:
+        """What this host would run has changed."""
+        self._enter(now)
+        self._settings = self._pulse.settings = replace(self._settings, code=digest)
+        self._obey(now)
         return self._leave(now, look=True)
 
     def on_shutdown(self, now: Now) -> list[Effect]:
@@ -279,6 +293,7 @@ class Agent:
         """Seals every open batch, as before the agent exits."""
         self._enter(now)
         self._recorder.flush(now.mono_s)
+        self._supervisor.changed |= self._last_words() != self._said  # no successor reads them
         return self._leave(now)
 
     def _enter(self, now: Now) -> None:
@@ -298,8 +313,11 @@ class Agent:
             reporter.look(now_s)
         reporter.send_if_due(now)
         self._recorder.tick(now_s)
-        if self._supervisor.changed or self._ports.changed or self._hardware.changed:
-            self._remember(sync=False)  # a sync would hold up a fault's own batch
+        if self._hardware.changed:  # a sync now would hold up a fault's own batch
+            self._sync_at_s = min(self._sync_at_s, now_s + SYNC_AFTER_S)
+        changed = self._supervisor.changed or self._ports.changed or self._hardware.changed
+        if changed or self._sync_at_s <= now_s:
+            self._remember(sync=self._sync_at_s <= now_s)
         if look:
             sound = not self._hardware.broken and not self._ports.down_at_s
             healthy = sound and (self._passed_check or not self.idle)
@@ -314,6 +332,7 @@ class Agent:
             self._prober.wake_at,
             self._knocker.wake_at,
             self._recorder.wake_at,
+            self._sync_at_s,
         )
         effects = self._out.copy()
         self._out.clear()
@@ -360,13 +379,18 @@ class Agent:
             for event in list(self._recorder.faults) if released else ():
                 if event.incarnation == self._recorder.incarnation and event.is_fatal_record:
                     self._triage.convict(event.kind, event.text, now)
+        if not held and (fatal := self._hardware.fatal) and not self._recorder.faults:
+            self._triage.repeat(fatal, now)  # a power loss may have taken its event
         self._obey(now)
         return True
 
     def _obey(self, now: Now) -> None:
         if not self._job or not self._orders:
             return
-        may_start = self._job.code in ("", self._settings.code)
+        # A spare has passed its check by the time that it gets a place. A listed host may not have.
+        view = self._orders.view
+        is_checked = bool(self._passed_check) or view.epoch > view.first_epoch or not self.idle
+        may_start = is_checked and self._job.code in ("", self._settings.code)
         effects, lost = self._supervisor.obey(self._job, self._orders, may_start, now.mono_s)
         if lost:
             ranks = tuple(process.rank for process in lost)
@@ -414,17 +438,19 @@ class Agent:
         events = (*faults, latest) if latest and not latest.fault else faults
         return tuple(replace(event, relayed=()) for event in events)
 
+    def _last_words(self) -> list[Said]:
+        return [process.words.said() for process in self._supervisor.current if not process.ended]
+
     def _remember(self, sync: bool) -> None:
+        self._said, self._sync_at_s = self._last_words(), inf if sync else self._sync_at_s
         self._supervisor.changed = self._ports.changed = self._hardware.changed = False
         memory = Memory(
             slot=self._recorder.slot,
             job=self._job,
             view=self._view,
             started=self._supervisor.started(),
-            fatal_slot=self._hardware.fatal_slot,
-            deferred=self._hardware.deferred,
             ports_down_at_s=self._ports.down_at_s,
             ledger=self.ledger,
             from_first_release=self._from_first_release,
         )
-        self._out.append(Remember(memory, sync))
+        self._out.append(Remember(self._hardware.remembered(memory), sync))

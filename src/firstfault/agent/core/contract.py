@@ -5,6 +5,7 @@ from typing import Literal, Protocol
 
 from msgspec import Struct
 
+from firstfault.agent.core.last_words import Clue, Said
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Event
@@ -60,12 +61,21 @@ class Record(Struct, frozen=True, array_like=True):
     slot: int
 
 
+class Gauge(Struct, frozen=True, array_like=True):
+    """What an exporter shows of one GPU."""
+
+    metric: str
+    series: str  # the GPU, and the error code where each has a series of its own
+    value: str
+
+
 class Started(Struct, frozen=True, array_like=True):
     rank: int
     generation: int
     ended: RankState | None = None  # how, once its exit has been judged
     stopping: bool = False
     moved_at_s: float | None = None  # by then, so that a successor does not time it afresh
+    said: Said | None = None
 
 
 class Memory(Struct, frozen=True, kw_only=True):
@@ -83,6 +93,10 @@ class Memory(Struct, frozen=True, kw_only=True):
     # Adopted ranks of release 0.1.0, which never say that they have finished. That release's
     # memory has None here, which stands for all of `started`.
     from_first_release: tuple[tuple[int, int], ...] | None = None
+    fatal: Record | None = None  # the one that set `fatal_slot`
+    fatal_epoch: int | None = None
+    contained: Clue | None = None
+    gauges: tuple[Gauge, ...] = ()
 
 
 class Ping(Struct, frozen=True, array_like=True, gc=False, tag="ping"):

@@ -15,13 +15,16 @@ ranks run. A contained error leaves the GPU fit for use: unless it names a rank'
 explain a CUDA error for a minute, and is then forgotten.
 """
 
+import re
 from collections import deque
 
-from firstfault.agent.core.contract import Inventory, Memory, Record
+from msgspec.structs import replace
+
+from firstfault.agent.core.contract import Gauge, Inventory, Memory, Record
 from firstfault.agent.core.last_words import Clue
 from firstfault.agent.core.process import Ending
 from firstfault.agent.core.supervisor import Supervisor
-from firstfault.evidence.logs.classify import Reading
+from firstfault.evidence.logs.classify import MAX_LINE_CHARS, Reading
 from firstfault.evidence.positions import NotedRecord
 
 CONTAINED = "ecc_contained"
@@ -32,17 +35,19 @@ CONTAINED_FOR_S = 60.0
 MAX_GAUGES = 64
 MAX_NOTED_CHARS = 500  # it goes into every report
 
+_GAUGE = re.compile(r"\b(DCGM_FI_\w+)\{(.*)\} (\d+)")
+_SERIES = re.compile(r'\b(?:gpu|pci_bus_id|err_code)="[^"]*"')
 _KILLS_NO_RANK = (DRAIN_ADVISED, ADAPTER_FAULT)  # so any other record explains a death better
 
 
 class Hardware:
     def __init__(self, inventory: Inventory, supervisor: Supervisor, memory: Memory) -> None:
         self._inventory, self._supervisor = inventory, supervisor
-        self._contained: Clue | None = None
-        self._gauges: deque[tuple[str, str]] = deque(maxlen=MAX_GAUGES)
+        self._contained = memory.contained
+        self._gauges = deque(memory.gauges, maxlen=MAX_GAUGES)  # that have been taken for records
         # Each slot is how many ledger records the agent knew of, so a later release clears it.
         self.fatal_slot = memory.fatal_slot
-        self.fatal_epoch: int | None = None
+        self.fatal, self.fatal_epoch = memory.fatal, memory.fatal_epoch
         self.deferred = memory.deferred
         self.changed = False  # since the core last remembered it
 
@@ -55,15 +60,34 @@ class Hardware:
         record = self.deferred
         return NotedRecord(record.kind, record.line[:MAX_NOTED_CHARS]) if record else None
 
+    def remembered(self, memory: Memory) -> Memory:
+        return replace(
+            memory,
+            fatal_slot=self.fatal_slot,
+            fatal=self.fatal,
+            fatal_epoch=self.fatal_epoch,
+            deferred=self.deferred,
+            contained=self._contained,
+            gauges=tuple(self._gauges),
+        )
+
+    def follow_gauge(self, line: str) -> None:
+        """For a monitor's line with no fault. Once a gauge is reset, it can show a new one."""
+        if self._gauges and (shown := _gauge(line)) and not int(shown.value):
+            for each in [g for g in self._gauges if replace(g, value=shown.value) == shown]:
+                self._gauges.remove(each)
+                self.changed = True
+
     def weigh(self, clue: Clue, idle: bool, slot: int) -> bool:
         """Whether the record convicts now. If not, it may be noted."""
         reading, before = clue.reading, self.deferred
-        if self._is_stale(reading) or self.fatal_slot is not None:
+        if self._is_stale(clue) or self.fatal_slot is not None:
             return False
         if self._convicts(reading, idle):
             return True
         if reading.kind == CONTAINED:
-            self._contained = self._contained if self.is_anothers(reading) else clue
+            if not self.is_anothers(reading):
+                self._contained, self.changed = clue, True
         elif not before or (before.kind in _KILLS_NO_RANK and reading.kind not in _KILLS_NO_RANK):
             self.deferred, self.changed = Record(reading.kind, clue.line, slot), True
         return False
@@ -82,13 +106,14 @@ class Hardware:
         unexplained = ending.cause == "killed" and ending.kind != "oom_kill"
         return self.suspect(now_s) if unexplained and self.deferred else None
 
-    def convict(self, slot: int, epoch: int) -> None:
-        self.fatal_slot, self.fatal_epoch, self.deferred, self.changed = slot, epoch, None, True
+    def convict(self, record: Record, epoch: int) -> None:
+        self.fatal, self.fatal_slot, self.fatal_epoch = record, record.slot, epoch
+        self.deferred, self.changed = None, True
 
     def release(self, slot: int) -> None:
         """Forgets what was recorded before an operator released the host at that slot."""
         if self.fatal_slot is not None and slot > self.fatal_slot:
-            self.fatal_slot = self.fatal_epoch = None
+            self.fatal = self.fatal_slot = self.fatal_epoch = None
         if self.deferred and slot > self.deferred.slot:
             self.deferred = None
         self._contained, self.changed = None, True
@@ -97,12 +122,13 @@ class Hardware:
         """Whether the record names a process that is known not to be the job's."""
         return self._process_use(reading) == "unused"
 
-    def _is_stale(self, reading: Reading) -> bool:
+    def _is_stale(self, clue: Clue) -> bool:
         """A gauge shows a GPU's last fault for ever, so only its first sighting is a record."""
-        shown = str(reading.fields.get("pci", "")), reading.kind
-        if "gauge" not in reading.fields or shown in self._gauges:
-            return "gauge" in reading.fields
+        shown = _gauge(clue.line) if "gauge" in clue.reading.fields else None
+        if shown is None or shown in self._gauges:
+            return shown is not None
         self._gauges.append(shown)
+        self.changed = True
         return False
 
     def _convicts(self, reading: Reading, idle: bool) -> bool:
@@ -121,6 +147,11 @@ class Hardware:
     def _process_use(self, reading: Reading) -> str:
         pid, name = reading.fields.get("pid"), str(reading.fields.get("process", ""))
         return self._inventory.process(pid, name) if isinstance(pid, int) else "unknown"
+
+
+def _gauge(line: str) -> Gauge | None:
+    found = _GAUGE.search(line[:MAX_LINE_CHARS])
+    return Gauge(found[1], ",".join(_SERIES.findall(found[2])), found[3]) if found else None
 
 
 def _pci_slot(address: str) -> str:

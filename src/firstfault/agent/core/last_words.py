@@ -37,18 +37,33 @@ class Clue(Struct, frozen=True, gc=False):
     site: str = ""  # the file and line that raised it, if a traceback came with it
 
 
+class Said(Struct, frozen=True, array_like=True):
+    """What a successor needs of them, since it will not read those lines again."""
+
+    error: Clue | None = None
+    is_last: bool = False  # no line has come since
+    symptom_at_s: float = -inf
+    raised_symptom_at_s: float = -inf
+    uncaught_symptom_at_s: float = -inf
+
+
 class LastWords:
-    def __init__(self, rank: int) -> None:
-        self._rank = rank
-        self.symptom_at_s = -inf
-        self.raised_symptom_at_s = -inf
-        self.uncaught_symptom_at_s = -inf  # one that came with a traceback
-        self._error: Clue | None = None
-        self._previous = ""
+    def __init__(self, rank: int, said: Said | None = None) -> None:
+        self._rank, said = rank, said or Said()
+        self.symptom_at_s = said.symptom_at_s
+        self.raised_symptom_at_s = said.raised_symptom_at_s
+        self.uncaught_symptom_at_s = said.uncaught_symptom_at_s  # one that came with a traceback
+        self._error = said.error
+        self._previous = said.error.line if said.error and said.is_last else ""
         self._site = ""
         self._site_at_s = -inf
         self._chained = False
         self._lines_since_frame = inf
+
+    def said(self) -> Said:
+        is_last = self._error is not None and self._error.line is self._previous
+        symptoms = self.symptom_at_s, self.raised_symptom_at_s, self.uncaught_symptom_at_s
+        return Said(self._error, is_last, *symptoms)
 
     def note(self, reading: Reading, line: str, now_s: float) -> None:
         """Takes in every line that the process printed, in order."""

@@ -27,7 +27,7 @@ class Pulse:
         ports: Ports,
         now_s: float,
     ) -> None:
-        self._settings, self._supervisor, self._recorder = settings, supervisor, recorder
+        self.settings, self._supervisor, self._recorder = settings, supervisor, recorder
         self._vitals, self._prober, self._knocker, self._ports = vitals, prober, knocker, ports
         self._told_unreached = self._unreached  # as the latest heartbeat said
         self._standing: object = None  # what the latest heartbeat said, less its counters
@@ -58,7 +58,7 @@ class Pulse:
             self._overheard[host] = duties, now_s
 
     def beat(self, orders: Orders | None, healthy: bool, errors: int, now_s: float) -> list[Effect]:
-        supervisor, settings = self._supervisor, self._settings
+        supervisor, settings = self._supervisor, self.settings
         duties = self._vitals.complete(supervisor.duties(now_s), now_s)
         slot, begun = self._recorder.slot, orders.begun if orders else 0
         phases = [(duty.replica, duty.generation, duty.phase) for duty in duties]

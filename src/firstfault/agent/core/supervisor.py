@@ -1,14 +1,15 @@
 """The rank processes that this host runs, kept in line with the orders.
 
 - A rank is stopped once its generation or its place is no longer this host's, or the job ends.
-- A rank is started only for an unproven replica, once in each generation, and only after every
-  fenced process here is gone, since those may hold its device.
+- A rank is started once in each generation, if the orders do not say that it has been already, and
+  only after every fenced process here is gone, since those may hold its device.
 - Any other rank that should run here and does not is lost: its state cannot be had back.
 """
 
 from collections.abc import Collection
 
 from firstfault.agent.core.contract import Board, Effect, Memory, Started, StartRank, StopRank
+from firstfault.agent.core.last_words import LastWords
 from firstfault.agent.core.process import Process
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
@@ -40,6 +41,7 @@ class Supervisor:
             process = self._add(started.rank, started.generation, memory.job, memory.view, at_s)
             process.progress = self.peek(process)
             process.ended, process.stopping = started.ended, started.stopping
+            process.words = LastWords(started.rank, started.said)
             if not started.ended and (started.rank, started.generation) not in alive:
                 if process.progress.state == "finished":
                     process.ended = "finished"
@@ -47,8 +49,8 @@ class Supervisor:
                     process.missing = True
         self._list()
         self.changed = False
-        if memory.job.policy.observe_only:
-            return []
+        if memory.job.policy.observe_only and not memory.slot:
+            return []  # the ledger was lost, which ends no job that is only observed
         return [StopRank(*key) for key, p in self.processes.items() if p.stopping and not p.missing]
 
     def peek(self, process: Process) -> Progress:
@@ -67,7 +69,7 @@ class Supervisor:
                     lost.append(process)
             elif process.ended or process.missing:
                 self.forget(process)
-            elif not process.stopping and not job.policy.observe_only:
+            elif not process.stopping:
                 process.stopping = self.changed = True
                 effects.append(StopRank(*key))
         clear = may_start and all(k in wanted and not p.stopping for k, p in self.processes.items())
@@ -90,9 +92,9 @@ class Supervisor:
         self.changed = True
 
     def started(self) -> tuple[Started, ...]:
-        held = self.processes.values()
         return tuple(
-            Started(p.rank, p.generation, p.ended, p.stopping, p.progress.moved_at_s) for p in held
+            Started(*key, p.ended, p.stopping, p.progress.moved_at_s, p.words.said())
+            for key, p in self.processes.items()
         )
 
     def duties(self, now_s: float) -> tuple[Duty, ...]:

@@ -14,7 +14,7 @@ lines are recorded, and kept for the judging of its own exit. They change nothin
 from collections.abc import Callable, Sequence
 from math import inf
 
-from firstfault.agent.core.contract import METRIC_PREFIX
+from firstfault.agent.core.contract import METRIC_PREFIX, Record
 from firstfault.agent.core.hardware import ADAPTER_FAULT, DRAIN_ADVISED, Hardware
 from firstfault.agent.core.last_words import Clue
 from firstfault.agent.core.ports import Ports
@@ -26,6 +26,7 @@ from firstfault.evidence.events import SYMPTOM_ROLES, Fault
 from firstfault.evidence.logs.classify import KILLS, Reading
 from firstfault.evidence.logs.kernel import is_from_a_program
 from firstfault.evidence.positions import Outage
+from firstfault.evidence.subject import is_about
 
 MAX_URGENT_LINES_PER_S = 16
 KILL_RECORD_S = 5.0  # how long the kernel's record of a kill may precede the exit
@@ -108,6 +109,8 @@ class Triage:
             if of_the_host and not monitor and is_from_a_program(line):
                 self._recorder.bulk("benign", "quoted", line, -1, epoch, now)
                 continue
+            if monitor and not of_the_host and is_about(reading, self._host):
+                self._hardware.follow_gauge(line)
             errors += reading.role != "benign" and current
             if not (of_the_host and self._take_in(Clue(reading, line, now.mono_s), idle, now)):
                 self._record(reading, line, -1, epoch, now, current)
@@ -115,8 +118,12 @@ class Triage:
 
     def convict(self, kind: str, line: str, now: Now, ranks: tuple[int, ...] = ()) -> None:
         """Records the host's fatal record. `ranks` are those that have died of it."""
-        self._hardware.convict(self._recorder.slot, self._recorder.epoch)
+        self._hardware.convict(Record(kind, line, self._recorder.slot), self._recorder.epoch)
         self._record_with_snapshot(kind, line, now, Fault("device", ranks))
+
+    def repeat(self, record: Record, now: Now) -> None:
+        """Tells of a fatal record again. Coordinators count it once."""
+        self._record_with_snapshot(record.kind, record.line, now, Fault("device"))
 
     def release(self, slot: int) -> None:
         self._hardware.release(slot)
@@ -131,7 +138,7 @@ class Triage:
     def _take_in(self, clue: Clue, idle: bool, now: Now) -> bool:
         """Whether the line changed what is known of this host, and so has been recorded."""
         reading = clue.reading
-        if reading.fields.get("host", self._host) != self._host:
+        if not is_about(reading, self._host):
             return False
         if reading.kind in KILLS:
             if not self._hardware.is_anothers(reading):

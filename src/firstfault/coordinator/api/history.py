@@ -242,6 +242,7 @@ def _record_text(record: records.Record, incidents: int) -> str:
         case records.Return(hosts):
             return f"{hostlist.brief(hosts)} sound again, and back in the spare pool"
         case records.SetAside(aside, noted):
+            noted = noted | record.observed
             said = [f"{host} {why.standing}: {why.reason}" for host, why in aside.items()]
             return "; ".join(said + [f"noted: {text}" for text in noted.values()])
         case records.SitOut(replicas, reason):

@@ -7,6 +7,7 @@ when it is sent.
 """
 
 import hashlib
+import re
 from collections import Counter
 from datetime import UTC, datetime
 
@@ -18,8 +19,10 @@ from firstfault.evidence.clock import HybridClock
 from firstfault.evidence.events import Event, Fault, Lane
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.classify import classify
+from firstfault.evidence.subject import is_about
 
 _NOT_FATAL = ("port_down", "ecc_contained")
+_YEAR = re.compile(r"\b([12]\d{3})[-/]?\d\d[-/]?\d\d[T _]\d\d:|:\d\d:\d\d ([12]\d{3})\]")
 
 
 def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
@@ -30,7 +33,7 @@ def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
     for order, line in enumerate(posted.lines, 1):
         reading = classify(line)
         # Only the first fatal record matters. A port's state is for the host's agent to time.
-        own = reading.fields.get("host", posted.host) == posted.host
+        own = is_about(reading, posted.host, "host" if "host" in reading.fields else "printed_by")
         # A contained error harms only the process that it names, and a rank's exit is seen anyway.
         fatal = own and reading.role == "hardware" and reading.kind not in _NOT_FATAL
         lane: Lane = "bulk"
@@ -62,13 +65,22 @@ def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
 
 def _minute(line: str) -> float | None:
     dated = stamps.wall(line)
-    return dated.second // 60 if dated else None
+    return (dated.second + (_year_began_s(line) or 0.0)) // 60 if dated else None
+
+
+def _year_began_s(line: str) -> float | None:
+    """Of its last date, as any before that says only when it was collected."""
+    years = [int(iso or dmesg) for iso, dmesg in _YEAR.findall(line, 0, stamps.MAX_PREFIX_CHARS)]
+    return datetime(years[-1], 1, 1, tzinfo=UTC).timestamp() if years else None
 
 
 def _is_old(line: str, wall_ns: int) -> bool:
     """A monitor that restarts may send a whole log again. A day allows for any time zone."""
     dated = stamps.wall(line)
     now = stamps.wall(datetime.fromtimestamp(wall_ns / 1e9, UTC).isoformat())
+    began_s = _year_began_s(line)
+    if dated and began_s and abs(wall_ns / 1e9 - began_s - dated.second) > stamps.YEAR_S / 2:
+        return True
     return bool(dated and now and abs(now.since(dated)) > stamps.DAY_S)
 
 

@@ -35,6 +35,7 @@ __all__ = ["Decider", "Refused"]
 
 ANSWERS_S = 0.04  # after a fault's record, for its neighbours' positions, which make its chain
 TURN_S = 0.08  # each coordinator proposes this long after the one before it
+DEAF_S = 1.0  # one that hears no host knows of no spare, so it lets the others go first
 DRAFT_KEEPS_S = 0.4  # the rules rest this long while a draft goes through the ledger
 BETWEEN_BLOCKS_S = 0.05
 MAX_EARLY_BATCHES = 1 << 16  # that name a ledger, and come before this one has a first entry
@@ -85,6 +86,7 @@ class Decider:
         if not self._roster.may_be_backlog(host, now_s):
             self._roster.motion.hear(beat, state.job, state.view, now_s)
         self._outlook.hear(host, beat, now_s)
+        self._dispatcher.hear(host, beat)
         if previous is None or beat.reported != previous.reported or beat.reported == 0:
             self._open_evidence.check_watermark(host, now_s)
         if previous is None or (
@@ -168,6 +170,8 @@ class Decider:
         while self._early:
             self.on_batch(self._early.popleft(), now)
         self._think_by(now.mono_s + GATHER_S)  # the orders go out first
+        if not self.active:
+            self._dispatcher.miss()
         hosts = list(roster.beats) if self.active else []
         return self._dispatcher.announce(entry.record, hosts, now.mono_s)
 
@@ -234,7 +238,8 @@ class Decider:
         if self._draft is None or not self.active:
             return None
         # An operator's request is known only here, so it waits for nobody.
-        due_s = self._draft_since_s + (0.0 if self._draft.request_id else turn * TURN_S)
+        wait_s = turn * TURN_S + (DEAF_S if self._peers and self._roster.is_deaf(now.mono_s) else 0)
+        due_s = self._draft_since_s + (0.0 if self._draft.request_id else wait_s)
         if now.mono_s < due_s:
             self.wake_at = min(self.wake_at, due_s)
             return None
@@ -276,7 +281,7 @@ class Decider:
             ready_spares=tuple(roster.supply(self.state, now).spares),
             slow=self._drafter.laggards.slow,
             phases=dict(roster.phases),
-            refused=self._open_evidence.refused + roster.refused,
+            refused=roster.refused,
             spent_s=self._drafter.stopwatch.spent_s,
             pace=self._drafter.bookkeeper.pacer.pace(now),
             step_times=self._drafter.bookkeeper.pacer.step_times(now),

@@ -122,8 +122,8 @@ class Drafter:
         planner = partial(self._planner, now)
         return resolve(request, self._state, self._roster, self.upkeep, planner, now.mono_s)
 
-    def _planner(self, now: Now) -> Planner:
-        return self._incidents.planner(self._investigation.case, now)
+    def _planner(self, now: Now, answers: bool = True) -> Planner:
+        return self._incidents.planner(self._investigation.case, now, answers)
 
     def _with_closings(self, record: Record, now: Now) -> Record:
         if not isinstance(record, records.End):

@@ -2,6 +2,10 @@
 
 Orders amend those of a few records ago, so their size does not grow with the swaps that the job has
 had. An agent that holds nothing as recent ignores them, and its next heartbeat gets it the whole.
+
+An agent may have lost its disk, so it cannot be the one to know whether a rank has started. Its
+first orders let it start only ranks that have not trained, by the ledger, and that its host has not
+been heard to run. A coordinator that was not there to hear that lets the others answer first.
 """
 
 from collections import deque
@@ -14,6 +18,7 @@ from firstfault.effects import Broadcast, Send
 from firstfault.job.view import View
 from firstfault.recovery import records
 from firstfault.recovery.records import Record
+from firstfault.recovery.roster import RECONNECT_S
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import GROWING, Heartbeat, Orders, PackedJob
 
@@ -45,12 +50,25 @@ class Dispatcher:
         self._amendment: Orders | None = None  # of the present slot
         self._delivered_by_s = 0.0
         self._packed: dict[int, PackedJob] = {}  # by the slot at which the job began
+        self._ran: dict[str, set[tuple[int, int]]] = {}  # by host: replicas, with generations
+        self._missed_to = -1  # the latest epoch that opened while this coordinator was away
+        self._blank: dict[str, tuple[int, float]] = {}  # an agent with no memory, and its wait
 
     def start_afresh(self) -> None:
         """The state has come from a snapshot, so there are no recent orders to amend."""
         self.changed_at_slot = self._state.slot
+        self.miss()
         self._recent.clear()
         self._recent.append((self._state.slot, self._state.view))
+
+    def miss(self) -> None:
+        """The records so far are from before this coordinator could hear what hosts did of them."""
+        self._missed_to = self._state.view.epoch if self._state.begun else -1
+
+    def hear(self, host: str, beat: Heartbeat) -> None:
+        state = self._state
+        if beat.duties and beat.begun == state.begun:
+            self._ran[host] = {(duty.replica, duty.generation) for duty in beat.duties}
 
     def announce(self, record: Record, hosts: list[str], now_s: float) -> list[Send | Broadcast]:
         if isinstance(record, _NOT_FOR_AGENTS):
@@ -80,8 +98,24 @@ class Dispatcher:
         if not behind or not state.begun or now_s < self._delivered_by_s:
             return []
         if lacks_job or beat.slot < self._recent[0][0]:
-            return [Send(host, self._orders(with_job=lacks_job))]
+            return self._whole_orders(host, beat, lacks_job, now_s)
         return [Send(host, self._amended())]
+
+    def _whole_orders(
+        self, host: str, beat: Heartbeat, with_job: bool, now_s: float
+    ) -> list[Send | Broadcast]:
+        state, ran = self._state, self._ran.get(host, set())
+        new = {(r, state.view.generation(r)) for r in state.replicas_on([host]) & state.untrained}
+        in_doubt = any(generation <= self._missed_to for _, generation in new - ran)
+        if in_doubt and not beat.ledger and now_s < self._others_first_until_s(host, beat, now_s):
+            return []
+        orders, begun = self._orders(with_job=with_job), {replica for replica, _ in new & ran}
+        return [Send(host, replace(orders, unproven=tuple(sorted(state.untrained - begun))))]
+
+    def _others_first_until_s(self, host: str, beat: Heartbeat, now_s: float) -> float:
+        if self._blank.get(host, (None, 0.0))[0] != beat.incarnation:
+            self._blank[host] = beat.incarnation, now_s + RECONNECT_S
+        return self._blank[host][1]
 
     def _in_turn(self, hosts: list[str], acting: Iterable[str]) -> tuple[str, ...]:
         """Those that must start or stop ranks come first."""
@@ -132,7 +166,7 @@ class Dispatcher:
             job=self._packed_job() if with_job else None,
             view=replace(state.view, recorded=state.checkpoint),
             running=state.running,
-            unproven=tuple(sorted(state.unproven)),
+            unproven=tuple(sorted(state.untrained)),
             released=dict(state.released),
             hlc=self.hlc,
             ledger=state.ledger,

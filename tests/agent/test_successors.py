@@ -1,0 +1,89 @@
+"""What an agent goes on knowing of its host: across a release, a restart and a power loss."""
+
+import msgspec
+import pytest
+
+from firstfault.agent.core.contract import Memory, Remember, StartRank
+from tests.agent.driver import XID_79, Driver, orders
+
+ALIVE = {(0, 0), (1, 0)}
+ECC = [
+    "Traceback (most recent call last):",
+    '  File "train.py", line 9, in <module>',
+    "RuntimeError: CUDA error: uncorrectable ECC error encountered",
+]
+
+
+def gauge(value, metric="ECC_DBE_VOL_TOTAL", host="h0"):
+    labels = f'gpu="0",pci_bus_id="00000000:3b:00.0",Hostname="{host}"'
+    return f"DCGM_FI_DEV_{metric}{{{labels}}} {value}"
+
+
+def successor(driver, memory=None, alive=ALIVE):
+    stored = msgspec.msgpack.encode(memory or driver.memory)
+    memory = msgspec.msgpack.decode(stored, type=Memory)
+    return Driver(at_s=driver.now_s + 1, board=driver.board, memory=memory, alive=alive)
+
+
+def released_after(line):
+    driver = Driver.training()
+    driver.do("on_lines", [line], monitor=True)
+    driver.do("on_message", "c0", orders(2, released={"h0": 2}))
+    assert len(driver.faults()) == 1
+    return driver
+
+
+@pytest.mark.parametrize(("values", "faults"), [([1, 1], 1), ([0, 1], 2), ([2], 2)])
+def test_a_gauge_convicts_again_only_once_it_has_changed(values, faults):
+    driver = released_after(gauge(1))
+    driver.do("on_lines", [gauge(each) for each in values], monitor=True)
+    assert len(driver.faults()) == faults
+
+
+def test_a_successor_does_not_take_an_old_gauge_for_a_new_record():
+    heir = successor(released_after(gauge(48, "XID_ERRORS")))
+    heir.do("on_lines", [gauge(48, "XID_ERRORS")], monitor=True)
+    assert not heir.faults()
+
+
+@pytest.mark.parametrize(("name", "faults"), [("h0.cluster.example", 1), ("h00.example", 0)])
+def test_a_monitor_may_give_the_hosts_name_with_its_domain(name, faults):
+    driver = Driver.training()
+    driver.do("on_lines", [gauge(1, host=name)], monitor=True)
+    assert len(driver.faults()) == faults
+
+
+def test_a_successor_judges_an_exit_by_the_words_that_its_predecessor_read():
+    driver = Driver.training()
+    driver.block(0)
+    driver.do("on_lines", ECC, source=(0, 0))
+    driver.do("flush")
+    heir = successor(driver, driver.memory)
+    heir.do("on_exit", 0, 0, 1)
+    assert [event.fault.cause for event in heir.faults()] == ["device"]
+
+
+def test_a_fatal_record_that_nobody_stored_is_told_again_after_a_power_loss():
+    driver = Driver.training()
+    driver.do("on_lines", [XID_79])
+    driver.wait(0.5)
+    synced = [each.memory for each in driver.of(Remember) if each.sync]
+    heir = successor(driver, synced[-1], alive=())
+    heir.do("on_message", "c0", orders(2, unproven=()))
+    assert [event.text for event in heir.faults() if event.is_fatal_record] == [XID_79]
+
+
+def test_a_jobs_first_ranks_start_only_once_the_health_check_has_passed():
+    driver = Driver(settings={"checks_health": True})
+    driver.do("on_message", "c0", orders())
+    driver.do("on_health", False)
+    assert not driver.of(StartRank)
+    driver.do("on_health", True)
+    assert len(driver.of(StartRank)) == 2
+
+
+def test_heartbeats_tell_of_code_that_has_changed():
+    driver = Driver(host="s0", settings={"code": "old"})
+    driver.do("on_code", "new")
+    driver.wait(1)
+    assert driver.beat.code == "new"

@@ -1,0 +1,198 @@
+"""Which hosts get a place, and which ranks they may start there."""
+
+import pytest
+
+from firstfault.coordinator.decider.core import Refused
+from firstfault.recovery import records
+from tests.decider.site import Site
+
+
+def test_a_host_that_lost_its_disk_may_not_start_a_replica_that_sits_out():
+    site = Site.training()
+    site.choose(records.SitOut((1,), "it is silent"))
+    site.lose_agent("h2")
+    site.wait(1)
+    site._decider._dispatcher._ran.clear()  # as in a coordinator that never heard that host
+    assert 1 not in site.first_orders("h2").unproven
+
+
+def test_a_host_that_lost_its_disk_may_not_start_again_a_rank_that_was_still_loading():
+    site = Site(unheard=["h5"], spares=0, join_timeout_s=1, elastic=False)
+    site.wait(5)
+    assert site.first_orders("h2").unproven == (0, 2)
+    assert site.first_orders("h5").unproven == (0, 1, 2)
+
+
+def test_a_coordinator_that_missed_a_start_lets_the_others_answer_a_blank_agent_first():
+    site = Site(unheard=["h2"])
+    site._decider.active = False
+    site.choose(records.Begin(site.job))
+    site._decider.active = True
+    site.wait(1)
+    assert site.first_orders("h2") is None
+    site.wait(3)
+    assert 1 in site.first_orders("h2").unproven
+
+
+def test_a_fatal_record_of_a_host_that_the_job_does_not_list_keeps_it_out_of_the_next():
+    site = Site.training()
+    site.post("x0")
+    site.wait(1)
+    site.stop()
+    site.start(hosts=("x0", *site.job.hosts[1:]))
+    assert site.state.running and "x0" not in site.state.places
+
+
+def test_a_fatal_record_of_a_removed_spare_still_stands_once_it_is_added():
+    site = Site.training()
+    site.ask(records.RemoveSpares(("spare0",)))
+    site.post("spare0")
+    site.wait(1)
+    site.ask(records.AddSpares(("spare0",)))
+    assert site.state.pool() == ["spare1"] and not site.state.incidents
+
+
+def test_a_removed_host_gets_no_place_in_the_next_job():
+    site = Site.training(spares=3)
+    site.operator("evict", "h1")
+    site.operator("release", "h1")
+    site.ask(records.RemoveSpares(("h1", "spare1")))
+    site.stop()
+    site.start()
+    assert site.state.running and site.state.known.keys().isdisjoint({"h1", "spare1"})
+    assert site.state.view.moved == {1: "spare0"}
+
+
+def test_a_held_verdict_does_not_hide_a_later_fatal_record_of_its_host():
+    site = Site.training(elastic=False, spares=0, max_full_restarts=0)
+    site.die("h1")
+    site.wait(3)
+    site.post("h1")
+    site.wait(1)
+    assert [each.verdict.findings[0].trouble for each in site.state.held()] == ["crashed", "broken"]
+    site.operator("resume")
+    assert site.state.view.epoch == 0
+
+
+def test_a_record_that_comes_after_a_release_is_not_hidden_by_the_one_before_it():
+    site = Site.training(elastic=False, spares=0)
+    site.post("h1")
+    site.wait(1)
+    site.operator("pause")
+    site.operator("release", "h1")
+    site.post("h1")
+    site.wait(5)
+    site.operator("resume")
+    assert (len(site.state.incidents), site.state.view.epoch) == (2, 0)
+
+
+def test_an_automatic_release_voids_no_record_that_comes_late():
+    site = Site.training()
+    before = site.state.slot
+    site.choose(records.Release(("spare0",), automatic=True))
+    site.post("spare0", slot=before)
+    site.wait(1)
+    assert site.state.aside["spare0"].standing == "quarantined"
+
+
+@pytest.mark.parametrize("released", [False, True])
+def test_a_record_of_an_observed_job_counts_once_and_stands_until_a_release(released):
+    site = Site.training(observe_only=True)
+    site.post("h0")
+    site.wait(1)
+    site.stop()
+    assert not site.state.aside
+    if released:
+        site.ask(records.Release(("h0",)))
+    site.start()
+    site.wait(2)
+    assert (len(site.state.incidents), "h0" in site.state.places) == (1, released)
+
+
+def test_a_listed_host_that_fails_its_health_check_gets_no_place():
+    site = Site.training()
+    site.stop()
+    site.sick.add("h1")
+    site.wait(1)
+    site.start()
+    assert site.state.view.moved == {1: "spare0"} and not site.state.plans
+
+
+def test_a_job_starts_again_without_a_host_whose_check_fails_after_it_has_begun():
+    site = Site()
+    site.wait(4)
+    site.sick.add("h1")
+    site.wait(2)
+    assert [plan.moves for plan in site.state.plans] == [{1: "spare0"}]
+
+
+@pytest.mark.parametrize("trouble", ["sick", "unheard"])
+def test_a_full_restart_moves_no_unsound_host_of_a_parked_replica_into_a_place(trouble):
+    site = Site.training(spares=0)
+    site.break_gpu("h0", "h2")
+    for host in ("h1", "h3", "h5"):
+        site.sick.add(host) if trouble == "sick" else site.lose_agent(host)
+    site.wait(2)
+    site.break_gpu("h4")
+    assert len(site.state.plans) == 1 and site.state.held()
+
+
+def test_a_parked_replica_is_not_refilled_onto_its_own_host_that_fails_its_check():
+    site = Site.training(spares=0)
+    site.break_gpu("h0")
+    site.sick.add("h1")
+    site._hosts.append("new")
+    site.ask(records.AddSpares(("new",)))
+    assert site.state.view.parked == (0,)
+
+
+def test_the_first_job_begins_without_a_host_whose_agent_never_appears():
+    site = Site(unheard=["h1"], join_timeout_s=3)
+    site.wait(5)
+    assert site.state.view.moved == {1: "spare0"} and not site.state.plans
+
+
+def test_a_later_job_waits_only_so_long_for_an_agent():
+    site = Site.training(join_timeout_s=4)
+    site.stop()
+    site.lose_agent("h1")
+    site.start()
+    assert not site.state.plans
+    site.wait(3)
+    assert [plan.moves for plan in site.state.plans] == [{1: "spare0"}]
+
+
+def test_a_full_restart_parks_the_replica_of_a_host_that_would_start_no_rank():
+    site = Site.training(spares=0)
+    site.lose_agent("h2")
+    site.wait(2)
+    site.operator("restart")
+    assert site.state.view.parked == (1,) and not site.state.aside
+
+
+def test_evicting_a_spare_carries_out_no_plan_that_is_paused():
+    site = Site.training(elastic=False)
+    site.operator("pause")
+    site.die("h1")
+    site.wait(3)
+    site.operator("evict", "spare1")
+    assert (list(site.state.aside), site.state.view.epoch) == (["spare1"], 0)
+
+
+def test_evicting_a_holder_under_a_pause_restarts_only_its_own_replica():
+    site = Site.training()
+    site.operator("pause")
+    site.break_gpu("h0")
+    site.operator("evict", "h5")
+    assert [plan.replicas for plan in site.state.plans] == [(2,)]
+
+
+def test_resume_allows_one_eviction_from_a_job_that_is_allowed_no_restart():
+    site = Site.training(elastic=False, max_full_restarts=0)
+    with pytest.raises(Refused, match="firstfault resume"):
+        site.ask(records.Evict(("h1",)))
+    site.operator("resume")
+    site.ask(records.Evict(("h1",)))
+    assert "h1" not in site.state.places
+    with pytest.raises(Refused):
+        site.ask(records.Evict(("h2",)))

@@ -1,0 +1,66 @@
+"""No replica that trains on sound state is discarded for another's trouble."""
+
+from tests.decider.site import Site
+
+
+def plans(site):
+    return [(plan.scope, plan.replicas) for plan in site.state.plans]
+
+
+def test_an_exception_that_no_twin_is_seen_to_pass_restarts_only_its_replica():
+    site = Site.training()
+    site.die("h2", "exception", "KeyError")
+    site.wait(65)
+    assert site.state.incidents[0].verdict.outcome == "unattributed"
+    assert plans(site) == [("partial", (1,))]
+
+
+def test_an_error_that_spares_some_replicas_does_not_roll_them_back():
+    site = Site.training(pp=1)
+    for host in ("h0", "h1", "h2", "h3"):
+        site.die(host, "exception", "KeyError")
+    site.wait(4)
+    assert plans(site) == [("partial", (0, 1, 2, 3))]
+
+
+def test_an_error_that_reaches_the_last_replica_a_moment_later_gets_one_verdict_and_one_plan():
+    site = Site.training(pp=1)
+    for host in ("h0", "h1", "h2", "h3", "h4"):
+        site.die(host, "exception", "KeyError")
+    site.wait(1)
+    site.die("h5", "exception", "KeyError")
+    site.wait(4)
+    assert (len(site.state.incidents), plans(site)) == (1, [("full", tuple(range(6)))])
+
+
+def test_like_device_errors_in_separate_replicas_each_name_their_host():
+    site = Site.training(spares=4)
+    site.die("h0", "device", "")
+    site.die("h3", "device", "")
+    site.wait(4)
+    assert {host: why.standing for host, why in site.state.aside.items()} == {
+        "h0": "quarantined",
+        "h3": "quarantined",
+    }
+    assert plans(site) == [("partial", (0, 1))]
+
+
+def test_like_device_errors_in_one_replica_convict_neither_host_alone():
+    site = Site.training()
+    site.die("h2", "device", "")
+    site.die("h3", "device", "")
+    site.wait(4)
+    (incident,) = site.state.incidents
+    assert (incident.verdict.outcome, incident.verdict.hosts) == ("ambiguous", ("h2", "h3"))
+    assert plans(site) == [("partial", (1,))]
+
+
+def test_a_rank_that_trained_while_another_replica_was_parked_repeats_no_failure():
+    site = Site.training(spares=0)
+    site.break_gpu("h2", "h4")
+    site.die("h0")
+    site.wait(3)
+    site.load(0, 1, 2)
+    site.die(site.state.view.holder(site.job, 0))
+    site.wait(3)
+    assert [each.repeats for each in site.state.incidents[-1].failures()] == [0]
