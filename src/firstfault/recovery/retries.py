@@ -48,7 +48,11 @@ class RestartCap:
     """The limits on a full restart that would answer `verdicts`, and load `checkpoint`."""
 
     def __init__(
-        self, state: JobState, checkpoint: Checkpoint | None, verdicts: Mapping[int, Verdict], trigger: Trigger
+        self,
+        state: JobState,
+        checkpoint: Checkpoint | None,
+        verdicts: Mapping[int, Verdict],
+        trigger: Trigger,
     ) -> None:
         self._trigger = trigger
         self._state, self._checkpoint, self._verdicts = state, checkpoint, verdicts

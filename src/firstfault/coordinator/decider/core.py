@@ -281,7 +281,7 @@ class Decider:
             ready_spares=tuple(roster.supply(self.state, now).spares),
             slow=self._drafter.laggards.slow,
             phases=dict(roster.phases),
-            refused=roster.refused,
+            refused=self._open_evidence.refused + roster.refused,
             spent_s=self._drafter.stopwatch.spent_s,
             pace=self._drafter.bookkeeper.pacer.pace(now),
             step_times=self._drafter.bookkeeper.pacer.step_times(now),

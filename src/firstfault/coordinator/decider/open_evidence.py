@@ -30,6 +30,7 @@ class OpenEvidence:
         self.cut_off: dict[str, None] = {}  # hosts with a port down, or a probe that fails
         self.lagging_since_s: dict[str, float] = {}  # hosts whose latest snapshot has not come
         self._ended_at_s: dict[str, float] = {}  # when a process's end there became known
+        self.refused = 0  # fault records from fenced generations
 
     @property
     def quiet(self) -> bool:
@@ -208,6 +209,7 @@ class OpenEvidence:
                 if self._is_live(event):
                     live.append(event)
                 else:
+                    self.refused += event.epoch < self._state.view.epoch
                     del faults[key]
             if not faults:
                 del self._faults[host]
