@@ -180,3 +180,18 @@ def test_the_verifier_imports_no_rule():
     modules = {node.module for node in ast.walk(tree) if isinstance(node, ast.ImportFrom)}
     ours = {name for name in modules if name.startswith("firstfault.attribution")}
     assert ours == {"firstfault.attribution.bundle", "firstfault.attribution.verdict"}
+
+
+@pytest.mark.parametrize(
+    ("save", "status"),
+    [
+        (lambda text: b"\xef\xbb\xbf" + text.replace(b"\n", b"\r\n"), 0),
+        (lambda text: text.decode().encode("utf-16"), 1),
+        (lambda text: text[:40], 1),
+    ],
+)
+def test_replay_reads_a_verdict_that_was_saved_again_or_names_it(tmp_path, save, status):
+    (tmp_path / bundles.FILE_NAME).write_bytes(bundles.encode((scene := hang()).bundle()))
+    (tmp_path / "verdict.json").write_bytes(save(to_json(scene.verdict())))
+    result = CliRunner().invoke(main, ["replay", str(tmp_path)])
+    assert (result.exit_code, "verdict.json" in result.stderr) == (status, bool(status))

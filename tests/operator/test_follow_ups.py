@@ -41,7 +41,7 @@ def test_the_chain_is_completed_once_and_the_verdict_stays_as_it_was(tmp_path):
     record, waits = detail["completed"]["findings"][0]["chain"]
     assert (record["host"], waits["host"], waits["on_host"]) == ("h2", "h3", "h2")
     assert (
-        "942 errors: 940 symptoms or the root's own, and 2 others (hardware/port_down)"
+        "942 errors in its epoch: it explains 940, and not 2 others (hardware/port_down)"
         in detail["logged"]
     )
     assert {c["suspected_as"]: c["host"] for c in detail["completed"]["cleared"]}["loudest"] == "h5"

@@ -2,15 +2,16 @@
 
 Rules versions 1 and 2 asked fewer questions, and closed a bundle as soon as their own limits had
 passed. No later answer can come, so each function here says what a fact of theirs meant. None of
-them looks at the stored verdict.
+them looks at the stored verdict, which `objections` checks by itself.
 """
 
 import dataclasses
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from firstfault.attribution import chain, rules
-from firstfault.attribution.bundle import Bundle, Silence, decode
+from firstfault.attribution import chain, rules, verifier
+from firstfault.attribution.bundle import FIRST_CERTIFIED_RULES, Bundle, Silence, decode
 from firstfault.attribution.case import Case
 from firstfault.attribution.facts import Facts, position_in
 from firstfault.attribution.verdict import Finding, Verdict
@@ -29,6 +30,31 @@ def attribute(bundle: Bundle) -> Verdict | None:
             findings = (_with_pinned_waits(case, finding) for finding in verdict.findings)
             return replace(verdict, findings=tuple(findings))
     return None
+
+
+def objections(stored: Verdict, bundle: Bundle, today: Verdict | None) -> Iterator[str]:
+    """Why this cannot be the verdict that earlier rules gave on this bundle.
+
+    Today's verifier may ask for more than a certificate then held. So it decides only where
+    today's rules do not confirm the roots.
+    """
+    events = bundle.contents()
+    if stored.rules_version != bundle.rules_version:
+        yield "it is of another rule version than its bundle"
+    if set(stored.hosts) != {host for finding in stored.findings for host in finding.hosts}:
+        yield "the verdict names other hosts than its findings do"
+    for finding in stored.findings:
+        if finding.hosts and {link.host for link in finding.chain}.isdisjoint(finding.hosts):
+            yield f"{finding.summary}: its chain is not of the hosts that it names"
+        for name in (*finding.explains, *(name for link in finding.chain for name in link.events)):
+            if name not in events:
+                yield f"{finding.summary}: event {name} is not in the bundle"
+        for link in (link for link in finding.chain if link.kind == "record"):
+            if any(events[name].host != link.host for name in link.events if name in events):
+                yield f"{finding.summary}: its record is not of {link.host}"
+    confirmed = today and (today.outcome, {*today.hosts}) == (stored.outcome, {*stored.hosts})
+    if bundle.rules_version >= FIRST_CERTIFIED_RULES and not confirmed:
+        yield from verifier.objections(stored, bundle)
 
 
 def _with_pinned_waits(case: Case, finding: Finding) -> Finding:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import codecs
 import gc
 import io
+import json
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -75,7 +76,7 @@ def analyze(
             "ranks_without_files": found.ranks_without_files,
             "notes": found.notes,
         }
-        click.echo(msgspec.json.encode(answer, order="deterministic"))
+        click.echo(json.dumps(answer, sort_keys=True, separators=(",", ":")))  # ASCII, so inert
     else:
         click.echo("\n".join(render.verdict_lines(found.verdict, full=full)))
         click.echo("\n".join(_account(found, full)))

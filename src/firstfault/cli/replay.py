@@ -1,5 +1,6 @@
 """`firstfault replay`: recomputes a verdict from its evidence bundle, with no cluster."""
 
+from collections.abc import Iterator
 from pathlib import Path
 
 import click
@@ -10,7 +11,7 @@ from firstfault.attribution import older, verifier
 from firstfault.attribution.case import name_hosts
 from firstfault.attribution.rules import attribute
 from firstfault.attribution.verdict import Verdict, to_json
-from firstfault.cli.render import headline, verdict_lines
+from firstfault.cli.render import headline, inert, verdict_lines
 
 
 @click.command()
@@ -20,22 +21,26 @@ def replay(bundle: Path, as_json: bool) -> None:
     """Recompute the verdict of BUNDLE, an exported folder or the bundle file in it.
 
     If the folder holds the recorded verdict.json, its certificates must pass the verifier, and the
-    two must match byte for byte. A bundle from other rules than this release's is judged by this
-    release's, and both verdicts are shown.
+    two must match byte for byte. One from other rules than this release's is checked against its
+    evidence and printed as it was recorded, with a note of what this release's rules would say.
     """
     file = bundle / bundles.FILE_NAME if bundle.is_dir() else bundle
     recorded = file.with_name("verdict.json")
     try:
-        expected = recorded.read_bytes() if recorded.exists() else None
+        stored = _read_verdict(recorded) if recorded.exists() else None
+    except (OSError, ValueError, RecursionError) as error:
+        raise click.ClickException(f"cannot read {recorded}: {inert(str(error))}") from error
+    try:
         evidence = bundles.decode(file.read_bytes())
-        stored = None if expected is None else msgspec.json.decode(expected, type=Verdict)
-        if is_older := evidence.rules_version < bundles.RULES_VERSION:
-            verdict = older.attribute(evidence)
+        is_certified = evidence.rules_version >= bundles.FIRST_CERTIFIED_RULES
+        verdict = attribute(evidence) if is_certified else older.attribute(evidence)
+        if evidence.rules_version < bundles.RULES_VERSION:
             _compare(evidence.rules_version, stored, verdict)
-        else:
-            verdict = attribute(evidence)
             if stored:
-                _verify(stored, evidence, recorded)
+                _prove(older.objections(stored, evidence, verdict), recorded)
+                verdict = stored
+        elif stored:
+            _prove(verifier.objections(stored, evidence), recorded)
     except (OSError, ValueError) as error:
         raise click.ClickException(f"cannot replay {file}: {error}") from error
     except LookupError as error:
@@ -46,30 +51,42 @@ def replay(bundle: Path, as_json: bool) -> None:
         click.echo(to_json(verdict), nl=False)
     else:
         click.echo("\n".join(verdict_lines(verdict)))
-    if not is_older and expected not in (None, to_json(verdict)):
+    if stored and to_json(stored) != to_json(verdict):
         raise click.ClickException(f"this verdict differs from the one recorded in {recorded}")
 
 
-def _verify(stored: Verdict, evidence: bundles.Bundle, path: Path) -> None:
-    if objections := list(verifier.objections(stored, evidence)):
-        raise click.ClickException(f"the verdict in {path} is not proved: {objections[0]}")
+def _read_verdict(path: Path) -> Verdict:
+    return msgspec.json.decode(path.read_text("utf-8-sig"), type=Verdict)
+
+
+def _prove(objections: Iterator[str], path: Path) -> None:
+    if objection := next(objections, ""):
+        raise click.ClickException(f"the verdict in {path} is not proved: {inert(objection)}")
 
 
 def _compare(version: int, stored: Verdict | None, replayed: Verdict | None) -> None:
     lines = [
         f"The rule version differs: this bundle was decided by version {version}, "
-        f"and is replayed by version {bundles.RULES_VERSION}."
+        f"and this release has version {bundles.RULES_VERSION}."
     ]
     if stored:
         lines.append(f"Stored verdict: {headline(stored)}")
+        lines.append(
+            f"This release's rules give: {headline(replayed) if replayed else 'no verdict'}"
+        )
         lines += _differences(stored, replayed) or ["Both name the same roots."]
-    click.echo("\n".join(lines), err=True)
+        lines.append("What follows is the stored verdict.")
+    else:
+        lines.append(
+            "With no verdict.json, what follows is this release's, and may not be that one."
+        )
+    click.echo("\n".join(map(inert, lines)), err=True)
 
 
 def _differences(stored: Verdict, replayed: Verdict | None) -> list[str]:
     hosts, lines = replayed.hosts if replayed else (), []
     if dropped := [host for host in stored.hosts if host not in hosts]:
-        lines.append(f"The roots differ: this evidence proves no fault of {name_hosts(dropped)}.")
+        lines.append(f"The roots differ: this release's rules do not name {name_hosts(dropped)}.")
     if added := [host for host in hosts if host not in stored.hosts]:
         lines.append(f"The roots differ: the stored verdict left out {name_hosts(added)}.")
     return lines

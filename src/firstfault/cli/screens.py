@@ -129,7 +129,7 @@ def incident(found: IncidentDetail, *, full: bool) -> list[str]:
         facts.append(f"  because  {found.sat_out_because}")
     facts += [f"To do: {text}" for text in found.advice]
     if found.logged:
-        facts.append(f"Afterwards: {found.logged}")
+        facts.append(f"Errors: {found.logged}")
     if found.storm:
         ranked = sorted(found.storm.items(), key=lambda item: -item[1])
         shown = dict(ranked if full else ranked[:MAX_STORM_KINDS])
@@ -185,8 +185,9 @@ def hosts(rows: Iterable[HostRow], *, long: bool) -> list[str]:
 def report(found: Report) -> list[str]:
     if not found.trained_s:
         return ["No job has trained in this period."]
+    bound = "at most " if found.unmeasured or not found.counts_redone else ""
     lines = [
-        f"Goodput {found.goodput:.2%} over {words.seconds(found.trained_s)} of training, "
+        f"Goodput {bound}{found.goodput:.2%} over {words.seconds(found.trained_s)} of training, "
         f"from {stamp(found.from_ns)} to {stamp(found.to_ns)}.",
         f"Lost: {found.brief}. "
         f"Dropped: {words.count(found.replica_steps_dropped, 'replica-step')}.",
@@ -194,6 +195,8 @@ def report(found: Report) -> list[str]:
     if found.unmeasured:
         older = words.count(found.unmeasured, "disturbance")
         lines.append(f"That leaves out {older}, whose cost an earlier release did not record.")
+    if not found.counts_redone:
+        lines.append("That leaves out any work that the script redid, since it reports no steps.")
     if found.causes:
         causes = [(c.label, c.times, c.brief, c.replica_steps_dropped) for c in found.causes]
         lines += ["", *table(["CAUSE", "TIMES", "LOST", "DROPPED"], causes)]

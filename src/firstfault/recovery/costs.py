@@ -26,6 +26,8 @@ from firstfault.recovery import records
 from firstfault.recovery.records import Entry, Pace
 from firstfault.recovery.state import JobState
 
+FIRST_STAMPED_FORMAT = 3  # of records
+
 
 class Charge(Struct):
     cause: str  # a verdict's kind of trouble, a plan's trigger, "sit_out" or "regroup"
@@ -38,11 +40,18 @@ class Charge(Struct):
     usual_s: float = 0.0  # the step without its slow host, which has made the usual one too long
     dropped: int = 0  # replica-steps
     dropped_s: float = 0.0  # the same, as time of the whole job
-    measured: bool = True  # False if any of its entries had no stamp
+    measured: bool = True  # False if a release that made no stamps wrote any of its entries
     counts_redone: bool = True  # False for a script with no steps
     shared: bool = False  # with a charge that overlapped it
     settled: bool = False
     unsettled_ns: int = 0  # only a step that is applied after this can settle it
+    from_ns: int = 0  # the last step before it; 0 if its proposer had seen none
+    paid_ns: int = 0  # up to when it has cost the others time
+    counted_ns: int = 0  # up to when it has cost anything
+
+    @property
+    def began_ns(self) -> int:
+        return min(self.from_ns or self.wall_ns, self.wall_ns)
 
 
 class Costs:
@@ -72,7 +81,11 @@ class Costs:
             return
         for charge in self._charges_of(entry):
             charge.unsettled_ns = entry.wall_ns
-            charge.measured &= pace is not None
+            # A proposer that has just restarted has no stamp. The next one covers the gap.
+            charge.measured &= pace is not None or entry.format >= FIRST_STAMPED_FORMAT
+            charge.counts_redone &= pace is None or pace.step > 0 or state.job.elastic
+            if pace and not charge.paid_ns:
+                charge.from_ns = charge.from_ns or pace.at_ns
         for charge in self.open:
             charge.replicas &= state.unproven
         self._pace = pace if pace and self._is_later(pace) else self._pace
@@ -96,7 +109,7 @@ class Costs:
         copies = [replace(charge) for charge in self.open]
         if pace := pace if pace and self._is_later(pace) else self._pace:
             self._count(pace, copies, set())
-            self._share(self._overdue_s(pace, now_ns), copies)
+            self._share(self._overdue_s(pace, now_ns), copies, now_ns)
         return copies
 
     def _is_later(self, pace: Pace) -> bool:
@@ -112,11 +125,12 @@ class Costs:
             return
         gained, step_s = pace.step - last.step, self._usual_s(pace)
         stood_s = max(0.0, (pace.at_ns - last.at_ns) / 1e9 - pace.ran_s)
-        for charge in self._share(stood_s - gained * step_s, charges):
+        for charge in self._share(stood_s - gained * step_s, charges, pace.at_ns):
             charge.steps += abs(gained)
             charge.margin_s = _margin_s(self._usual or pace, charge.steps)
         for charge in charges:
             charge.counts_redone &= pace.step > 0
+            charge.counted_ns = pace.at_ns
             if pace.lineage == last.lineage:
                 # A replica that has rejoined with no copy took part in the latest step.
                 missed = max(0, gained * len(charge.replicas) - len(charge.replicas & rejoined))
@@ -136,15 +150,19 @@ class Costs:
 
     def _overdue_s(self, pace: Pace, now_ns: int) -> float:
         expected_s = self._usual_s(pace) if pace.step else 0.0
-        return max(0.0, (now_ns - pace.at_ns) / 1e9 - expected_s)
+        overdue_s = (now_ns - pace.at_ns) / 1e9 - expected_s
+        # With no stamp of its own, nothing says for how long the job trained on after this one.
+        began_ns = min((each.began_ns for each in self._paying), default=pace.at_ns)
+        return max(0.0, min(overdue_s, (now_ns - began_ns) / 1e9))
 
-    def _share(self, lost_s: float, charges: list[Charge]) -> list[Charge]:
+    def _share(self, lost_s: float, charges: list[Charge], until_ns: int) -> list[Charge]:
         """`charges` are the open ones, or their copies. Returns those that paid."""
         paying = set(map(id, self._paying))
         payers = [each for each, own in zip(charges, self.open, strict=True) if id(own) in paying]
         for charge in payers:
             charge.lost_s += lost_s / len(payers)
             charge.shared |= len(payers) > 1
+            charge.paid_ns = until_ns
         return payers
 
     def _pays(self, charge: Charge, pace: Pace | None) -> bool:
@@ -183,15 +201,21 @@ class Costs:
         )
         if verdict.hosts and not replicas:  # the host held no place
             return []
-        charge = self._open(verdict.findings[0].trouble or "failure", wall_ns, [])
+        first = verdict.findings[0]
+        # With no agent heard there, a hang and a loss of power look alike.
+        cause = "unseen" if first.rule == "unseen_root" else first.trouble
+        charge = self._open(cause or "failure", wall_ns, [])
         charge.incident = len(state.incidents)
         self.by_incident[charge.incident] = charge
         seen = bundle.decode(ruling.bundle).laggard if charge.cause == "slow" else None
         if isinstance(seen, Slowness) and seen.delay_s and (slow := slowdown(seen)):
             charge.lost_s, charge.usual_s = slow.samples * seen.delay_s, seen.step_s - seen.delay_s
+            charge.from_ns = wall_ns - int(slow.samples * seen.step_s * 1e9)
         for earlier in [e for e in self.open if e.cause == "sit_out" and e.replicas & replicas]:
             charge.replicas |= earlier.replicas
             charge.wall_ns = min(charge.wall_ns, earlier.wall_ns)
+            charge.from_ns = min(charge.began_ns, earlier.began_ns)
+            charge.paid_ns = max(charge.paid_ns, earlier.paid_ns)
             charge.lost_s, earlier.lost_s = charge.lost_s + earlier.lost_s, 0.0
             charge.dropped, earlier.dropped = charge.dropped + earlier.dropped, 0
             charge.dropped_s, earlier.dropped_s = charge.dropped_s + earlier.dropped_s, 0.0
@@ -207,7 +231,7 @@ class Costs:
 
     def _end_job(self, wall_ns: int) -> None:
         if self._pace:
-            self._share(self._overdue_s(self._pace, wall_ns), self.open)
+            self._share(self._overdue_s(self._pace, wall_ns), self.open, wall_ns)
         for charge in self.open:
             charge.settled = True
         self.open, self._paying, self._pace, self._usual = [], [], None, None

@@ -6,6 +6,7 @@ service, posting             the link to the coordinator, for all that changes s
 reports, history             every read, from a copy of the ledger
 status, hosts, incidents     the answers
 goodput, host_errors         what faults cost, and why a host logged errors
+spans                        which stored errors an incident can explain
 follow_ups                   completes a verdict once its storm has passed
 ordering, trace              an incident's evidence, laid out in time
 page/, metrics, hooks        the other ways to hear of it

@@ -7,7 +7,7 @@ so it outlasts the events. The verdict itself never changes.
 
 import asyncio
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -16,10 +16,11 @@ from firstfault.attribution import bundle as bundles
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.rules import attribute
 from firstfault.attribution.verdict import Cleared, Link, Verdict
-from firstfault.coordinator.api import words
+from firstfault.coordinator.api import spans, words
+from firstfault.coordinator.api.history import Course
 from firstfault.coordinator.api.service import REQUEST_TIMEOUT_S, Service
 from firstfault.coordinator.local import NoQuorum, Refused
-from firstfault.evidence.events import ERROR_ROLES, LAST_POSITIONS, SYMPTOM_ROLES, Event
+from firstfault.evidence.events import ERROR_ROLES, LAST_POSITIONS, SYMPTOM_ROLES
 from firstfault.job.topology import Topology
 from firstfault.recovery.records import FollowUp
 from firstfault.recovery.state import Incident
@@ -59,7 +60,8 @@ async def _record(service: Service, incident: Incident) -> None:
         and reports.quorum.proposer == reports.quorum.name
     ):
         data, earliest = await service.bundle(incident.number), await _earliest(service, incident)
-        found = await asyncio.to_thread(compose, incident, data, earliest, reports.reader)
+        course = reports.history.courses[incident.number - 1]
+        found = await asyncio.to_thread(compose, incident, course, data, earliest, reports.reader)
         await service.local.request(found, f"follow-up/{incident.number}", "", REQUEST_TIMEOUT_S)
 
 
@@ -69,16 +71,23 @@ async def _earliest(service: Service, incident: Incident) -> str:
     return next((each.host for each in ordering.sightings if each.clock_order == 1), "")
 
 
-def compose(incident: Incident, data: bytes, earliest: str, reader: EvidenceReader) -> FollowUp:
+def compose(
+    incident: Incident, course: Course, data: bytes, earliest: str, reader: EvidenceReader
+) -> FollowUp:
     """It reads the disk."""
     verdict, bundle = incident.verdict, bundles.decode(data)
-    epoch = bundle.views[-1].epoch
-    by_host = reader.tally(Query(roles=ERROR_ROLES, epoch=epoch))[0]
-    explained, rest = Counter[str](), Counter[str]()
-    for host, kinds in by_host.items():
-        for kind, count in kinds.items():
-            is_symptom = kind.partition("/")[0] in SYMPTOM_ROLES
-            (explained if is_symptom or host in verdict.hosts else rest)[kind] += count
+    placed = course.view.places(bundle.job)
+    by_host: dict[str, Counter[str]] = defaultdict(Counter)  # while the trouble lasted
+    explained, rest, hosts = Counter[str](), Counter[str](), set()
+    for event in spans.stored(reader, Query(roles=ERROR_ROLES, epoch=course.arose_in)):
+        kind, during = f"{event.role}/{event.kind}", course.spans(event)
+        follows = event.host in verdict.hosts or (
+            event.host in placed and event.role in SYMPTOM_ROLES
+        )
+        (explained if during and follows else rest)[kind] += 1
+        hosts.add(event.host)
+        if during and event.host in placed:
+            by_host[event.host][kind] += 1
     totals = {host: kinds.total() for host, kinds in by_host.items()}
     loudest = max(sorted(totals), key=totals.__getitem__, default="")
     if list(totals.values()).count(totals.get(loudest, 0)) > 1:  # a tie singles out nobody
@@ -92,7 +101,7 @@ def compose(incident: Incident, data: bytes, earliest: str, reader: EvidenceRead
         incident.number,
         waits,
         evidence,
-        len(by_host),
+        len(hosts),
         dict(explained.most_common()),
         dict(rest.most_common()),
         tuple(
@@ -123,11 +132,7 @@ def _waits(
     }
     hosts = {view.holder(bundle.job, place) for r in replicas for place in topology.places_of(r)}
     query = Query(hosts=tuple(hosts), kinds=(LAST_POSITIONS,), epoch=view.epoch)
-    last: list[Event] = []
-    cursor, more = "", bool(hosts)
-    while more:
-        page = reader.page(query, cursor)
-        last, cursor, more = last + page.events, page.cursor, page.more
+    last = list(spans.stored(reader, query)) if hosts else []
     later = replace(bundle, events=(*bundle.events, *last))
     again = attribute(later) if last else None
     if again is None or again.hosts != verdict.hosts:

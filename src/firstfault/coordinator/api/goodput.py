@@ -30,7 +30,40 @@ class Figures:
 
     def since(self, wall_ns: int) -> list[Charge]:
         charges = (self._current.get(id(charge), charge) for charge in self._history.charges)
-        return [charge for charge in charges if charge.cause and charge.wall_ns >= wall_ns]
+        parts = (_part_since(charge, wall_ns) for charge in charges if charge.cause)
+        return [part for part in parts if part]
+
+
+def _part_since(charge: Charge, since_ns: int) -> Charge | None:
+    """Of one that began earlier, a share by time. The margin covers wherever the loss fell."""
+    began_ns, paid_ns = charge.began_ns, max(charge.paid_ns, charge.wall_ns)
+    ended_ns = max(paid_ns, charge.counted_ns)
+    if began_ns >= since_ns:
+        return charge
+    if ended_ns <= since_ns:
+        return None
+    before_s, within_s = (since_ns - began_ns) / 1e9, max(0, paid_ns - since_ns) / 1e9
+    whole_s = max(0.0, charge.lost_s)
+    most_s = min(whole_s, within_s)
+    least_s = min(most_s, max(0.0, whole_s - before_s))
+    share = (ended_ns - since_ns) / (ended_ns - began_ns)
+    return replace(
+        charge,
+        lost_s=(least_s + most_s) / 2,
+        margin_s=(most_s - least_s) / 2 + min(charge.margin_s, within_s),
+        dropped=round(charge.dropped * share),
+        dropped_s=charge.dropped_s * share,
+    )
+
+
+def _unruled_stall(history: History, live: Live | None, now_ns: int) -> list[Charge]:
+    """The ledger has no charge for a stall until its verdict, which may wait for a quorum."""
+    if not (live and live.pace and live.moving is False and live.stalled):
+        return []
+    if history.costs.disturbed or not history.state.running:
+        return []
+    lost_s = (now_ns - live.pace.at_ns) / 1e9 - live.pace.step_s
+    return [Charge("unruled", live.pace.at_ns, set(), lost_s=lost_s, paid_ns=now_ns)] * (lost_s > 0)
 
 
 def _cost(charge: Charge) -> Cost:
@@ -50,6 +83,8 @@ def _cost(charge: Charge) -> Cost:
 def report(history: History, live: Live | None, now_ns: int, last_s: float | None) -> Report:
     since_ns = 0 if last_s is None else max(0, now_ns - int(last_s * 1e9))
     charges = Figures(history, live, now_ns).since(since_ns)
+    stalls = (_part_since(each, since_ns) for each in _unruled_stall(history, live, now_ns))
+    charges += filter(None, stalls)
     spans = [(max(run.from_ns, since_ns), run.to_ns or now_ns) for run in history.runs]
     spans = [(start, end) for start, end in spans if start < end]
     trained_s = sum(end - start for start, end in spans) / 1e9
@@ -61,7 +96,9 @@ def report(history: History, live: Live | None, now_ns: int, last_s: float | Non
         by_cause[charge.cause].append(charge)
     numbered = {charge.incident: charge for charge in charges}
     for incident in history.briefs:
-        if incident.wall_ns >= since_ns and not incident.is_cleared:
+        if (
+            incident.wall_ns >= since_ns or incident.number in numbered
+        ) and not incident.is_cleared:
             for host in incident.hosts:
                 by_host[host].append(incident.number)
     offenders = []
@@ -81,6 +118,7 @@ def report(history: History, live: Live | None, now_ns: int, last_s: float | Non
         brief=total.brief,
         replica_steps_dropped=total.replica_steps_dropped,
         unmeasured=sum(not charge.measured for charge in charges),
+        counts_redone=all(charge.counts_redone for charge in charges),
         causes=tuple(sorted(causes, key=lambda share: (-share.lost_s, share.cause))),
         hosts=tuple(offender.host for offender in offenders),
         offenders=tuple(offenders),
@@ -97,6 +135,8 @@ def _share(cause: str, charges: list[Charge]) -> Share:
     lost_s = sum((round(max(0.0, each.lost_s), 3) for each in charges if each.measured), 0.0)
     dropped, label = sum(each.dropped for each in charges), advice.CAUSES.get(cause, cause)
     brief = words.lost(round(lost_s, 3), _margin_s(charges))
+    if charges and not any(each.measured for each in charges):
+        brief = "unknown"
     return Share(cause, len(charges), round(lost_s, 3), dropped, label, brief)
 
 

@@ -10,8 +10,9 @@ from collections.abc import Iterable
 from msgspec import Struct
 from msgspec.structs import replace
 
-from firstfault.coordinator.api import words
+from firstfault.coordinator.api import spans, words
 from firstfault.coordinator.api.models import HistoryRow, Swap
+from firstfault.evidence.events import Event
 from firstfault.job import hostlist
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
@@ -30,6 +31,7 @@ class Course(Struct):
 
     topology: Topology
     view: View  # in which it arose
+    began_ns: int  # its trouble, by hosts' clocks
     sat_out_wall_ns: int | None = None  # when the others went on without its replica, if earlier
     sat_out_because: str = ""
     planned_wall_ns: int | None = None
@@ -38,11 +40,19 @@ class Course(Struct):
     swaps: tuple[Swap, ...] = ()
     follow_up: records.FollowUp | None = None  # without its bundle
     charge: int | None = None  # its index among the charges
+    over_ns: int | None = None  # when the job moved again by itself
+    followed_up_ns: int = 0
+    has_ended: bool = False  # the job did, before it had recovered
 
     @property
     def arose_in(self) -> int:
         """The epoch that its storm is stamped with."""
         return self.view.epoch
+
+    def spans(self, event: Event) -> bool:
+        """Whether it was logged in this incident's epoch, while the trouble lasted."""
+        is_later = self.over_ns is not None and event.hlc > self.over_ns + spans.SKEW_NS
+        return event.epoch == self.arose_in and event.hlc >= self.began_ns and not is_later
 
     def replicas_on(self, hosts: Iterable[str]) -> set[int]:
         places = self.view.places(self.topology.job)
@@ -104,7 +114,10 @@ class History:
         entry, state = records.decode(value), self.state
         record, slot, aside = entry.record, state.slot, dict(state.aside)
         if isinstance(record, records.Ruling):
-            self.courses.append(Course(state.topology, state.view, *self._sat_out(record)))
+            began_ns = spans.began_ns(record, entry.wall_ns)
+            self.courses.append(
+                Course(state.topology, state.view, began_ns, *self._sat_out(record))
+            )
             self.to_follow_up.add(len(self.courses))
         if plan := records.plan_of(record):
             self.plans.update({slot: plan} if entry.request_id else {})
@@ -115,12 +128,14 @@ class History:
         self._brief(record, unsettled)
         self._charge(entry)
         self._note_run(entry)
+        self._note_ends(entry, unsettled)
         if isinstance(record, records.Admit):
             self._note_admission(entry.wall_ns)
         elif isinstance(record, records.SitOut):
             self._sat_out_wall_ns.update(dict.fromkeys(record.replicas, entry.wall_ns))
         elif isinstance(record, records.FollowUp):
-            self.courses[record.incident - 1].follow_up = replace(record, bundle=b"")
+            course = self.courses[record.incident - 1]
+            course.follow_up, course.followed_up_ns = replace(record, bundle=b""), entry.wall_ns
             self.to_follow_up.discard(record.incident)
         elif isinstance(record, records.Note) and record.topic == "hook":
             self.hook_outcomes[record.text.partition(" ")[0]] += 1
@@ -201,6 +216,13 @@ class History:
             last.to_ns = entry.wall_ns
         if isinstance(entry.record, records.Healed) and not (last and last.begun == state.begun):
             self.runs.append(Run(state.begun, entry.wall_ns))
+
+    def _note_ends(self, entry: Entry, unsettled: list[int]) -> None:
+        for closing in records.closings_of(entry.record):
+            if closing.how == "resumed":
+                self.courses[closing.incident - 1].over_ns = entry.wall_ns
+        for number in unsettled if isinstance(entry.record, records.End | records.Begin) else ():
+            self.courses[number - 1].has_ended = True
 
     def _note_admission(self, wall_ns: int) -> None:
         for incident in self.state.unsettled.values():

@@ -1,51 +1,73 @@
 """Why a host logged errors: how many in each recent incident, whose fault, and by what path."""
 
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from firstfault.attribution.verdict import Verdict
-from firstfault.coordinator.api import words
+from firstfault.coordinator.api import spans, words
 from firstfault.coordinator.api.history import Course, History
 from firstfault.coordinator.api.models import Logged
-from firstfault.evidence.events import ERROR_ROLES, SYMPTOM_ROLES
+from firstfault.evidence.events import ERROR_ROLES, SYMPTOM_ROLES, Event
 from firstfault.job import hostlist
 from firstfault.store.reader import EvidenceReader, Query
 
 EPOCHS_SEARCHED = 3  # each may hold a storm, whose batches' headers are all read
-OWN_ROLES = tuple(role for role in ERROR_ROLES if role not in SYMPTOM_ROLES)
 
 
 def epochs(history: History, incident: int | None) -> dict[int, list[int]]:
-    """Incidents by the epoch that their storms are stamped with: one, or the latest few."""
-    if incident:
-        return {history.courses[incident - 1].arose_in: [incident]}
+    """Incidents by the epoch that their storms are stamped with: that of one, or the latest few."""
     numbers: dict[int, list[int]] = {}
+    wanted = history.courses[incident - 1].arose_in if incident else None
     for number in range(len(history.courses), 0, -1):
-        epoch = history.courses[number - 1].arose_in
-        if epoch not in numbers and len(numbers) == EPOCHS_SEARCHED:
+        epoch = history.courses.peek(number - 1).arose_in
+        if epoch not in numbers and len(numbers) == (1 if incident else EPOCHS_SEARCHED):
             break
-        numbers.setdefault(epoch, []).append(number)
+        if wanted in (None, epoch):
+            numbers.setdefault(epoch, []).insert(0, number)
     return numbers
 
 
 def logged(
-    history: History, reader: EvidenceReader, host: str, numbers: dict[int, list[int]]
+    history: History, reader: EvidenceReader, host: str, incident: int | None
 ) -> Iterator[Logged]:
-    """Newest first. It reads the disk."""
-    for epoch, incidents in numbers.items():
-        by_host, first = reader.tally(Query(hosts=(host,), roles=ERROR_ROLES, epoch=epoch))
-        if first is None:
-            continue
-        kinds = dict(by_host[host])
-        verdicts = [history.state.incidents[number - 1].verdict for number in incidents]
-        roots = tuple(dict.fromkeys(root for verdict in verdicts for root in verdict.hosts))
-        own = sum(n for kind, n in kinds.items() if kind.partition("/")[0] not in SYMPTOM_ROLES)
-        if own and host in roots:  # its own record says more than the symptom that came first
-            first = reader.tally(Query(hosts=(host,), roles=OWN_ROLES, epoch=epoch))[1] or first
-        path = _path(host, verdicts[0], history.courses[incidents[0] - 1])
-        troubles = {finding.trouble for verdict in verdicts for finding in verdict.findings}
-        what = "swapping out" if troubles <= {"slow", "flaky"} else "the fault on"
-        because = _because(host, roots, what, sum(kinds.values()) - own, own)
-        yield Logged(tuple(reversed(incidents)), kinds, roots, because, path, first.text)
+    """Newest first, and in each epoch last what nothing explains. It reads the disk."""
+    for epoch, numbers in epochs(history, incident).items():
+        courses = {number: history.courses.peek(number - 1) for number in numbers}
+        placed = {n: c for n, c in courses.items() if c.replicas_on([host])}
+        rooted = {n for n in numbers if host in history.briefs.peek(n - 1).hosts}
+        kinds: dict[tuple[int, ...], Counter[str]] = defaultdict(Counter)  # by what explains them
+        samples: dict[tuple[int, ...], Event] = {}
+        for event in spans.stored(reader, Query(hosts=(host,), roles=ERROR_ROLES, epoch=epoch)):
+            during = tuple(n for n in numbers if n in rooted and courses[n].spans(event))
+            during = during or tuple(n for n, course in placed.items() if course.spans(event))
+            kinds[during][f"{event.role}/{event.kind}"] += 1
+            first = samples.setdefault(during, event)
+            # A root's own record says more than the symptom that came first.
+            if rooted and first.role in SYMPTOM_ROLES and event.role not in SYMPTOM_ROLES:
+                samples[during] = event
+        for during in sorted(kinds, reverse=True):
+            counts, sample = dict(kinds[during]), samples[during].text
+            if not during:
+                errors = words.count(sum(counts.values()), "error")
+                because = f"It logged {errors} in the same epoch that no verdict explains."
+                yield Logged(
+                    (incident,) if incident else (*numbers,), counts, (), because, (), sample
+                )
+            elif incident in (None, *during):
+                yield _explained(history, host, during, counts, sample)
+
+
+def _explained(
+    history: History, host: str, numbers: tuple[int, ...], kinds: dict[str, int], sample: str
+) -> Logged:
+    verdicts = [history.state.incidents.peek(number - 1).verdict for number in numbers]
+    roots = tuple(dict.fromkeys(root for verdict in verdicts for root in verdict.hosts))
+    own = sum(n for kind, n in kinds.items() if kind.partition("/")[0] not in SYMPTOM_ROLES)
+    path = _path(host, verdicts[-1], history.courses.peek(numbers[-1] - 1))
+    troubles = {finding.trouble for verdict in verdicts for finding in verdict.findings}
+    what = "swapping out" if troubles <= {"slow", "flaky"} else "the fault on"
+    because = _because(host, roots, what, sum(kinds.values()) - own, own)
+    return Logged(numbers, kinds, roots, because, path, sample)
 
 
 def _because(host: str, roots: tuple[str, ...], what: str, symptoms: int, own: int) -> str:

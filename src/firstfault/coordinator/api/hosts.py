@@ -20,7 +20,7 @@ from firstfault.job import hostlist
 from firstfault.recovery.state import Incident, JobState
 
 INCIDENTS_SEARCHED = 64  # for any mention of a host; earlier ones count only if they named it
-MAX_MENTIONS = 50
+MAX_MENTIONS = 50  # likewise
 ASIDE = {
     "quarantined": "quarantined",
     "suspect": "set aside as a suspect",
@@ -69,12 +69,21 @@ def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[
         )
 
 
-def why(history: History, live: Live | None, host: str, logged: tuple[Logged, ...]) -> Why:
+def why(
+    history: History,
+    live: Live | None,
+    host: str,
+    logged: tuple[Logged, ...],
+    asked: int | None = None,
+) -> Why:
     row = next(rows(history, live, [host]))
     mentions: list[Mention] = []
     for brief in reversed(history.briefs):
         number = brief.number
-        if number <= len(history.briefs) - INCIDENTS_SEARCHED and host not in brief.hosts:
+        is_recent = (
+            number > len(history.briefs) - INCIDENTS_SEARCHED and len(mentions) < MAX_MENTIONS
+        )
+        if not (is_recent or number == asked or host in brief.hosts):
             continue
         incident, course = (
             history.state.incidents.peek(number - 1),
@@ -82,19 +91,21 @@ def why(history: History, live: Live | None, host: str, logged: tuple[Logged, ..
         )
         verdict = incidents.completed(incident.verdict, course.follow_up)
         mentions += _mentions(host, incident, verdict, course)
-        if len(mentions) >= MAX_MENTIONS:
-            break
     if not mentions and not logged and history.state.incidents:
         last = history.state.incidents[-1]
         because = f"None of the evidence points at it. The verdict was: {last.verdict.summary}"
         mentions.append(Mention(last.number, "bystander", because))
     suspicions = [s.because for s in live.suspects if host in s.hosts] if live else []
     open_ = [each for each in history.state.held() if host in each.verdict.hosts]
-    return Why(row, _answer(row, open_, mentions, suspicions), tuple(mentions), logged)
+    return Why(row, _answer(row, open_, mentions, suspicions, live), tuple(mentions), logged)
 
 
 def _answer(
-    row: HostRow, open_: list[Incident], mentions: list[Mention], suspicions: list[str]
+    row: HostRow,
+    open_: list[Incident],
+    mentions: list[Mention],
+    suspicions: list[str],
+    live: Live | None,
 ) -> str:
     host = row.host
     if row.standing in ASIDE:
@@ -108,13 +119,13 @@ def _answer(
     if any(each.kind == "noted" for each in row.against):
         return f"{host} is not blamed, but gets no new place and is drained later: {row.reason}"
     if suspicions:
-        return f"{host} is not blamed, but the job waits on it now: {suspicions[0]}"
+        how = "the job waits on it now" if live and live.moving is False else "it is suspected"
+        return f"{host} is not blamed, but {how}: {suspicions[0]}"
     if named := [m.incident for m in mentions if m.part in ("root", "candidate")]:
         strikes = f", and has {words.count(row.strikes, 'strike')}" if row.strikes else ""
-        now = "a spare" if row.place is None else "in service"
+        now = {"spare": "a spare", "retired": "retired"}.get(row.standing, "in service")
         return f"{host} was named in incident {words.numbers(named)}. It is {now}{strikes}."
-    recent = "recent " if len(mentions) >= MAX_MENTIONS else ""
-    return f"{host} was not blamed in any {recent}incident."
+    return f"{host} was not blamed in any incident."
 
 
 def _mentions(host: str, incident: Incident, verdict: Verdict, course: Course) -> list[Mention]:
@@ -140,6 +151,8 @@ def _mentions(host: str, incident: Incident, verdict: Verdict, course: Course) -
             found.append(Mention(number, "victim", f"Its errors came of waiting on {cause}."))
     if plan and host in plan.moves.values():
         found.append(Mention(number, "replacement", f"It took a place in {words.plan_line(plan)}"))
+    elif refilled := [swap.place for swap in course.swaps if swap.came == host]:
+        found.append(Mention(number, "replacement", f"It took vacant place {refilled[0]} later."))
     elif plan and host in course.restarted:
         found.append(Mention(number, "restarted", f"Its ranks ended with {words.plan_line(plan)}"))
     return found

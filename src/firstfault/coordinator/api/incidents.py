@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from firstfault.attribution.verdict import Verdict
+from firstfault.attribution.verdict import Link, Verdict
 from firstfault.coordinator.api import advice, words
 from firstfault.coordinator.api.goodput import Figures
 from firstfault.coordinator.api.history import Course, History
@@ -55,14 +55,24 @@ def _action(incident: Incident) -> str:
 
 def completed(verdict: Verdict, follow_up: FollowUp | None) -> Verdict:
     """For display: the verdict with what came after it in place of what it could not yet know."""
+    findings = [replace(f, chain=tuple(map(_as_it_was, f.chain))) for f in verdict.findings]
     if follow_up is None:
-        return verdict
-    findings = list(verdict.findings)
+        return replace(verdict, findings=tuple(findings))
     if follow_up.waits:
         chain = (link for link in findings[0].chain if link.kind != "needs")
         findings[0] = replace(findings[0], chain=(*chain, *follow_up.waits))
     named = (each for each in verdict.cleared if each.suspected_as == "most_named")
     return replace(verdict, findings=tuple(findings), cleared=(*follow_up.cleared, *named))
+
+
+def _as_it_was(link: Link) -> Link:
+    if link.kind != "needs":
+        return link
+    counts = link.text.rpartition(": ")[2]
+    text = (
+        f"none had waited by the verdict, but ranks could not end their step without it: {counts}"
+    )
+    return replace(link, text=text)
 
 
 def detail(
@@ -80,7 +90,7 @@ def detail(
         swaps=course.swaps,
         follow_up=(follow_up := course.follow_up),
         completed=completed(incident.verdict, follow_up),
-        logged=words.storm_line(follow_up) if follow_up else "",
+        logged=_logged(incident, course),
         milestones=_milestones(incident, course),
         replacing=_replacing(history, live, incident),
         spent_s={stage: spent_s[stage] for stage in STAGES if stage in spent_s},
@@ -94,6 +104,14 @@ def detail(
     )
 
 
+def _logged(incident: Incident, course: Course) -> str:
+    """It was counted once, so it says when."""
+    if course.follow_up is None:
+        return ""
+    after = words.seconds(max(0, course.followed_up_ns - incident.wall_ns) / 1e9)
+    return f"by {after} after the verdict, {words.storm_line(course.follow_up)}"
+
+
 def _milestones(incident: Incident, course: Course) -> tuple[Milestone, ...]:
     reached: dict[str, int | None] = {"verdict": incident.wall_ns}
     if incident.plan or (incident.status == "held" and not incident.would_plan):
@@ -105,6 +123,7 @@ def _milestones(incident: Incident, course: Course) -> tuple[Milestone, ...]:
     return tuple(
         Milestone(name, None if wall_ns is None else max(0, wall_ns - incident.wall_ns) / 1e9)
         for name, wall_ns in reached.items()
+        if wall_ns is not None or not course.has_ended
     )
 
 

@@ -173,11 +173,11 @@ class Mention(Struct, frozen=True):
 
 
 class Logged(Struct, frozen=True):
-    """A host's errors in one epoch in which an incident arose."""
+    """A host's errors while these incidents lasted, or else the rest of those in their epoch."""
 
     incidents: tuple[int, ...]
     kinds: dict[str, int]  # by "role/kind"
-    roots: tuple[str, ...]  # that those incidents' verdicts name
+    roots: tuple[str, ...]  # that those incidents' verdicts name; none for the rest
     because: str
     path: tuple[str, ...]  # how it depended on them
     sample: str
@@ -225,6 +225,7 @@ class Report(Struct, frozen=True, kw_only=True):
     brief: str = ""  # likewise
     replica_steps_dropped: int
     unmeasured: int  # disturbances that an earlier release recorded, which count as nothing
+    counts_redone: bool = True  # as in `Cost`. If not, or with any unmeasured, goodput is a bound
     causes: tuple[Share, ...]  # worst first
     hosts: tuple[str, ...]  # with incidents, worst first: by their number, then by their cost
     offenders: tuple[Offender, ...]  # the same hosts

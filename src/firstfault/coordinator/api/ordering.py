@@ -6,6 +6,7 @@ show one host. Errors that were stored later are set beside it, and marked as su
 
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.verdict import Verdict
+from firstfault.coordinator.api.history import Course
 from firstfault.coordinator.api.models import Ordering, Relation, Sighting
 from firstfault.coordinator.api.trace import events_of
 from firstfault.evidence.events import ERROR_ROLES, SYMPTOM_ROLES, Event
@@ -14,32 +15,27 @@ from firstfault.store.reader import EvidenceReader, Query
 EARLIEST_SHOWN = 5
 MAX_SHOWN = 14
 PAGE_EVENTS = 20_000
-CLOCK_MARGIN_S = 5.0  # errors from before the stall limit and this are some other incident's
 
 
 class Search:
     """Collects each host's first error from the store, one bounded page for each request."""
 
-    def __init__(self, verdict: Verdict, bundle: Bundle, verdict_ns: int) -> None:
-        self._verdict, self._epoch = verdict, bundle.views[-1].epoch
+    def __init__(self, verdict: Verdict, bundle: Bundle, course: Course) -> None:
+        self._verdict, self._course, self._epoch = verdict, course, course.arose_in
         events = events_of(bundle)
-        # Either the coordinator's clock or some host's may be far ahead.
-        decided_ns = min(verdict_ns, events[-1].wall_ns) if events else verdict_ns
-        self._since_ns = decided_ns - (bundle.job.timing.stall_limit_s + CLOCK_MARGIN_S) * 1e9
         placed = bundle.views[-1].places(bundle.job)
         self._errors = [
             event
             for event in events
-            if event.fault or (event.host in placed and self._belongs(event))
+            if (event.fault and event.host in verdict.hosts)
+            or (event.host in placed and self._belongs(event))
         ]
         self._pinned = {event.host for event in self._errors}
         self._unseen = placed.keys() - self._pinned
         self._cursor = ""
 
     def _belongs(self, event: Event) -> bool:
-        """An earlier incident's storm is stamped with an earlier epoch, or else is too old."""
-        recent = event.epoch == self._epoch and event.wall_ns >= self._since_ns
-        return recent and event.role in ERROR_ROLES
+        return event.role in ERROR_ROLES and self._course.spans(event)
 
     def advance(self, reader: EvidenceReader) -> Ordering:
         more = False

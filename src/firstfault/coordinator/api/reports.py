@@ -121,11 +121,13 @@ class Reports:
 
     def logged(self, host: str, incident: int | None) -> tuple[Logged, ...]:
         """Reads the disk."""
-        epochs = host_errors.epochs(self.history, incident and self.find(incident).number)
-        return tuple(host_errors.logged(self.history, self.reader, self._named(host), epochs))
+        number = incident and self.find(incident).number
+        return tuple(
+            host_errors.logged(self.history, self.reader, self._named(host), number or None)
+        )
 
     def explain_host(self, host: str, logged: tuple[Logged, ...], incident: int | None) -> Why:
-        found = hosts.why(self.history, self.live, self._named(host), logged)
+        found = hosts.why(self.history, self.live, self._named(host), logged, incident)
         searched = sum(map(len, host_errors.epochs(self.history, None).values()))
         return replace(found, unsearched=0 if incident else len(self.history.courses) - searched)
 

@@ -193,7 +193,9 @@ class Service:
         async with self._searching:
             if not (search := dict(self._searches).get(number)):
                 evidence = await asyncio.to_thread(bundle.decode, await self.bundle(number))
-                search = Search(incident.verdict, evidence, incident.wall_ns)
+                search = Search(
+                    incident.verdict, evidence, self.reports.history.courses[number - 1]
+                )
                 self._searches.append((number, search))
             return await asyncio.to_thread(search.advance, self.reports.reader)
 

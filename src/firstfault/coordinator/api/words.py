@@ -59,13 +59,9 @@ def storm_line(follow_up: FollowUp) -> str:
     explained, rest = sum(follow_up.explained.values()), sum(follow_up.unexplained.values())
     logged = f"{count(follow_up.hosts, 'host')} logged {count(explained + rest, 'error')}"
     if not rest:
-        return (
-            f"{logged}, all of them symptoms or the root's own"
-            if explained
-            else "no error had been logged in its epoch when they were counted"
-        )
+        return f"{logged}, all explained by it" if explained else "no error had been logged"
     kinds = ", ".join(list(follow_up.unexplained)[:3])
-    return f"{logged}: {explained:,} symptoms or the root's own, and {rest:,} others ({kinds})"
+    return f"{logged} in its epoch: it explains {explained:,}, and not {rest:,} others ({kinds})"
 
 
 def plan_line(plan: Plan) -> str:

@@ -34,32 +34,32 @@ export function incidentView(detail, ordering) {
     incident.closing && el("p", {}, `Closed as ${incident.closing}.`),
     detail.advice.map((text) => el("p", {}, el("b", {}, "To do: "), prose(text))),
     el("h3", {}, "Why we believe it"),
-    verdict.findings.slice(0, MAX_FINDINGS).map((one) => finding(one, verdict.findings.length > 1, detail.storm)),
+    verdict.findings.slice(0, MAX_FINDINGS).map((one) => finding(one, verdict.findings.length > 1, detail.follow_up)),
     hidden > 0 && el("p", { class: "dim" }, `${count(hidden, "more finding")}: `,
       el("code", {}, `firstfault explain ${incident.number} --full`)),
     el("div", { class: "panels" },
-      panel("order", "Clock order beside causal order", ordering && orders(ordering), cleared(verdict, detail.follow_up)),
+      panel("order", "Clock order beside causal order", ordering && orders(ordering), cleared(verdict, detail.follow_up, ordering)),
       panel("plan", "What was done", plan(detail)),
-      panel("storm", "The storm, by kind", storm(detail.storm), detail.logged && el("p", {}, `In all, ${detail.logged}.`)),
+      panel("storm", "The storm, by kind", storm(detail.storm), detail.logged && el("p", {}, `Errors: ${detail.logged}.`)),
       panel("spent", "What it cost", spent(detail))),
   ];
 }
 
 const panel = (id, title, ...children) => el("div", { id }, el("h3", {}, title), children);
 
-function finding(one, several, storm) {
+function finding(one, several, followUp) {
   const line = (link) =>
     el("li", {}, el("span", { class: "kind" }, link.kind),
       el("span", { class: ["record", "stack"].includes(link.kind) ? "log" : "" }, link.text));
   return el("div", { class: "finding" },
     several && el("p", {}, el("b", {}, one.summary)),
-    chain(one, several ? {} : storm),
+    chain(one, (!several && followUp?.explained) || {}),
     el("ol", { class: "links" }, one.chain.map(line),
       one.check && line({ kind: "check", text: one.check })));
 }
 
 // The root, then a tree of who waits on whom, then everyone who waits in the end.
-function chain({ hosts, outcome, rule, chain: links, waiting_ranks: waiting, symptoms }, storm) {
+function chain({ hosts, outcome, rule, chain: links, waiting_ranks: waiting, symptoms }, explained) {
   const node = (kind, title, note) =>
     el("div", { class: `node ${kind}` }, el("b", {}, title), el("small", {}, note));
   const hop = (label, ...to) =>
@@ -78,14 +78,14 @@ function chain({ hosts, outcome, rule, chain: links, waiting_ranks: waiting, sym
   const needs = links.some((link) => link.kind === "needs");
   const total = (counts) => counts.reduce((sum, [, each]) => sum + each, 0);
   const logged = total(Object.entries(symptoms));
-  const stored = total(Object.entries(storm).filter(([kind]) => kind.startsWith("symptom/")));
+  const stored = total(Object.entries(explained).filter(([kind]) => kind.startsWith("symptom/")));
   return el("div", { class: "chain" },
     node(outcome, hosts.length ? hostLinks(hosts, 3) : "no host", `rule: ${rule}`),
     branches(undefined),
     waiting > 0 && hop("in all", node("crowd", `${count(waiting, "rank")} ${needs ? "need it" : "affected"}`,
       logged ? `${count(logged, "symptom")} in evidence` : "as far as is known")),
     stored > logged &&
-      hop("then", node("crowd storm", count(stored, "symptom"), "stored in its epoch so far")));
+      hop("then", node("crowd storm", count(stored, "symptom"), "counted after the verdict")));
 }
 
 function orders({ hosts, sightings }) {
@@ -111,8 +111,12 @@ function orders({ hosts, sightings }) {
       entry(one, "", RELATIONS[one.relation] + (one.clock_order === null ? ", logged nothing" : "")))));
 }
 
-const cleared = (verdict, followedUp) =>
-  verdict.cleared.map(({ host, suspected_as: as, because }) =>
+// An error that was stored late can be earlier than any that the verdict saw.
+const isOvertaken = ({ host, suspected_as: as }, ordering) =>
+  as === "earliest" && ordering?.sightings.some((one) => one.clock_order === 1 && one.host !== host);
+
+const cleared = (verdict, followedUp, ordering) =>
+  verdict.cleared.filter((one) => !isOvertaken(one, ordering)).map(({ host, suspected_as: as, because }) =>
     el("p", { class: "cleared" }, hostLink(host), ` was the ${as.replace("_", " ")}${followedUp ? "" : " before the verdict"}: ${because}`));
 
 function plan({ incident, plan: done, would_plan: would, swaps, milestones, replacing }) {

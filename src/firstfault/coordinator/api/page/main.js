@@ -196,7 +196,7 @@ function incidentsView(incidents, shown) {
       el("b", {}, `${one.number}. ${one.hosts.slice(0, 2).join(", ") || one.outcome}`),
       one.hosts.length > 2 && ` +${one.hosts.length - 2}`, pill(one.status),
       one.closed && pill(one.cleared_by ? "cleared" : one.closed),
-      el("small", {}, time(one.wall_ns), one.cost.brief && ` · ${one.cost.brief} lost`));
+      el("small", {}, time(one.wall_ns), one.cost.brief && ` · ${one.cost.brief} lost${one.cost.settled ? "" : " so far"}`));
   return [
     el("h2", {}, "Incidents", incidents.length > 0 && el("span", { class: "dim" }, `${number(incidents.at(-1).number)} in all`)),
     el("div", { class: "scroll" }, incidents.length ? incidents.toReversed().map(row) : "None.",

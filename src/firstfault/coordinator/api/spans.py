@@ -1,0 +1,46 @@
+"""Which stored errors an incident can explain.
+
+An epoch can last for days, and hold several incidents and much noise. A fault explains only the
+symptoms that the job's hosts logged from when it began until it was over, and its roots' own errors
+of that time. The evidence dates its beginning, by the same clocks that stamp the errors.
+"""
+
+from collections.abc import Iterator
+from contextlib import suppress
+
+from firstfault.attribution import bundle as bundles
+from firstfault.evidence.events import Event
+from firstfault.recovery.records import Ruling
+from firstfault.store.reader import EvidenceReader, Query
+
+SKEW_NS = 10**9  # allowed between two hosts' clocks
+PAGE_EVENTS = 20_000
+
+
+def began_ns(ruling: Ruling, ruled_ns: int) -> int:
+    """When the earliest of its troubles began."""
+    events: dict[str, Event] = {}
+    with suppress(ValueError):  # `export` reports a damaged bundle; every other read must go on
+        events = bundles.decode(ruling.bundle).contents()
+    latest_ns = max((event.hlc for event in events.values()), default=ruled_ns)
+    starts = []
+    for finding in ruling.verdict.findings:
+        proof = finding.proof
+        own = (name for link in finding.chain if link.kind == "record" for name in link.events)
+        names = proof.events if proof and proof.events else tuple(own)
+        cited_ns = [events[name].hlc for name in names if name in events]
+        window_s = proof.window_s if proof else 0.0
+        if not cited_ns:  # nothing but stillness shows it
+            window_s = window_s or ruling.spent_s.get("notice", 0.0)
+        starts.append(min(cited_ns, default=latest_ns) - int(window_s * 1e9))
+        starts += (events[name].hlc for name in finding.explains if name in events)
+    return min(starts, default=ruled_ns) - SKEW_NS
+
+
+def stored(reader: EvidenceReader, query: Query) -> Iterator[Event]:
+    """It reads the disk."""
+    cursor, more = "", True
+    while more:
+        page = reader.page(query, cursor, PAGE_EVENTS)
+        cursor, more = page.cursor, page.more
+        yield from page.events

@@ -1,0 +1,240 @@
+"""Each screen says only what the ledger and the stored events show."""
+
+import time
+
+import httpx
+import pytest
+from msgspec.structs import replace
+from playwright.sync_api import expect
+
+from firstfault.attribution import bundle
+from firstfault.config.cluster import load_config
+from firstfault.coordinator.api import goodput, hosts, incidents
+from firstfault.coordinator.api.history import History
+from firstfault.evidence.batch import seal
+from firstfault.evidence.events import Event
+from firstfault.recovery import records
+from firstfault.recovery.observed import StepTime, Suspect
+from firstfault.recovery.records import Pace
+from firstfault.store.segments import Segments
+from tests.attribution.scene import Scene
+from tests.operator.staged import Ledger, run, serving
+
+S = 10**9
+
+
+def begun(at_ns=0, elastic=True, **more):
+    ledger = Ledger()
+    ledger.add(
+        records.Begin(replace(Scene().job, spares=("spare0",), elastic=elastic)), wall_ns=at_ns
+    )
+    ledger.add(records.Healed((0, 1, 2)), wall_ns=at_ns, **more)
+    return ledger
+
+
+def rule(ledger, rank, at_ns, plan=None, **more):
+    """That rank's GPU dies."""
+    scene = Scene()
+    scene.fault(rank, "device")
+    scene.events[-1] = replace(scene.events[-1], hlc=at_ns, wall_ns=at_ns)
+    ruling = records.Ruling(scene.verdict(), bundle.encode(scene.bundle()), plan, held="paused")
+    ledger.add(ruling, wall_ns=at_ns, **more)
+
+
+def folded(ledger):
+    history = History()
+    for value in ledger.values:
+        history.apply(value)
+    return history
+
+
+def store(folder, errors):
+    """Takes each host's errors, as a time and a count."""
+    batches = []
+    for host, bursts in errors.items():
+        times = [at_ns for at_ns, count in bursts for _ in range(count)]
+        events = [
+            Event(host, 7, "bulk", seq, seq, at_ns, at_ns, 0, 0, "symptom", "abort", "gave up")
+            for seq, at_ns in enumerate(times, 1)
+        ]
+        batches.append(seal(events))
+    data = load_config(folder / "firstfault.toml").coordinator("c0").data
+    Segments(data / "bulk-0", 600, 1 << 20, 60).append(batches)
+
+
+def test_a_fault_is_not_given_the_errors_that_came_before_it(page, tmp_path):
+    ledger, now_ns = begun(), time.time_ns()
+    rule(ledger, 2, now_ns)
+    with serving(tmp_path, ledger) as url:
+        earlier = [(now_ns - 115 * S, 336)]
+        store(tmp_path, {"h0": [*earlier, (now_ns + S, 2)], "h5": [(now_ns - 2 * S, 20)]})
+        page.goto(f"{url}/#incident=1&host=h0")
+        expect(page.locator("#why")).to_contain_text("2 errors that came of the fault on h2")
+        expect(page.locator("#why")).to_contain_text("336 errors in the same epoch that no verdict")
+        expect(page.locator("#storm")).to_contain_text("it explains 2, and not 356 others")
+        expect(page.locator("#storm")).to_contain_text("after the verdict")
+        expect(page.locator(".chain")).to_contain_text("2 symptoms")
+        expect(page.locator(".links")).to_contain_text("none had waited by the verdict")
+        expect(page.locator("#order")).to_contain_text("h0")
+        expect(page.locator("#order")).not_to_contain_text("h5")
+
+
+def test_two_incidents_of_one_epoch_each_have_their_own_errors(tmp_path):
+    ledger = begun()
+    rule(ledger, 3, 10 * S)
+    ledger.add(records.Close((records.Closing(1, "resumed", "it moved again"),)), wall_ns=80 * S)
+    rule(ledger, 5, 120 * S)
+    with serving(tmp_path, ledger) as url:
+        store(tmp_path, {"h3": [(11 * S, 30), (121 * S, 4)]})
+        both = httpx.get(f"{url}/v1/hosts/h3").json()["logged"]
+        first = httpx.get(f"{url}/v1/hosts/h3?incident=1").json()["logged"]
+    assert [(each["incidents"], each["because"]) for each in both] == [
+        ([2], "It logged 4 errors that came of the fault on h5."),
+        ([1], "It logged 30 errors, and the verdict names it."),
+    ]
+    assert first == both[1:]
+
+
+def test_the_page_draws_each_job_and_does_not_loop(page, url, ledger):
+    asked = []
+    page.on("request", lambda request: asked.append(request.url))
+    held = []  # the layout is the slowest answer, as in a large job
+    page.route("**/v1/layout", lambda route: held.append(route))
+    began_s = time.monotonic()
+    page.goto(f"{url}/#incident=1")
+    page.wait_for_timeout(1500)
+    for route in held:
+        route.continue_()
+    page.unroute("**/v1/layout")
+    expect(page.locator("#order")).to_contain_text("By cause")
+    ledger.add(records.End("stopped"))
+    expect(page.locator("h1")).to_contain_text("The job has ended")
+    expect(page.locator("#plan")).not_to_contain_text("pending")
+    ledger.add(records.Begin(Scene().job))
+    expect(page.locator("h1")).to_contain_text("The job is starting")
+    rounds = sum(address.endswith("/v1/status") for address in asked)
+    assert rounds <= time.monotonic() - began_s + 3
+
+
+def test_the_page_marks_what_is_open_cut_or_overtaken(page, tmp_path):
+    now_ns = time.time_ns()
+    ledger = begun(now_ns - 60 * S, pace=Pace(0, 1, now_ns - 60 * S, 1.0))
+    for rank in range(6):
+        rule(ledger, rank, now_ns - 9 * S, pace=Pace(0, 51, now_ns - 10 * S, 1.0))
+    steps = (StepTime(40, now_ns - 30 * S, 1.0), StepTime(41, now_ns - 16 * S, 5.2))
+    ledger.live = replace(ledger.live, step_times=steps)
+    with serving(tmp_path, ledger) as url:
+        page.goto(url)
+        expect(page.locator("#incidents a.row").first).to_contain_text("lost so far")
+        expect(page.locator("#report")).to_contain_text("and 1 more")
+        expect(page.locator("#report")).to_contain_text("the longest took 14.0 s")
+
+
+def test_no_host_is_called_the_earliest_beside_an_order_that_differs(page, url, tmp_path):
+    page.goto(url)
+    expect(page.locator("#order")).to_contain_text("was the earliest")
+    ordering = httpx.get(f"{url}/v1/incidents/1/ordering").json()
+    for each in ordering["sightings"]:
+        each["clock_order"] = 1 if each["host"] == "h2" else 2
+    page.route("**/ordering", lambda route: route.fulfill(json=ordering))
+    expect(page.locator("#order")).not_to_contain_text("was the earliest")
+
+
+def test_a_host_that_fills_a_vacant_place_is_no_bystander():
+    ledger = begun()
+    plan = records.Plan(epoch=1, scope="partial", trigger="failure", reason="", replicas=(1,),
+                        parked=(1,), moves={2: ""}, incidents=(1,))  # fmt: skip
+    rule(ledger, 2, 10 * S, plan)
+    refill = replace(plan, epoch=2, trigger="refill", parked=(), moves={2: "spare0"}, incidents=())
+    ledger.add(records.Replan(refill))
+    history = folded(ledger)
+    assert [each.part for each in hosts.why(history, None, "spare0", ()).mentions] == [
+        "replacement"
+    ]
+    figures = goodput.Figures(history, None, 0)
+    assert incidents.detail(history, None, figures, 1, {}).swaps[0].came == "spare0"
+
+
+def test_a_card_does_not_call_a_retired_host_a_spare_or_say_that_a_moving_job_waits():
+    ledger = begun()
+    rule(ledger, 2, 10 * S)
+    ledger.add(records.End("stopped"))
+    ledger.add(records.Begin(replace(Scene().job, hosts=("h0", "h1", "n2", "h3", "h4", "h5"))))
+    history, live = folded(ledger), replace(ledger.live, suspects=(Suspect(("h4",), "still"),))
+    assert hosts.why(history, live, "h2", ()).answer.endswith("It is retired.")
+    assert "waits" not in hosts.why(history, live, "h4", ()).answer
+
+
+def test_a_card_keeps_every_incident_that_named_its_host():
+    ledger = begun()
+    rule(ledger, 0, 10 * S)
+    for epoch in range(1, 60):
+        plan = records.Plan(epoch=epoch, scope="full", trigger="failure", reason="",
+                            replicas=(0, 1, 2), incidents=(epoch + 1,))  # fmt: skip
+        rule(ledger, 2, 20 * S, plan)
+    mentions = hosts.why(folded(ledger), None, "h0", ()).mentions
+    assert (mentions[-1].incident, mentions[-1].part) == (1, "root")
+
+
+# ---- goodput
+
+
+def test_a_fault_before_the_first_step_is_not_put_down_to_an_earlier_release():
+    ledger = Ledger()
+    ledger.add(records.Begin(Scene().job), wall_ns=0)
+    rule(ledger, 2, 10 * S)
+    assert goodput.report(folded(ledger), None, 20 * S, None).unmeasured == 0
+
+
+def outage():
+    """The job trains for 100 s, and then stands still."""
+    ledger = begun(1000 * S, pace=Pace(0, 1, 1000 * S, 1.0))
+    rule(ledger, 2, 1101 * S, pace=Pace(0, 101, 1100 * S, 1.0))
+    return ledger
+
+
+def test_an_outage_counts_though_a_proposer_restarted_during_it():
+    ledger = outage()
+    plan = records.Plan(epoch=1, scope="full", trigger="failure", reason="", replicas=(0, 1, 2),
+                        moves={2: "spare0"}, incidents=(1,))  # fmt: skip
+    ledger.add(records.Replan(plan), wall_ns=1125 * S)
+    ledger.add(records.Healed((0, 1, 2)), wall_ns=1131 * S, pace=Pace(1, 102, 1131 * S, 0.0))
+    report = goodput.report(folded(ledger), None, 1140 * S, None)
+    assert (report.lost_s, report.unmeasured) == (pytest.approx(30), 0)
+
+
+def test_a_verdict_with_no_stamp_is_not_charged_for_the_training_before_it():
+    ledger = begun(1000 * S, pace=Pace(0, 1, 1000 * S, 1.0))
+    rule(ledger, 2, 1101 * S)
+    assert goodput.report(folded(ledger), None, 1131 * S, None).lost_s == pytest.approx(30)
+
+
+@pytest.mark.parametrize(("last_s", "share"), [(20, 0.0), (100, 0.4)])
+def test_a_period_has_its_share_of_an_outage_that_began_before_it(last_s, share):
+    report = goodput.report(folded(outage()), None, 1160 * S, last_s)
+    assert (report.goodput, report.hosts) == (pytest.approx(share, abs=0.03), ("h2",))
+
+
+def test_a_stall_counts_before_it_has_a_verdict():
+    ledger = begun(1000 * S, pace=Pace(0, 1, 1000 * S, 1.0))
+    live = replace(ledger.live, moving=False, stalled=("h0",), pace=Pace(0, 51, 1050 * S, 1.0))
+    assert goodput.report(folded(ledger), live, 1100 * S, None).goodput == pytest.approx(0.51)
+
+
+def test_goodput_that_leaves_out_redone_work_is_a_bound(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    now_ns = time.time_ns()
+    ledger = begun(now_ns - 60 * S, elastic=False, pace=Pace(0, 0, now_ns - 60 * S, 0.0))
+    rule(ledger, 2, now_ns - 20 * S, pace=Pace(0, 0, now_ns - 21 * S, 0.0, ran_s=39))
+    with serving(tmp_path, ledger):
+        assert run("report").output.startswith("Goodput at most")
+
+
+def test_a_host_that_is_not_heard_is_not_filed_as_a_hang():
+    ledger, scene = begun(), Scene()
+    scene.fault(2, "device")
+    (finding,) = (verdict := scene.verdict()).findings
+    unseen = replace(finding, rule="unseen_root", trouble="stuck")
+    ledger.add(records.Ruling(replace(verdict, findings=(unseen,)), b"", held="paused"))
+    (cause,) = goodput.report(folded(ledger), None, time.time_ns(), None).causes
+    assert cause.label == "host unheard: down or hung"
