@@ -103,6 +103,7 @@ def test_the_page_draws_each_job_and_does_not_loop(page, url, ledger):
     began_s = time.monotonic()
     page.goto(f"{url}/#incident=1")
     page.wait_for_timeout(1500)
+    assert len(held) <= 2  # the first round, and one more once the two orders are known
     for route in held:
         route.continue_()
     page.unroute("**/v1/layout")
@@ -130,7 +131,10 @@ def test_the_page_marks_what_is_open_cut_or_overtaken(page, tmp_path):
         expect(page.locator("#report")).to_contain_text("the longest took 14.0 s")
 
 
-def test_no_host_is_called_the_earliest_beside_an_order_that_differs(page, url, tmp_path):
+def test_no_host_is_called_the_earliest_beside_an_order_that_differs(page, url):
+    detail = httpx.get(f"{url}/v1/incidents/1").json()
+    detail["completed"] = detail["verdict"]  # as before its follow-up
+    page.route("**/incidents/1", lambda route: route.fulfill(json=detail))
     page.goto(url)
     expect(page.locator("#order")).to_contain_text("was the earliest")
     ordering = httpx.get(f"{url}/v1/incidents/1/ordering").json()
