@@ -65,9 +65,7 @@ def actions(record: Record) -> Iterator[str]:
     for note in _committed(record):
         told, request_id = note["answer"]["entry"], note["body"]["request_id"]
         value = record.values.get(record.shas.get(told["slot"]))
-        # A stop is recorded under an id of the product's own.
-        is_a_stop = note["path"].endswith("/stop") and told["kind"] in ("stop", "end")
-        ours = value and (value["request_id"].endswith(request_id) or is_a_stop)
+        ours = value and value["request_id"].endswith(request_id)
         if not ours or value["wall_ns"] != told["wall_ns"]:
             yield f"request {request_id} was told slot {told['slot']}, which holds something else"
 

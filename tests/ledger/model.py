@@ -352,6 +352,12 @@ LARGE = {
         {"c2": ("empty",)},
         reach={"c0": ("c0", "c1", "c2"), "c4": ("c2", "c3", "c4")},
     ),
+    "a voter's disk is lost, and its sources' writes lag": World(
+        3, RIVALS, {"c1": ("empty",)}, ("c0", "c2"), THROUGH_C1
+    ),
+    "a source loses power before it has written of a new life": World(
+        3, RIVALS, {"c1": ("empty",), "c2": ("intact",)}, ("c2",), THROUGH_C1
+    ),
     "a majority loses power, and one its disk": World(
         3, {"c0": 2}, {"c0": ("empty",), "c1": ("intact",)}, ("c1",), THROUGH_C1
     ),
@@ -370,6 +376,7 @@ EXCUSING = {
         _LOST, restarts={"c0": ("old",)}, excuses={"c0": "c2"}
     ),
     "a batch, and the excused comes back": replace(_LOST, away=""),
+    "a batch, and the cover's writes lag": replace(_LOST, slow_disks=("c1",)),
 }
 
 THREE = ("c0", "c1", "c2")
@@ -387,6 +394,9 @@ CHANGING = {
     ),
     "a batch, a third member and a lost disk": World(
         3, {}, {"c1": ("empty",)}, batch=True, first=2, lists=(THREE,)
+    ),
+    "a batch, an excused member that is retired, and a lost disk": World(
+        3, {}, {"c1": ("empty",)}, excuses={"c0": "c2"}, away="c2", batch=True, lists=(THREE[:2],)
     ),
     "a batch, a retired member and an old disk": World(
         4, {}, {"c1": ("old",)}, batch=True, mute=("c0",), lists=(THREE,)

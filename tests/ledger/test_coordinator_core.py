@@ -331,3 +331,18 @@ def test_a_start_reads_every_record_and_only_reports_that_are_not_superseded(ord
     held, shown = sift([*order(lane), late_symptom])
     assert held.count() == 6
     assert sorted(each.first for each in shown) == [2, 4, 5, 6]
+
+
+def test_recover_frees_a_repair_that_only_an_absent_coordinator_could_finish():
+    site = Site()
+    del site.cores["c2"]
+    site.run(6)
+    site.start("c1")
+    site.run(3)
+    core = site.cores["c1"]
+    assert core.quorum(site.now).has_quorum and not core.quorum(site.now).needs_recover
+    core.repair_lacks = {"bulk-0": ("c2",)}
+    assert "bring back c2, or run `firstfault recover`" in core.quorum(site.now).warning
+    site.call("c1", "recover", "ana", "r")
+    site.run(1)
+    assert core.ledger.member.waived == ("c2",) and site.records("c0") == ["Begin", "Note"]

@@ -8,7 +8,7 @@ from firstfault.evidence.batch import BadBatch
 from firstfault.store import core, gaps
 from firstfault.store.core import EvidenceStore
 from firstfault.store.holdings import Holdings
-from firstfault.store.messages import FetchPage, LoadPage, Store
+from firstfault.store.messages import FetchPage, Fill, Have, LoadPage, Store
 from firstfault.wire.messages import Ack
 from tests.store.batches import batch
 
@@ -188,3 +188,51 @@ def test_what_has_expired_is_remembered_only_while_a_peer_may_hold_it():
         store.tick(Now(at_s, 0))
         store.forget(Holdings.of([batch(first)]), keep_s=100)
     assert [store.gaps.wants(batch(first)) for first in (1, 2, 3)] == [True, False, False]
+
+
+def test_a_full_lane_takes_a_fatal_record_however_much_else_has_come():
+    def takes(sent):
+        return bool(store.on_batch(sent.host, sent)) and bool(store.on_stored(True))
+
+    def fatal(first, host):
+        return batch(first, 1, host, "urgent", role="hardware", kind="gpu_off_bus")
+
+    store = EvidenceStore("urgent", (), Holdings())
+    store.set_serving(True)
+    store.full = True
+    assert not takes(batch(lane="urgent", role="report"))
+    assert 10 < sum(takes(fatal(first, "h0")) for first in range(1, 1000)) < 200
+    assert takes(fatal(1, "h1"))
+
+
+def test_a_disk_whose_writes_keep_failing_says_how_much_it_lacks():
+    store, at_peer = EvidenceStore("bulk", ("c1",), Holdings()), Holdings()
+    for first in range(1, 41):
+        now = Now(first / 4, 0)
+        at_peer.add(batch(first))
+        store.tick(now)
+        store.on_batch("h0", batch(first))
+        store.on_stored(False)
+        store.on_message("c1", Have("bulk", at_peer.inventory()), now)
+    assert store.gaps.missing == 40
+
+
+@pytest.mark.parametrize("is_known", [True, False])
+def test_a_pass_over_a_disk_that_was_emptied_meanwhile_copies_nothing_for_anyone(is_known):
+    store, listed = EvidenceStore("bulk", ("c1", "c2"), Holdings()), Holdings.of([batch()])
+    store.lives = {"c1": 1, "c2": 1}
+    (asked,) = store.chase("c1", listed.inventory(), Now(0.0, 0))
+    emptied = EvidenceStore("bulk", (), Holdings())
+    emptied.lives = {"c1": 2}
+    store.lives = store.lives | (emptied.lives if is_known else {})
+    (answer,) = emptied.on_loaded(LoadPage("bulk", "c0", asked.message), [], None)
+    store.on_message("c1", answer.message, Now(0.1, 0))
+    assert not store.covers(listed.inventory())  # which c2 may have listed too
+
+
+def test_nothing_is_taken_from_a_life_that_the_ledger_does_not_know():
+    store, now = EvidenceStore("bulk", ("c1",), Holdings()), Now(0.0, 0)
+    store.lives, theirs = {"c1": 1}, {"c1": 2}
+    store.on_message("c1", Have("bulk", Holdings.of([batch()]).inventory(), theirs), now)
+    assert not store.gaps.busy
+    assert store.on_message("c1", Fill("bulk", 0.0, None, None, (batch(),), theirs), now) == []

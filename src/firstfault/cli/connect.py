@@ -74,6 +74,8 @@ def with_client(command: _Command, only_reads: bool = False) -> _Command:
         try:
             live = functools.partial(connect, config, endpoints, credentials, only_reads)
             source = _archive(data_dir) if data_dir else live()
+            if warning := getattr(source, "warning", ""):
+                click.echo(f"Warning: {inert(warning)}", err=True)
             exit_code = command(source, **arguments)
         except Unreachable as error:
             raise Failure(error, EXIT_UNREACHABLE) from error

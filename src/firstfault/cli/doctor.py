@@ -208,6 +208,16 @@ def _file_against_ledger(config: Config, status: Status) -> Iterator[Check]:
             )
 
 
+def _own_trouble(status: Status) -> str:
+    quorum = status.quorum
+    me = next((m for m in quorum.members if m.name == quorum.name), None) if quorum else None
+    if me and me.trouble:
+        return f"it casts no vote: it {me.trouble}"
+    if me and me.store_trouble:
+        return f"it cannot store evidence: {me.store_trouble}"
+    return quorum.warning if quorum else ""
+
+
 def _cluster(path: Path, config: Config) -> Iterator[Check]:
     from concurrent.futures import ThreadPoolExecutor
 
@@ -226,6 +236,8 @@ def _cluster(path: Path, config: Config) -> Iterator[Check]:
             yield Check("FAIL", name, f"its address is answered by {answer.coordinator}")
         elif answer.quorum and answer.quorum.waiting_for:
             yield Check("FAIL", name, answer.quorum.waiting_for)
+        elif trouble := _own_trouble(answer):
+            yield Check("FAIL", name, trouble)
         else:
             yield Check("ok", name, f"it votes, and holds {count(answer.slot, 'ledger slot')}")
     if found := [answer for answer in answers.values() if isinstance(answer, Status)]:

@@ -69,6 +69,8 @@ class StoreStatus(Struct, frozen=True, kw_only=True):
     unrepaired: tuple[str, ...] = ()  # coordinators that may lack acknowledged events of this share
     covered: str | None = None  # by a gateway: the excused coordinator that a majority covers for
     settled: int | None = None  # by a gateway: the list of coordinators, once a majority has
+    lives: dict[str, int] = {}  # by a gateway: those that all this is about
+    lacks: tuple[str, ...] = ()  # by a gateway that is not repaired: the peers yet to be copied
 
 
 class CoordinatorStatus(Struct, frozen=True):

@@ -48,6 +48,10 @@ LOST_RECORDS_RISK = (
     "The lost records stay lost, with any quarantine or eviction among them. A running job is"
     " ended, and `firstfault start` then resumes it from the latest checkpoint in its folder."
 )
+LOST_EVENTS_RISK = (
+    "If this disk is old, empty or damaged, log lines that only the absent ones still hold are"
+    " lost. With an intact disk nothing is lost."
+)
 
 
 class Forbidden(ValueError):
@@ -123,6 +127,7 @@ class CoordinatorCore:
         self.lives: Lives = {}
         self.caught_up = False
         self.decider = Decider(name, coordinators, job, now)
+        self.repair_lacks: dict[str, tuple[str, ...]] = {}  # each gateway's `StoreStatus.lacks`
         self._rollback = RollbackCheck()
         self._check: tuple[int, int] | None = None  # a read's ticket, and the slot that it tests
         self._recovery: records.Entry | None = None  # an operator's `recover`, until recorded
@@ -178,6 +183,8 @@ class CoordinatorCore:
         if not isinstance(message, Have | FetchPage | Fill):
             raise Forbidden(f"{peer} is a coordinator, and may not send {type(message).__name__}")
         store = self._store_of(message.lane)
+        if not store.heeds(peer, message):
+            return []
         filled = message.batches if isinstance(message, Fill) and store is self.store else ()
         news = [batch for batch in filled if not store.knows(batch)]
         return [*store.on_message(peer, message, now), *self._show_decider(news, now)]
@@ -251,7 +258,11 @@ class CoordinatorCore:
         if request_id in self.decider.state.requests:
             return []
         quorum = self.quorum(now)
-        effects = [] if quorum.risk == LOST_RECORDS_RISK else self.ledger.recover(now)
+        effects: list[Effect] = []
+        if quorum.risk == LOST_EVENTS_RISK:
+            effects += self.ledger.waive_absent(now)
+        elif quorum.risk != LOST_RECORDS_RISK:
+            effects += self.ledger.recover(now)
         note = f"An operator ran `recover`. {quorum.waiting_for or quorum.warning}"
         self._recovery = records.Entry(
             record=records.Note("recover", note),
@@ -264,8 +275,10 @@ class CoordinatorCore:
 
     def quorum(self, now: Now) -> Quorum:
         quorum, rollback = self.ledger.quorum(now), self._rollback
-        if not (quorum.has_quorum and self.caught_up and rollback.lost):
+        if not (quorum.has_quorum and self.caught_up):
             return quorum
+        if not rollback.lost:
+            return self._with_stuck_repair(quorum)
         host, slot = max(rollback.ahead.items(), key=lambda each: each[1])
         lost = (
             f"{host} has seen {slot} records, and the coordinators hold {quorum.slot}. Restore a"
@@ -277,6 +290,17 @@ class CoordinatorCore:
         return replace(
             quorum, has_quorum=False, proposer="", waiting_for=f"Verdicts and plans wait: {lost}"
         )
+
+    def _with_stuck_repair(self, quorum: Quorum) -> Quorum:
+        """The ledger can catch up through a cover that the gateways had yet to earn."""
+        absent = [each.name for each in quorum.members if each.state == "unreachable"]
+        if not any(lacks and set(lacks) <= set(absent) for lacks in self.repair_lacks.values()):
+            return quorum
+        warning = (
+            f"{self.name} votes, but cannot be sure that it holds every acknowledged log line:"
+            f" bring back {', '.join(absent)}, or run `firstfault recover`."
+        )
+        return replace(quorum, needs_recover=True, warning=warning, risk=LOST_EVENTS_RISK)
 
     def live(self, now: Now) -> Live:
         live = self.decider.live(now)
@@ -329,7 +353,7 @@ class CoordinatorCore:
 
     def _activate(self, now: Now) -> None:
         member, state = self.ledger.member, self.decider.state
-        if member.caught_up and self.replay.is_current:
+        if member.caught_up:
             self._rollback.compare(state.slot, state.ledger, len(state.known), now.mono_s)
             self.decider.active = self._rollback.allows(member.rebuilt, now.mono_s)
         else:

@@ -9,6 +9,7 @@ import asyncio
 import socket
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -60,6 +61,7 @@ class Gateway:
         self._parent = Pipe(Grant, self._on_grant, stop)
         self._alarm = Alarm(self._tick)
         self._next_commit_s = 0.0
+        self._regranted = asyncio.Event()  # there may be copying to do, or a cover to earn
 
     async def run(self, sock: socket.socket, parent: socket.socket) -> None:
         endpoint = self._endpoint
@@ -77,10 +79,15 @@ class Gateway:
                 unrepaired=self._repair.unrepaired(),
                 covered=self._repair.covered(),
                 settled=self._repair.settled(),
+                lives=self._store.lives,
+                lacks=self._repair.lacks(),
             )
             self._parent.send(frame(status))
-            await asyncio.sleep(gap_s)
+            self._regranted.clear()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._regranted.wait(), gap_s)
             gap_s = min(1.5 * gap_s, REPORT_GAP_S)
+            gap_s = FIRST_REPORT_GAP_S if self._regranted.is_set() else gap_s
 
     def _on_grant(self, grant: Grant) -> None:
         if grant.members != self._members:
@@ -88,6 +95,7 @@ class Gateway:
         self._store.lives = grant.lives
         self._repair.on_grant(grant.members, grant.lives, grant.caught_up, grant.waived)
         self._carry_out(self._store.set_serving(grant.caught_up))
+        self._regranted.set()
 
     def _follow(self, members: Members) -> None:
         is_member = members.includes(self._name, self._me)

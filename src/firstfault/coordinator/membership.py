@@ -90,6 +90,13 @@ class Membership:
                 f"{name} needs {len(self._location.bulk_ports)} bulk_ports, like the rest"
             )
         names = before.names if change.verb == "move" else (*before.names, name)
+        for each, listed in self._ledger.files().items():
+            if each != name and 2 * len(listed) < len(names):
+                raise Refused(
+                    f"{each} was started with a file that lists only {', '.join(listed)}, so the"
+                    " loss of a minority of disks could begin a second ledger. Restart it with the"
+                    " new file first"
+                )
         return Members(names, locations=others | {name: location})
 
     def _why_wait(self, change: Coordinators, after: Members, now: Now) -> str:

@@ -13,18 +13,8 @@ Archived = Callable[[int, int], Iterator[bytes]]  # the values from one slot up 
 class LedgerReplay:
     def __init__(self, chosen: ChosenValues, decider: Decider) -> None:
         self._chosen, self._decider = chosen, decider
-        self._ahead: StateSnapshot | None = None  # a peer's, until the values up to it have come
         self._last = b""  # the latest value that the decider has had
         self.resumed_at = 0  # the slot of the snapshot that this start used
-
-    @property
-    def is_current(self) -> bool:
-        return self._ahead is None
-
-    @property
-    def goal(self) -> int:
-        """How many values need no further snapshot."""
-        return self._ahead.slot if self._ahead else len(self._chosen)
 
     def resume(self, snapshot: StateSnapshot | None, archived: Archived, now: Now) -> None:
         """At a start: catches the decider up with the volumes, from the snapshot if that fits."""
@@ -39,21 +29,10 @@ class LedgerReplay:
             self._decider.on_chosen(value, now)
             self._last = value
 
-    def skip_to(self, snapshot: StateSnapshot) -> None:
-        if snapshot.slot > self.goal:
-            self._ahead = snapshot
-
     def advance(self, now: Now) -> Effects:
         """Call whenever the ledger may have learned a value, since it may soon trim it."""
         chosen, decider = self._chosen, self._decider
         effects: Effects = []
-        if snapshot := self._ahead:
-            if len(chosen) < snapshot.slot:
-                return effects
-            self._ahead, self._last = None, chosen[snapshot.slot - 1]
-            if not snapshot.ends_with(self._last):
-                raise ValueError("a peer's snapshot is of another history; start this one again")
-            decider.restore(snapshot.data, now)
         while decider.state.slot < len(chosen):
             self._last = chosen[decider.state.slot]
             effects += decider.on_chosen(self._last, now)

@@ -21,6 +21,7 @@ from firstfault.coordinator.calls import Grant, Question, StoreStatus
 from firstfault.coordinator.core import CoordinatorCore, Effect, FromHost, FromPeer
 from firstfault.coordinator.endpoint import Endpoint
 from firstfault.coordinator.front_links import FrontLinks
+from firstfault.coordinator.gateway_reports import GatewayReports
 from firstfault.coordinator.ledger_disk import LedgerDisk
 from firstfault.coordinator.ledger_files import DECIDER, LedgerFiles
 from firstfault.coordinator.machine import Alarm, Machine
@@ -28,8 +29,7 @@ from firstfault.coordinator.store_disk import StoreDisk
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch
 from firstfault.ledger.chosen import Trimming
-from firstfault.ledger.messages import Envelope, Recall, Write
-from firstfault.ledger.snapshot import Snapshots, WantSnapshots
+from firstfault.ledger.messages import Recall, Write
 from firstfault.store.messages import Enquiry, LoadPage, Store
 from firstfault.store.segments import URGENT_FOLDER, URGENT_SEGMENT_BYTES, Segments, bulk_folder
 from firstfault.wire.frames import frame
@@ -37,6 +37,8 @@ from firstfault.wire.messages import Ack
 from firstfault.wire.network import Network
 from firstfault.wire.peers import Peer
 from firstfault.wire.pipe import Pipe
+
+WATCH_GAP_S = 1.0
 
 _log = structlog.get_logger()
 
@@ -79,13 +81,7 @@ class Server:
         )
         self._alarm = Alarm(self._tick)
         self._grant = Grant(False, {}, self._core.members)
-        # A gateway says nothing until it has read its files, and is not repaired meanwhile.
-        self._reports = {
-            folder: StoreStatus(folder=folder, unrepaired=self._core.members.names, covered="")
-            for folder in map(bulk_folder, range(len(me.bulk_ports)))
-        }
-        for status in self._reports.values():
-            self._on_report(status)
+        self._reports = GatewayReports(map(bulk_folder, range(len(me.bulk_ports))))
         self._gateways = [
             Pipe(StoreStatus, self._on_report, partial(on_lost, f"gateway {shard}"))
             for shard in range(len(me.bulk_ports))
@@ -102,15 +98,17 @@ class Server:
         gateways: list[socket.socket],
         api: socket.socket,
     ) -> None:
-        self._endpoint.serve_peers(
-            FromPeer | WantSnapshots | Snapshots, self._on_peer, Batch | Enquiry, self._on_post
-        )
+        self._endpoint.serve_peers(FromPeer, self._on_peer, Batch | Enquiry, self._on_post)
         self._link_to_peers()
         await self._endpoint.open(sock)
+        if not self._core.ledger.member.is_member:
+            _log.warning(self._core.quorum(self._machine.now()).waiting_for)
+        self._watch_stores()
         self._tick()
         joins = map(self._join, self._gateways, gateways)
         await asyncio.gather(self._fronts.open(fronts), self._api.open(api), *joins)
-        self._fronts.announce(self._core.members)
+        if self._core.caught_up:
+            self._fronts.announce(self._core.members)
 
     def _link_to_peers(self) -> None:
         located = self._core.members.locate(self._config.locations).items()
@@ -139,20 +137,25 @@ class Server:
         else:
             self._perform(self._core.post(sender, message, self._machine.now()))
 
-    def _on_peer(self, peer: str, message: FromPeer | WantSnapshots | Snapshots) -> None:
-        if isinstance(message, WantSnapshots | Snapshots):
-            self._ledger_disk.on_message(peer, message)
-            return
+    def _on_peer(self, peer: str, message: FromPeer) -> None:
         self._carry_out(self._core.on_peer(peer, message, self._machine.now()))
-        if isinstance(message, Envelope):
-            self._ledger_disk.hear_count(peer, message.count)
 
     def _on_question(self, question: Question) -> None:
         self._call_server.on_question(question)
 
     def _on_report(self, status: StoreStatus) -> None:
-        self._reports[status.folder] = status
-        self._core.membership.gateways[status.folder] = status.settled, status.unrepaired
+        self._reports.hear(status, self._machine.now().mono_s)
+        self._tell_core_of_stores()
+
+    def _watch_stores(self) -> None:
+        self._tell_core_of_stores()
+        asyncio.get_running_loop().call_later(WATCH_GAP_S, self._watch_stores)
+
+    def _tell_core_of_stores(self) -> None:
+        core, (urgent, *bulk) = self._core, self._stores()
+        core.ledger.store_trouble = next(filter(None, (s.trouble for s in (urgent, *bulk))), "")
+        core.membership.gateways = {s.folder: (s.settled, s.unrepaired) for s in bulk}
+        core.repair_lacks = {s.folder: s.lacks for s in bulk}
 
     def _on_stored(self, effect: Store, ok: bool) -> None:
         pressing = {each.host for each in effect.batches if each.telling or not is_routine(each)}
@@ -183,19 +186,22 @@ class Server:
         urgent = self._store_disk.status(
             fronts.hosts, fronts.refusals + self._endpoint.network.refusals
         )
-        return (urgent, *self._reports.values())
+        core, now_s = self._core, self._machine.now().mono_s
+        return (urgent, *self._reports.current(core.members.names, core.lives, now_s))
 
     def _carry_out(self, effects: Sequence[Effect]) -> None:
         core, told = self._core, self._grant
         if is_new_list := core.members is not told.members:
             _log.info("the coordinators have changed", names=",".join(core.members.names))
             self._link_to_peers()
+        # A process that has not caught up may hold another ledger's list.
+        if core.caught_up and (is_new_list or not told.caught_up):
             self._fronts.announce(core.members)
-        if is_new_list or core.caught_up != told.caught_up or core.lives is not told.lives:
+        waived = core.ledger.member.waived
+        is_news = core.caught_up != told.caught_up or waived != told.waived
+        if is_new_list or is_news or core.lives is not told.lives:
             if core.caught_up != told.caught_up:
                 _log.info("caught up" if core.caught_up else "catching up", slot=len(core.entries))
-            present = core.ledger.member.waiver or core.peers
-            waived = tuple(peer for peer in core.peers if peer not in present)
             self._grant = Grant(core.caught_up, core.lives, core.members, waived)
             for gateway in self._gateways:
                 gateway.send(frame(self._grant))

@@ -18,9 +18,9 @@ from firstfault.ledger.chosen import Trimming, Volume
 from firstfault.ledger.member import EvidenceToCopy, Member
 from firstfault.ledger.memory import MemberMemory, MembersIn
 from firstfault.ledger.messages import Envelope, Write
-from firstfault.ledger.status import Quorum, Standing, describe, describe_outsider
+from firstfault.ledger.status import STRANGER, Quorum, Standing, describe, describe_outsider
 from firstfault.ledger.write_ahead import Effect
-from firstfault.wire.lives import NONCE_BITS, excused
+from firstfault.wire.lives import NONCE_BITS, Lives, excused
 from firstfault.wire.members import Location
 
 PING_S = 0.5
@@ -35,8 +35,6 @@ SLOWEST_BYTES_PER_S = 10e6  # a large value gets this long to arrive before it i
 REFETCH_S = 0.1
 REWRITE_S = 0.25
 STUCK_DISK_S = 5.0
-
-STRANGER = "has another history or member list: check its config, or empty its data directory"
 
 
 class CannotRecover(ValueError):
@@ -84,7 +82,7 @@ class Ledger:
             raise ValueError(f"{name} must be among the ledger's members, each listed once")
         # The wall clock is only a good first guess: peers correct a life that is too low.
         life = max(1, now.wall_ns // 10**9) << NONCE_BITS | nonce % (1 << NONCE_BITS)
-        self._in_file = locations or {}
+        self._in_file, self._names_in_file = locations or {}, members
         memory = MemberMemory(members, log, members_in, trimming)
         self.member = member(name, memory, evidence, life, self._in_file.get(name))
         self._release = release
@@ -99,7 +97,8 @@ class Ledger:
         self._slot, self._defeats, self._fetches = len(self.chosen), 0, 0
         self._ticket = 0
         self._reads: set[int] = set()
-        self._disk_error = ""
+        self._disk_error = self.store_trouble = ""  # its shell sets the latter, for peers to show
+        self._strangers: Lives = {}  # these lives have another history
         self._write_began_s = self._rewrite_at_s = math.inf
 
     def may_propose(self, now: Now) -> bool:
@@ -119,6 +118,11 @@ class Ledger:
         """How many members that could propose come before this one."""
         before = takewhile(lambda name: name != self.member.name, self._members.names)
         return sum(self._is_up(peer, now.mono_s) for peer in before)
+
+    def files(self) -> dict[str, tuple[str, ...]]:
+        """Whom each member's file lists, if it has been heard."""
+        heard = {peer: seen.ping.in_file for peer, seen in self._seen.items() if seen.ping.in_file}
+        return {self.member.name: self._names_in_file} | heard
 
     def propose(self, value: bytes, now: Now) -> list[Effect]:
         """For slot len(chosen), if `may_propose`. Watch `chosen`: another value may win it."""
@@ -148,19 +152,34 @@ class Ledger:
                 f"`recover` would not help. {quorum.waiting_for} A coordinator that is lost for"
                 " good can be started under its old name with an empty data directory."
             )
-        present = [s.name for s in quorum.members if s.state in ("voting", "catching_up")]
-        self.member.waive({name: self.member.memory.lives[name] for name in present})
+        return self.waive_absent(now)
+
+    def waive_absent(self, now: Now) -> list[Effect]:
+        """Raises CannotRecover."""
+        member = self.member
+        present = [s.name for s in self.quorum(now).members if s.state in ("voting", "catching_up")]
+        if not member.keeps_enough(present):
+            raise CannotRecover(
+                f"the file's list has changed, and {', '.join(present)} are under half of the last"
+                " one, so decided records could be lost. Start the others."
+            )
+        member.waive({name: member.memory.lives[name] for name in present})
         return self.tick(now)
 
     def on_message(self, peer: str, envelope: Envelope, now: Now) -> list[Effect]:
         member, body = self.member, envelope.body
         life, attempt = envelope.lives.get(peer, 0), member.attempt
-        is_heeded = member.receive(peer, envelope)
+        # Only the longer of two histories can tell, so it tells the other.
+        is_told = isinstance(body, m.PeerPing) and body.strangers.get(member.name) == member.life
+        if life and (is_told or member.has_another_history(envelope)):
+            self._strangers = self._strangers | {peer: life}
+        is_stranger = self._strangers.get(peer) == life or member.is_stranger(envelope)
+        is_heeded = not is_stranger and member.receive(peer, envelope)
         self._follow_members(now.mono_s)
         if not member.is_member or not (seen := self._seen.get(peer)):
             return self.tick(now)
         if not is_heeded:
-            if member.is_stranger(envelope):
+            if is_stranger:
                 self._seen[peer] = _Sighting(
                     now.mono_s, life, 0, m.PeerPing(False, trouble=STRANGER)
                 )
@@ -254,7 +273,13 @@ class Ledger:
             return
         up = [seen.ping for peer, seen in self._seen.items() if self._is_up(peer, now_s)]
         agreed = [peer for peer in missed if all(peer in ping.misses for ping in up)]
-        if len(up) + 1 == self._members.majority == len(self._members.names) - len(agreed):
+        failing = sum(  # and so unable to catch up
+            seen.ping.trouble not in ("", STRANGER) and not seen.ping.caught_up
+            for peer, seen in self._seen.items()
+            if peer not in missed
+        )
+        rest = len(self._members.names) - len(agreed) - failing
+        if agreed and len(up) + 1 == self._members.majority == rest:
             member.excuse(min(agreed, key=lambda peer: self._seen[peer].at_s))
 
     def _misses(self, now_s: float) -> tuple[str, ...]:
@@ -331,8 +356,9 @@ class Ledger:
     def _ping(self, now_s: float) -> m.PeerPing:
         member = self.member
         return m.PeerPing(
-            member.caught_up, bool(member.attempt), self._trouble(now_s), member.waiver,
+            member.caught_up, bool(member.attempt), self._trouble(now_s), member.waivers,
             member.covers, self._misses(now_s), member.name in member.settled, self._release,
+            self._strangers, self.store_trouble, self._names_in_file,
         )  # fmt: skip
 
     def _hold_back(self, now: Now, wait_s: float) -> None:
@@ -372,19 +398,21 @@ class Ledger:
     def quorum(self, now: Now) -> Quorum:
         member, names, now_s = self.member, self._members.names, now.mono_s
         if not member.is_member:
-            return describe_outsider(member.name, len(self.chosen), self._members)
+            served_with = member.memory.served.names if member.memory.served else ()
+            return describe_outsider(member.name, len(self.chosen), self._members, served_with)
         mine = _Sighting(now_s, member.life, len(self.chosen), self._ping(now_s))
         seen = self._seen | {member.name: mine}
         standings = {
             name: replace(
                 _standing(name, seen[name], now_s),
                 release=seen[name].ping.release,
+                store_trouble=seen[name].ping.store_trouble,
                 location=self._members.locate(self._in_file).get(name),
             )
             for name in names
         }
         proposer = next((name for name in names if self._is_up(name, now_s)), "")
-        covers = [seen[name].ping.covers for name in names if self._is_up(name, now_s)]
+        covers = [seen[name].ping.covers for name in names if standings[name].state == "voting"]
         quorum = describe(
             standings[member.name], tuple(standings.values()), proposer,
             can_catch_up=member.are_enough(covers),

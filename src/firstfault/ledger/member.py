@@ -2,21 +2,27 @@
 
 There is no time in here. Any order, loss or repetition of calls is safe, by these rules:
 
-1. A reply that vouches for this member's state leaves only after that state is synced.
+1. A vote leaves only after it is synced. A report to a new life need not wait: if its sender
+   forgets what it said, it does so by starting a life that must catch up too.
 2. A disk cannot show that it is old, so every start begins a new *life*, which votes only once it
    has caught up: from enough caught-up peers to make a majority without it, or else from all.
    A peer that covers for an excused member counts for both (see `firstfault.wire.lives`).
 3. Every message carries the latest known life of each member. A reply from a life that is known
    to be over does not count. So a vote that a member forgot either reached it again while it
    caught up, or is struck out by whoever else votes after that.
-4. Members whose decided values differ ignore each other.
+4. Members whose decided values differ ignore each other. No reply counts from one that is too far
+   behind for that to be told.
 5. Members work together only under one list of members. Every message carries the sender's list,
-   a later list is adopted at once, and the sender of an earlier one is only told so.
+   and one under another list only gets a notice. A later list is adopted from a notice, since its
+   sender has then compared the two histories.
 6. A list gains or loses one member at a time, and only once a majority has *settled* under the
    present list: each has copied a majority that knew of it. So any majority of any list includes
    a member that holds what a majority of that list, or of an earlier one, vouched for.
+7. Until the ledger has a list of its own, an operator may edit the file's and restart them all.
+   A disk then serves only if the new list meets every majority of the one that it last served in.
 """
 
+from collections.abc import Collection
 from typing import Protocol
 
 from msgspec import Struct
@@ -32,6 +38,7 @@ from firstfault.ledger.memory import (
     Listed,
     MemberMemory,
     Met,
+    Served,
     Voted,
     encode,
 )
@@ -105,7 +112,17 @@ class Member:
     @property
     def is_member(self) -> bool:
         """False before it is added, and once it is retired or has moved elsewhere."""
-        return self.members.includes(self.name, self._location)
+        members = self.members
+        return members.includes(self.name, self._location) and self.keeps_enough(members.names)
+
+    def keeps_enough(self, names: Collection[str]) -> bool:
+        """Whether these hold, between them, all that was vouched for under the file's last list."""
+        served = self.memory.served
+        if served is None or self.members.number:
+            return True
+        renamed = self.name not in served.names and served.name not in names
+        kept = sum(name in names for name in served.names) + renamed
+        return 2 * kept >= len(served.names)
 
     def _begin_life(self) -> None:
         if (known := self.memory.lives.get(self.name, 0)) >= self.life:
@@ -121,7 +138,8 @@ class Member:
         self.covers = 0  # the excusal of the member that it covers for
         self.settled: set[str] = set()  # the members that are known to be
         self.attempt: Attempt | None = None
-        self.waiver: Lives | None = None
+        self.waivers: tuple[Lives, ...] = ()
+        self.waived: tuple[str, ...] = ()  # the peers that it has been allowed to do without
         self._sources: dict[str, PeerReport] = {}
         self._read: dict[str, tuple[int, int]] = {}  # member -> a life, and its latest ticket
         self.check_caught_up()
@@ -156,16 +174,22 @@ class Member:
         life = envelope.lives.get(sender, 0)
         if self.is_stranger(envelope):
             return False
-        if envelope.members.number > self.members.number:
+        if envelope.members.number > self.members.number and isinstance(envelope.body, m.Notice):
             self._note(Met(envelope.lives))
-            self._note(Listed(envelope.members))
+            self._note(Listed(envelope.members, envelope.origin))
             self._outlive()
+        elif envelope.members.number > self.members.number and isinstance(envelope.body, m.Values):
+            self._learn(envelope.body)
         if not self._works_with(sender, envelope) or not self.is_current(sender, life):
             return False
         self._note(Met(envelope.lives))
         self._outlive()
         meant_for_this_life = envelope.lives.get(self.name) == self.life
         match body := envelope.body:
+            case m.Promise() | m.Accepted() | m.StateReport() | m.ReadAnswer() if (
+                self._cannot_compare(envelope)
+            ):
+                pass  # it is asked again, and fetches the values meanwhile
             case m.Prepare() | m.Accept() if self.caught_up:
                 self._vote(sender, body)
             case m.Promise() | m.Accepted():
@@ -179,12 +203,11 @@ class Member:
             case m.WantValues():
                 self._send_values(sender, envelope.count)
             case m.Values():
-                for slot, value in enumerate(body.values, body.start.slot):
-                    self._note(Learned(slot, value))
+                self._learn(body)
             case m.WantReport():
                 votes = tuple(sorted(self.memory.votes.items()))
                 inventory = self._evidence.inventory()
-                self.vouch(sender, m.StateReport(self.caught_up, votes, inventory, self.covers))
+                self.send((sender,), m.StateReport(self.caught_up, votes, inventory, self.covers))
             case m.StateReport() if meant_for_this_life and self.wants_reports:
                 self._adopt(sender, envelope, body)
             case m.ReadQuery() if self.caught_up:
@@ -193,7 +216,8 @@ class Member:
                 self._read[sender] = max((life, body.ticket), self._read.get(sender, (0, 0)))
             case m.PeerPing():
                 self.settled.update([sender] if body.settled else ())
-                self.waive(body.waiver or {})
+                for waiver in body.waivers:
+                    self.waive(waiver)
         if self.attempt and self.attempt.slot < len(self.memory.chosen):
             self.attempt = None
         self.check_caught_up()
@@ -203,12 +227,30 @@ class Member:
         """Whether its sender has another history, or a file that lists other members."""
         theirs, ours = envelope.members, self.members
         differs = theirs.number == ours.number and set(theirs.names) != set(ours.names)
-        if isinstance(body := envelope.body, m.Values):  # its sender may have trimmed our end
-            differs |= self.memory.contradicts(body.start.slot, body.start.digest)
-        return differs or self.memory.contradicts(envelope.count, envelope.digest)
+        return differs or self.has_another_history(envelope)
+
+    def has_another_history(self, envelope: Envelope) -> bool:
+        memory, body = self.memory, envelope.body
+        if memory.origin and envelope.origin not in (b"", memory.origin):
+            return True
+        # Its sender may have trimmed our end.
+        if isinstance(body, m.Values) and memory.contradicts(body.start.slot, body.start.digest):
+            return True
+        return memory.contradicts(envelope.count, envelope.digest)
+
+    def _cannot_compare(self, envelope: Envelope) -> bool:
+        """Its sender's history ends among the volumes. The values that follow show it any fork."""
+        return 0 < envelope.count < self.memory.chosen.first
+
+    def _learn(self, found: m.Values) -> None:
+        for slot, value in enumerate(found.values, found.start.slot):
+            self._note(Learned(slot, value))
 
     def _works_with(self, sender: str, envelope: Envelope) -> bool:
-        if envelope.members.number < self.members.number:
+        if envelope.members.number < self.members.number and self._cannot_compare(envelope):
+            self._send_values(sender, envelope.count)
+            return False
+        if envelope.members.number != self.members.number:
             self.send((sender,), m.Notice())
             return False
         is_notice = isinstance(envelope.body, m.Notice)
@@ -334,10 +376,19 @@ class Member:
         self._note(Met(excusing(peer, self.memory.lives)))
 
     def waive(self, present: Lives) -> None:
-        """Lets exactly these lives catch up from each other alone. Only an operator may ask."""
-        if present.get(self.name) == self.life and len(present) >= self.members.majority:
-            self.waiver = max(self.waiver or {}, present, key=lambda lives: sum(lives.values()))
-            self.check_caught_up()
+        """Lets exactly these lives catch up from each other alone. Only an operator may ask.
+
+        Each waiver stands until one of its lives is over, since any of them may be the one that
+        can be met.
+        """
+        is_enough = len(present) >= self.members.majority and self.keeps_enough(present)
+        if present.get(self.name) != self.life or not is_enough or present in self.waivers:
+            return
+        waivers = (*self.waivers, present)
+        self.waivers = tuple(w for w in waivers if all(map(self.is_current, w, w.values())))
+        if self.caught_up and present in self.waivers:
+            self.waived = tuple(peer for peer in self.peers if peer not in present)
+        self.check_caught_up()
 
     def check_caught_up(self) -> None:
         """Call also when evidence has been synced."""
@@ -353,8 +404,13 @@ class Member:
         sound, members = [each for each in copied.values() if each.caught_up], self.members
         if not self.caught_up:
             self.caught_up = self.are_enough([each.covers for each in sound])
-        if not self.caught_up and (self.has_copied_all(copied) or self._waiver_is_met(copied)):
+        if not self.caught_up and self.has_copied_all(copied):
             self.caught_up = self.rebuilt = True
+        if not self.caught_up and (present := self._met_waiver(copied)):
+            self.caught_up = self.rebuilt = True
+            self.waived = tuple(peer for peer in self.peers if peer not in present)
+        if self.caught_up and members.number == 0:
+            self._note(Served(self.name, members.names))
         if self.caught_up and (members.number == 0 or 1 + len(sound) >= members.majority):
             self.settled.add(self.name)
         informed = sum(excusal(each.knew, members) == self.excusal for each in sound)
@@ -370,9 +426,9 @@ class Member:
         knew = {peer: source.knew for peer, source in copied.items()}
         return len(copied) == len(self.peers) and show_one_moment(knew, self.memory.lives)
 
-    def _waiver_is_met(self, copied: dict[str, PeerReport]) -> bool:
+    def _met_waiver(self, copied: dict[str, PeerReport]) -> Lives | None:
         lives = {peer: source.life for peer, source in copied.items()} | {self.name: self.life}
-        return self.waiver is not None and self.waiver.items() <= lives.items()
+        return next((each for each in self.waivers if each.items() <= lives.items()), None)
 
     # Reading
 
@@ -388,12 +444,12 @@ class Member:
         return sum(answers) >= self.members.majority
 
     def _note(self, fact: Fact) -> bool:
-        before = self.memory.members
+        before, was_member = self.memory.members, self.is_member
         if news := self.memory.apply(fact):
             self.write_ahead.write(encode(fact))
         if self.memory.members is before:
             return news
-        if self.is_member == before.includes(self.name, self._location):
+        if self.is_member == was_member:
             self._begin_list()
         else:
             self._begin_life()
@@ -401,4 +457,5 @@ class Member:
 
     def _seal(self, body: m.Body) -> Envelope:
         memory, count = self.memory, len(self.memory.chosen)
-        return Envelope(self.members, memory.lives, count, memory.chosen.digest(count) or b"", body)
+        digest = memory.chosen.digest(count) or b""
+        return Envelope(self.members, memory.lives, count, digest, body, memory.origin)

@@ -31,6 +31,14 @@ class Listed(_Fact, frozen=True):
     """A list of members was chosen. That can be known before the value which holds it is."""
 
     members: Members
+    origin: bytes = b""  # of the history that it was chosen in
+
+
+class Served(_Fact, frozen=True):
+    """Under this name it caught up with these members, as the cluster's file then listed them."""
+
+    name: str
+    names: tuple[str, ...]
 
 
 class Voted(_Fact, frozen=True):
@@ -50,7 +58,7 @@ class Learned(_Fact, frozen=True):
     value: bytes
 
 
-Fact = Met | Listed | Voted | Confirmed | Learned
+Fact = Met | Listed | Served | Voted | Confirmed | Learned
 MembersIn = Callable[[bytes], Members | None]  # the new list that a value holds, if any
 
 _decoder: msgspec.msgpack.Decoder[Fact] = msgspec.msgpack.Decoder(Fact)
@@ -79,6 +87,8 @@ class MemberMemory:
         """`names` are the members until the ledger has a list of its own."""
         self.members, self._members_in = Members(tuple(names)), members_in
         self.lives: Lives = {}
+        self.origin = b""  # the digest of the first value, which tells ledgers apart, once known
+        self.served: Served | None = None  # the latest
         self.chosen = ChosenValues(trimming)
         self.votes: dict[int, Vote] = {}  # only for slots from len(chosen) on
         self._beyond_gap: dict[int, bytes] = {}
@@ -94,6 +104,11 @@ class MemberMemory:
         accepted = [slot + 1 for slot, vote in self.votes.items() if vote.value is not None]
         return max(accepted, default=len(self.chosen))
 
+    @property
+    def has_gap(self) -> bool:
+        """Whether it holds a value that follows one which it lacks."""
+        return bool(self._beyond_gap)
+
     def contradicts(self, count: int, digest: bytes) -> bool:
         """Whether another history differs from this. Only the longer of the two can tell."""
         return self.chosen.digest(count) not in (None, digest)
@@ -103,7 +118,8 @@ class MemberMemory:
         values = {slot: self.chosen[slot] for slot in range(first, len(self.chosen))}
         return [
             Met(self.lives),
-            Listed(self.members),
+            Listed(self.members, self.origin),
+            *([self.served] if self.served else ()),
             *(Learned(*each) for each in (values | self._beyond_gap).items()),
             *(Voted(*each) for each in self.votes.items()),
         ]
@@ -118,7 +134,11 @@ class MemberMemory:
         if isinstance(fact, Listed):
             is_later = fact.members.number > self.members.number
             self.members = fact.members if is_later else self.members
+            self.origin = self.origin or fact.origin
             return is_later
+        if isinstance(fact, Served):
+            before, self.served = self.served, fact
+            return fact != before
         if fact.slot < len(self.chosen):
             return False
         old = self.vote(fact.slot)
@@ -140,6 +160,7 @@ class MemberMemory:
         while (count := len(self.chosen)) in self._beyond_gap:
             self.chosen.append(value := self._beyond_gap.pop(count))
             self.votes.pop(count, None)
+            self.origin = self.origin or self.chosen.digest(1) or b""
             if self._members_in and (members := self._members_in(value)):
                 self.apply(Listed(replace(members, number=count + 1)))
         return True

@@ -99,18 +99,21 @@ class ReadAnswer(_Body, frozen=True, tag="Answer"):
 
 
 class Notice(_Body, frozen=True):
-    """Says only what its envelope does, to one who has an earlier list of members."""
+    """Answers one who has another list of members, and no other history that its sender can see."""
 
 
 class PeerPing(_Body, frozen=True, tag="Ping"):
     caught_up: bool
     proposing: bool = False  # in the slot that the envelope's count names
     trouble: str = ""  # why it cannot vote although it is up
-    waiver: Lives | None = None  # an operator let these lives catch up from each other alone
+    waivers: tuple[Lives, ...] = ()  # an operator let each set catch up from each other alone
     covers: int = 0
     misses: tuple[str, ...] = ()  # the members that it has not heard for long enough to excuse
     settled: bool = False  # it holds all that was vouched for under earlier lists
     release: str = ""
+    strangers: Lives = {}  # that it has found to have another history, which they may not see
+    store_trouble: str = ""  # why it stores no evidence in some lane
+    in_file: tuple[str, ...] = ()  # the members, as its file had them at its start
 
 
 Body = (
@@ -125,6 +128,7 @@ class Envelope(Struct, frozen=True, array_like=True, gc=False, tag="ledger"):
     count: int  # how many slots the sender knows to be decided, from slot 0 with no gap
     digest: bytes  # of those values
     body: Body
+    origin: bytes = b""  # the digest of the first value, if the sender knows it
 
 
 class Write(Struct, frozen=True, gc=False):

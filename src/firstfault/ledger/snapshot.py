@@ -22,13 +22,3 @@ class StateSnapshot(Struct, frozen=True, array_like=True):
 
     def ends_with(self, value: bytes) -> bool:
         return hashlib.sha256(value).digest() == self.last
-
-
-class WantSnapshots(Struct, frozen=True, array_like=True, tag="want_snapshots"):
-    """From a coordinator that is volumes behind."""
-
-    code: str
-
-
-class Snapshots(Struct, frozen=True, array_like=True, tag="snapshots"):
-    by_reader: dict[str, StateSnapshot]

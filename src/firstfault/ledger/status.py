@@ -11,6 +11,7 @@ RECOVER_RISK = (
     " acknowledged evidence that only the absent ones still hold is lost, and a contradicting plan"
     " may follow. With intact disks nothing is lost."
 )
+STRANGER = "has another history or member list: check its config, or empty its data directory"
 
 
 class Standing(Struct, frozen=True):
@@ -21,6 +22,7 @@ class Standing(Struct, frozen=True):
     trouble: str = ""
     release: str = ""  # that it runs, if it has been heard
     location: Location | None = None  # by the ledger, or else by the describing member's file
+    store_trouble: str = ""  # why it stores no evidence in some lane, whether or not it votes
 
 
 class Quorum(Struct, frozen=True, kw_only=True):
@@ -54,7 +56,9 @@ def describe(
     voting, stale, absent = named("voting"), named("catching_up"), named("unreachable")
     has_quorum = len(voting) >= majority
     is_stuck = not (has_quorum or can_catch_up)
-    needs_recover = is_stuck and bool(absent) and len(voting + stale) >= majority
+    failing = [member.name for member in members if member.trouble not in ("", STRANGER)]
+    could_go_on = len(voting + stale) >= majority and me.name not in failing
+    needs_recover = is_stuck and bool(absent or failing) and could_go_on
     reasons = [f"{member.name} {member.trouble}" for member in members if member.trouble]
     if absent:
         start = "" if needs_recover else f": start {'it' if len(absent) == 1 else 'them'}"
@@ -90,9 +94,18 @@ def describe(
     )
 
 
-def describe_outsider(name: str, slot: int, members: Members) -> Quorum:
-    """For a process that is yet to be added, or was retired, or was moved elsewhere."""
-    if moved := members.locations.get(name):
+def describe_outsider(
+    name: str, slot: int, members: Members, served_with: tuple[str, ...]
+) -> Quorum:
+    """For a process that is yet to be added, or was retired or moved, or has an unsafe list."""
+    if not members.number:
+        why = (
+            f"{name} last ran with the coordinators {', '.join(served_with)}, and its file lists"
+            " under half of those, so decided records could be lost. Put that list back, start"
+            " those that are lost under their old names on empty disks, and then use"
+            " `firstfault coordinators add` and `retire`."
+        )
+    elif moved := members.locations.get(name):
         why = (
             f"The ledger has {name} at {moved.peer_address}, with other ports or another host than"
             " this process's file gives. Stop this one, or run `firstfault coordinators move`."

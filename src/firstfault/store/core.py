@@ -6,8 +6,11 @@
 - One write is in flight at a time. All that arrives meanwhile shares the next sync.
 - When the disk is slow, full or failing, new batches are dropped unacknowledged, and their agents
   send them again. Nothing that was acknowledged is ever shed.
+- A lane at its retention limit still takes a little of each host's records of faults, so that no
+  amount of other evidence keeps one out.
 """
 
+from collections import Counter
 from collections.abc import Iterable
 from math import inf
 
@@ -26,6 +29,8 @@ MAX_OWED_ACKS = 1 << 18
 MAX_SEQ = 1 << 62
 BATCH_OVERHEAD_BYTES = 400  # what a queued batch takes in memory, beyond its payload and kinds
 KIND_OVERHEAD_BYTES = 100
+FAULT_ALLOWANCE_BYTES = 64 << 10  # for each host and each of these roles, while the lane is full
+_FAULT_ROLES = ("hardware", "software")
 
 Effect = Send | Store | LoadPage
 _Key = tuple[str, int, int]  # host, incarnation, first
@@ -36,7 +41,7 @@ class EvidenceStore:
     def __init__(self, lane: Lane, peers: tuple[str, ...], held: Holdings) -> None:
         self.lane = lane
         self.held = held  # synced
-        self.lives: dict[str, int] = {}
+        self._lives: dict[str, int] = {}
         self.members = 0  # the number of the list of coordinators that its acks count under
         self.serving = False
         self.full = False  # agents' new batches are refused; what peers hold is still fetched
@@ -51,10 +56,21 @@ class EvidenceStore:
         self._owed: _Owed = {}
         self._owed_count = 0
         self._now_s = 0.0
+        self._past_limit_bytes = Counter[tuple[str, str]]()  # by host and role
 
     @property
     def wake_at(self) -> float:
         return self.gaps.wake_at
+
+    @property
+    def lives(self) -> dict[str, int]:
+        return self._lives
+
+    @lives.setter
+    def lives(self, lives: dict[str, int]) -> None:
+        for peer in (name for name, life in self._lives.items() if lives.get(name) != life):
+            self.gaps.on_new_life(peer)
+        self._lives = lives
 
     def set_serving(self, serving: bool) -> list[Effect]:
         self.serving = serving
@@ -79,7 +95,7 @@ class EvidenceStore:
         key = (batch.host, batch.incarnation, batch.first)
         if key in self._senders:
             self._senders[key] = sender
-        elif not self.full and self._queued_bytes < MAX_QUEUED_BYTES:
+        elif self._has_room_for(batch) and self._queued_bytes < MAX_QUEUED_BYTES:
             self._enqueue(key, sender, batch)
         else:
             self.deferred_batches += 1
@@ -101,6 +117,8 @@ class EvidenceStore:
             if ok:
                 self.held.add(batch)
                 self.stored_events += batch.count
+                if self.full and (role := _fault_role(batch)):
+                    self._past_limit_bytes[batch.host, role] += _size_bytes(batch)
                 if sender:
                     self._owe(sender, batch)
         effects = self._pay()
@@ -113,9 +131,15 @@ class EvidenceStore:
                 effects += self.gaps.on_settled(self._now_s)
         return self._write() + effects
 
+    def heeds(self, peer: str, message: StoreMessage) -> bool:
+        """Only a life that the ledger knows is believed. Any other may have any disk."""
+        return isinstance(message, FetchPage) or message.lives.get(peer) == self.lives.get(peer)
+
     def on_message(self, peer: str, message: StoreMessage, now: Now) -> list[Effect]:
         self._now_s = now.mono_s
         match message:
+            case _ if not self.heeds(peer, message):
+                return []
             case Have():
                 self.gaps.on_have(peer, message, now)
                 return []
@@ -129,11 +153,12 @@ class EvidenceStore:
     ) -> list[Effect]:
         fetch = load.fetch
         found = tuple(filter(Holdings(fetch.wanted).covers, batches) if fetch.wanted else batches)
-        return [Send(load.peer, Fill(self.lane, fetch.began_s, fetch.page, older, found))]
+        fill = Fill(self.lane, fetch.began_s, fetch.page, older, found, self.lives)
+        return [Send(load.peer, fill)]
 
     def tick(self, now: Now) -> list[Effect]:
         self._now_s = now.mono_s
-        return [*self.gaps.tick(now)]
+        return [*self.gaps.tick(now, self.lives)]
 
     def inventory(self) -> Inventory:
         return self.held.inventory()
@@ -168,8 +193,14 @@ class EvidenceStore:
     def _enqueue(self, key: _Key, sender: str, batch: Batch) -> None:
         self._senders[key] = sender
         self._queued.append(batch)
-        overhead = BATCH_OVERHEAD_BYTES + KIND_OVERHEAD_BYTES * len(batch.kinds)
-        self._queued_bytes += len(batch.payload) + overhead
+        self._queued_bytes += _size_bytes(batch)
+
+    def _has_room_for(self, batch: Batch) -> bool:
+        if not self.full:
+            self._past_limit_bytes.clear()
+            return True
+        role = _fault_role(batch)
+        return bool(role) and self._past_limit_bytes[batch.host, role] < FAULT_ALLOWANCE_BYTES
 
     def _write(self) -> list[Effect]:
         if not self._queued:
@@ -191,3 +222,12 @@ class EvidenceStore:
             Send(sender, Ack(incarnation, self.lane, tuple(firsts), self.lives, self.members))
             for (sender, incarnation), firsts in owed.items()
         ]
+
+
+def _size_bytes(batch: Batch) -> int:
+    return len(batch.payload) + BATCH_OVERHEAD_BYTES + KIND_OVERHEAD_BYTES * len(batch.kinds)
+
+
+def _fault_role(batch: Batch) -> str:
+    roles = {kind.partition("/")[0] for kind in batch.kinds} if batch.lane == "urgent" else ()
+    return next((role for role in _FAULT_ROLES if role in roles), "")

@@ -17,6 +17,7 @@ from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Lane
 from firstfault.store.holdings import Holdings, Inventory
 from firstfault.store.messages import FetchPage, Fill, Have
+from firstfault.wire.lives import Lives
 
 OFFER_GAP_S = 1.0
 UNCHANGED_OFFER_GAP_S = 8.0
@@ -47,6 +48,7 @@ class GapFiller:
         self._put_off: dict[str, Holdings] = {}  # what each peer offered during a pass
         self._swept: dict[str, int] = {}  # how far each peer's offers have got through the streams
         self.missing = 0  # events that a peer is known to hold, and this store does not
+        self._is_failing = False  # the last write did, which keeps putting the passes off
         self._lane, self._held = lane, held
         self._passes: dict[str, _Pass] = {}
         # What a peer listed, and could not wholly give: its retention has dropped the rest.
@@ -100,6 +102,8 @@ class GapFiller:
             self.missing = self.lacking(have.inventory if peer == source else counted).count()
         wanted = self._put_off.pop(peer, Holdings())
         wanted.update(self.lacking(have.inventory))
+        if self._is_failing:
+            self.missing = max(self.missing, self._less_known(wanted).count())
         if self.busy:  # one at a time, or every peer would send the same batches
             self._put_off[peer] = wanted
         elif self._less_known(wanted):
@@ -122,8 +126,14 @@ class GapFiller:
             found.page, found.at_end = fill.older, fill.older is None
             found.tries, found.due_s = 0, inf
 
+    def on_new_life(self, peer: str) -> None:
+        """A pass over an emptied disk would end like one over a disk whose batches have expired."""
+        self._exhausted.pop(peer, None)
+        self._passes.pop(peer, None)
+
     def on_changed(self) -> None:
         self._offered_s.clear()
+        self._is_failing = False
 
     def on_settled(self, now_s: float) -> list[Send]:
         """Every batch that has been fetched is on disk."""
@@ -136,16 +146,17 @@ class GapFiller:
 
     def on_lost(self, now_s: float) -> None:
         """Fetched batches may have been dropped, so no page counts as seen."""
+        self._is_failing = True
         for peer, each in self._passes.items():
             self._passes[peer] = _Pass(
                 each.newer or each.inventory, now_s + RETRY_S, now_s + RETRY_S
             )
         self._plan_wake()
 
-    def tick(self, now: Now) -> list[Send]:
-        return self._offer(now.mono_s) + self._fetch_due(now.mono_s)
+    def tick(self, now: Now, lives: Lives | None = None) -> list[Send]:
+        return self._offer(now.mono_s, lives or {}) + self._fetch_due(now.mono_s)
 
-    def _offer(self, now_s: float) -> list[Send]:
+    def _offer(self, now_s: float, lives: Lives) -> list[Send]:
         if now_s < self._offer_at_s:
             return []
         self._offer_at_s, self._turn = now_s + OFFER_GAP_S, self._turn + 1
@@ -157,7 +168,7 @@ class GapFiller:
             self._swept[peer] = start + MAX_LISTED_STREAMS
         else:
             self._offered_s[peer] = now_s
-        return [Send(peer, Have(self._lane, self._held.sample(start, MAX_LISTED_STREAMS)))]
+        return [Send(peer, Have(self._lane, self._held.sample(start, MAX_LISTED_STREAMS), lives))]
 
     def _fetch_due(self, now_s: float) -> list[Send]:
         sends = []

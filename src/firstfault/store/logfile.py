@@ -73,6 +73,12 @@ def read_records(path: Path, kind: str) -> list[bytes]:
     return [record.body for record in scan(path, kind).records]
 
 
+def read_marker(path: Path, kind: str) -> bytes:
+    """What tells this file from any other of its name; empty if it has no usable header."""
+    with path.open("rb") as file:
+        return _marker(file.read(HEADER_BYTES), path, kind)
+
+
 def write_records(path: Path, kind: str, records: Sequence[bytes], disk: Disk = REAL_DISK) -> None:
     """Durably puts a file of these records in the place of any other, or raises OSError."""
     draft = path.with_suffix(".new")
@@ -122,6 +128,7 @@ class LogFile:
         self.recovered = [record.body for record in found.records]
         self._marker = found.marker or os.urandom(8)
         self.size_bytes = found.records[-1].end if found.records else HEADER_BYTES
+        self.was_cut_back = False  # past whole records, which a reader may have seen
         self._named = False  # whether the file's name is known to be durable
         if found.damage == "corrupt" and not found.marker:
             self._rewrite()
@@ -146,11 +153,14 @@ class LogFile:
     def append(self, records: Sequence[bytes], sync: bool = True) -> None:
         """If it raises OSError, the records are not stored, and the file is good for a retry."""
         data = self._encode(records, with_header=self.size_bytes == 0)
+        is_whole = False
         try:
             self._disk.write(self._fd, self.path, data, self.size_bytes)
+            is_whole = True
             if sync:
                 self._sync()
         except OSError:
+            self.was_cut_back |= is_whole
             # After a failed sync Linux may call the pages clean, and a second sync would then
             # succeed with nothing written. So a retry writes them again, from the same offset.
             with suppress(OSError):

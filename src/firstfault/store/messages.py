@@ -12,6 +12,7 @@ class Have(Struct, frozen=True, array_like=True, gc=False, tag="have"):
 
     lane: Lane
     inventory: Inventory
+    lives: dict[str, int] = {}  # as in `Fill`
 
 
 class FetchPage(Struct, frozen=True, array_like=True, gc=False, tag="fetch"):
@@ -29,6 +30,7 @@ class Fill(Struct, frozen=True, array_like=True, gc=False, tag="fill"):
     page: int | None
     older: int | None  # the page to ask for next; None after the oldest
     batches: tuple[Batch, ...]
+    lives: dict[str, int] = {}  # as its sender knows them, so its own among them
 
 
 class Enquiry(Struct, frozen=True, array_like=True, gc=False, tag="enquiry"):

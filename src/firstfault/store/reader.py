@@ -22,7 +22,7 @@ from firstfault.evidence.batch import MAX_UNPACKED_BYTES, Batch, unpack, unseal
 from firstfault.evidence.events import Event, Lane
 from firstfault.store import wording
 from firstfault.store.holdings import Holdings
-from firstfault.store.logfile import LogRecord, scan
+from firstfault.store.logfile import LogRecord, read_marker, scan
 from firstfault.store.segments import (
     KIND,
     URGENT_FOLDER,
@@ -38,12 +38,17 @@ UNPACK_COST = 4
 BYTES_PER_COST = 1000  # of searching unpacked bytes
 HOST_BITS = 1 << 14
 COUNTING_PATIENCE_S = 0.05
+_PAST_THE_END = 10**12 - 1  # of a segment that takes no more
 
-_PLACE = re.compile(r"(urgent|bulk-[0-9]{1,3})((?:\.[0-9]{1,12}){4})")
+_PLACE = re.compile(r"(urgent|bulk-[0-9]{1,3})((?:\.[0-9]{1,12}){4})(?:-([0-9a-f]{8}))?")
 
 
 class BadCursor(ValueError):
     """It is not a cursor that `page` or `end` gave."""
+
+
+class ForeignCursor(BadCursor):
+    """It is a position in files that this disk does not have."""
 
 
 class Query(Struct, frozen=True, kw_only=True):
@@ -158,11 +163,11 @@ class EvidenceReader:
             number = max(segment_numbers(self._data / folder), default=0)
             records = self._records(folder, number, 0)
             places[folder] = _Place(number, records[-1].end if records else 0)
-        return _spell(places)
+        return self._spell(places)
 
     def page(self, query: Query, cursor: str = "", limit: int = 1000) -> Page:
         """Raises BadCursor."""
-        places, search = _parse(cursor), _Search(query, limit)
+        places, search = self._parse(cursor), _Search(query, limit)
         hosts = _host_bits(query.hosts)
         for folder in self._folders(query.lane):
             place = places.get(folder, _Place())
@@ -180,9 +185,9 @@ class EvidenceReader:
                 for record in self._records(folder, number, place.offset):
                     place = search.read(record, place)
                     if search.done:
-                        return Page(search.events, _spell(places | {folder: place}), True)
+                        return Page(search.events, self._spell(places | {folder: place}), True)
             places[folder] = place
-        return Page(search.events, _spell(places), False)
+        return Page(search.events, self._spell(places), False)
 
     def tally(self, query: Query) -> tuple[dict[str, Counter[str]], Event | None]:
         """Each host's matching events by "role/kind", and the first of them all.
@@ -207,6 +212,37 @@ class EvidenceReader:
         events = _events(first) if first else []
         return dict(found), next((e for e in events if query.wants(e.role, e.kind)), None)
 
+    def _spell(self, places: dict[str, _Place]) -> str:
+        """Each place bears its file's mark: another disk has other files of the same names."""
+        parts = []
+        for folder, place in places.items():
+            if not (mark := self._mark(folder, place.segment)):  # it is empty, so go by the last
+                numbers = reversed(segment_numbers(self._data / folder))
+                marks = ((n, self._mark(folder, n)) for n in numbers if n < place.segment)
+                number, mark = next((each for each in marks if each[1]), (0, ""))
+                place = _Place(number, _PAST_THE_END if mark else 0)
+            parts.append(".".join([folder, *map(str, place)]) + (f"-{mark}" if mark else ""))
+        return "_".join(parts)
+
+    def _parse(self, cursor: str) -> dict[str, _Place]:
+        places = {}
+        for part in cursor.split("_") if cursor else ():
+            if not (match := _PLACE.fullmatch(part)):
+                raise BadCursor(f"{cursor[:80]!a} is not a cursor")
+            folder, place = match[1], _Place(*map(int, match[2][1:].split(".")))
+            if match[3] and match[3] != self._mark(folder, place.segment):
+                oldest = min(segment_numbers(self._data / folder), default=0)
+                if place.segment >= oldest:  # else it has expired, and all that is left is newer
+                    raise ForeignCursor("this cursor is from a disk that has since been replaced")
+            places[folder] = place
+        return places
+
+    def _mark(self, folder: str, number: int) -> str:
+        try:
+            return read_marker(segment_path(self._data / folder, number), KIND)[:4].hex()
+        except FileNotFoundError:
+            return ""
+
     def _folders(self, lane: Lane | None) -> list[str]:
         bulk = sorted(path.name for path in self._data.glob("bulk-*") if path.name[5:].isdigit())
         return [URGENT_FOLDER] * (lane != "bulk") + bulk * (lane != "urgent")
@@ -223,9 +259,19 @@ class EvidenceReader:
                 summary = self._summaries.setdefault((folder, number), _Summary())
                 if not summary.sealed:
                     self._count(folder, number, summary)
+                    if number < numbers[-1] and self._size(folder, number) < summary.offset:
+                        summary = _Summary()  # a failed write was counted
+                        self._count(folder, number, summary)
+                        self._summaries[folder, number] = summary
                     summary.sealed = number < numbers[-1]
         for key in expired:
             del self._summaries[key]
+
+    def _size(self, folder: str, number: int) -> int:
+        try:
+            return segment_path(self._data / folder, number).stat().st_size
+        except FileNotFoundError:
+            return 0
 
     def _count(self, folder: str, number: int, summary: _Summary) -> None:
         for record in self._records(folder, number, summary.offset):
@@ -280,11 +326,11 @@ class _Search:
         if query.epoch not in (None, batch.epoch) or not query.wants_any(batch.kinds):
             return []
         self._budget -= UNPACK_COST
-        if self._text and self._text.isascii():
+        if self._text:
             with suppress(ValueError):
                 raw = unpack(batch.payload, MAX_UNPACKED_BYTES)
                 self._budget -= len(raw) // BYTES_PER_COST
-                if self._text.encode() not in raw.lower():
+                if self._text not in raw.decode(errors="ignore").casefold():
                     return []
         self._budget -= len(events := _events(batch))
         return events
@@ -321,16 +367,3 @@ def _host_bits(hosts: Iterable[str]) -> int:
         byte, bit = divmod(zlib.crc32(host.encode()) % HOST_BITS, 8)
         bits[byte] |= 1 << bit
     return int.from_bytes(bits)
-
-
-def _spell(places: dict[str, _Place]) -> str:
-    return "_".join(".".join([folder, *map(str, place)]) for folder, place in places.items())
-
-
-def _parse(cursor: str) -> dict[str, _Place]:
-    places = {}
-    for part in cursor.split("_") if cursor else ():
-        if not (match := _PLACE.fullmatch(part)):
-            raise BadCursor(f"{cursor[:80]!a} is not a cursor")
-        places[match[1]] = _Place(*map(int, match[2][1:].split(".")))
-    return places

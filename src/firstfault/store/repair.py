@@ -69,6 +69,12 @@ class Repair:
         """The coordinators, this one included, that are not known to be repaired."""
         return tuple(name for name in (self._name, *self._peers) if not self._is_repaired(name))
 
+    def lacks(self) -> tuple[str, ...]:
+        """The peers that it has yet to copy, for as long as it is not repaired."""
+        if not self._life or self._is_repaired(self._name):
+            return ()
+        return tuple(p for p in self._peers if p not in self._copied and p not in self._waived)
+
     def covered(self) -> str:
         """The excused coordinator, once a majority covers for it. Only then may one restart."""
         covering = 1 + len(self._peers) - len(self._not_covering())

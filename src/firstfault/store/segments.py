@@ -3,11 +3,18 @@
 A record is one group commit. A segment is the unit of retention, and a page of gap filling.
 It is deleted only when its last write is older than the retention time. A folder at its limit is
 `full`, and is then given only what peers hold. Past the headroom for that, writes fail.
+
+No wall clock is trusted, so a segment ages only while its coordinator runs. The ages are saved
+now and then, and whatever a start finds no age for counts as new.
+
+No place in a segment is written twice, since a reader may have seen the first write. So a start,
+and a failed sync, are each followed by a new segment.
 """
 
 import errno
 import time
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,7 +24,7 @@ import structlog
 from firstfault.evidence.batch import Batch
 from firstfault.store.disk import REAL_DISK, Disk, make_folder
 from firstfault.store.holdings import Holdings
-from firstfault.store.logfile import LogFile, scan
+from firstfault.store.logfile import LogFile, WrongFormat, read_records, scan, write_records
 
 KIND = "evidence"
 URGENT_FOLDER = "urgent"
@@ -25,6 +32,10 @@ URGENT_SEGMENT_BYTES = 1 << 20  # small, since the process that decides reads th
 BULK_SEGMENT_BYTES = 4 << 20
 HEADROOM = 0.25  # of the limit; without it a full store could never catch up
 SEGMENTS_PER_RETENTION = 24  # at least, so that a quiet lane's events expire on time too
+AGES_FILE = AGES_KIND = "ages"
+SAVE_AGES_S = 60.0  # at most this much of their age is forgotten at a restart
+
+_Ages = dict[int, tuple[int, float]]  # by number: its size, and for how long it has been kept
 
 decode_group = msgspec.msgpack.Decoder(list[Batch]).decode
 _log = structlog.get_logger()
@@ -68,12 +79,15 @@ class Segments:
         self.folder, self.limit_bytes = folder, limit_bytes
         self._segment_bytes, self.keep_s, self._disk = segment_bytes, keep_s, disk
         self._segments: dict[int, _Segment] = {}  # oldest first
+        ages, self._saved_s = self._read_ages(), time.monotonic()
         for number in segment_numbers(folder):
-            found = segment_path(folder, number).stat()
-            age_s = max(0.0, time.time() - found.st_mtime)
-            self._segments[number] = _Segment(found.st_size, time.monotonic() - age_s)
+            size_bytes = segment_path(folder, number).stat().st_size
+            aged_bytes, age_s = ages.get(number, (0, 0.0))
+            age_s = age_s if aged_bytes == size_bytes else 0.0
+            self._segments[number] = _Segment(size_bytes, self._saved_s - age_s)
         self.size_bytes = sum(segment.size_bytes for segment in self._segments.values())
         self._open(max(self._segments, default=0))
+        self._is_spent = bool(self._file.size_bytes)
 
     @property
     def full(self) -> bool:
@@ -91,9 +105,13 @@ class Segments:
     def append(self, batches: Sequence[Batch]) -> None:
         if self.size_bytes >= self.limit_bytes * (1 + HEADROOM):
             raise OSError(errno.ENOSPC, "the retention limit is reached")
-        if self._file.size_bytes >= self._segment_bytes:
+        if self._is_spent or self._file.size_bytes >= self._segment_bytes:
             self._open(self._number + 1)
-        self._file.append([msgspec.msgpack.encode(batches)])
+        try:
+            self._file.append([msgspec.msgpack.encode(batches)])
+        except OSError:
+            self._is_spent = self._file.was_cut_back
+            raise
         segment = self._segments[self._number]
         self.size_bytes += self._file.size_bytes - segment.size_bytes
         segment.size_bytes, segment.written_s = self._file.size_bytes, time.monotonic()
@@ -102,19 +120,48 @@ class Segments:
         """The batches of one segment (None for the newest), and the next older one's number."""
         number = self._number if number is None else number
         older = max((each for each in self._segments if each < number), default=None)
-        return read_segment(self.folder, number) if number in self._segments else [], older
+        try:
+            return read_segment(self.folder, number) if number in self._segments else [], older
+        except FileNotFoundError:
+            return [], older
 
     def expire(self, now_s: float) -> Holdings | None:
         """Deletes the oldest segment if its time has come, and returns what it held."""
-        if self._file.size_bytes and now_s - self._opened_s > self.keep_s / SEGMENTS_PER_RETENTION:
-            self._open(self._number + 1)
+        often_s = self.keep_s / SEGMENTS_PER_RETENTION
+        with suppress(OSError):  # a full disk is freed only by what follows
+            if self._file.size_bytes and now_s - self._opened_s > often_s:
+                self._open(self._number + 1)
+            if now_s - self._saved_s > min(often_s, SAVE_AGES_S):
+                self._save_ages(now_s)
         number, segment = next(iter(self._segments.items()))
         if number == self._number or now_s - segment.written_s < self.keep_s:
             return None
-        held = Holdings.of(read_segment(self.folder, number))
-        segment_path(self.folder, number).unlink()
+        path, held = segment_path(self.folder, number), Holdings()
+        try:
+            held = Holdings.of(read_segment(self.folder, number))
+        except (OSError, WrongFormat) as error:
+            _log.warning("an expired file cannot be read", file=str(path), error=str(error))
+        try:
+            path.unlink(missing_ok=True)
+        except OSError as error:  # it is tried again after the next start
+            _log.warning("an expired file cannot be deleted", file=str(path), error=str(error))
         self.size_bytes -= self._segments.pop(number).size_bytes
         return held
+
+    def _read_ages(self) -> _Ages:
+        try:
+            (body,) = read_records(self.folder / AGES_FILE, AGES_KIND)
+            return msgspec.msgpack.decode(body, type=_Ages)
+        except (OSError, ValueError, msgspec.DecodeError):
+            return {}
+
+    def _save_ages(self, now_s: float) -> None:
+        self._saved_s = now_s
+        kept = (each for each in self._segments.items() if each[1].size_bytes)
+        if ages := {number: (each.size_bytes, now_s - each.written_s) for number, each in kept}:
+            write_records(self.folder / AGES_FILE, AGES_KIND, [msgspec.msgpack.encode(ages)])
+        else:
+            (self.folder / AGES_FILE).unlink(missing_ok=True)
 
     def close(self) -> None:
         self._file.close()
@@ -124,7 +171,12 @@ class Segments:
         file.take_recovered()
         if hasattr(self, "_file"):
             self._file.close()
+            if not self._file.size_bytes:  # or a disk whose syncs fail would gather empty files
+                self.size_bytes -= self._segments.pop(self._number).size_bytes
+                with suppress(OSError):
+                    self._file.path.unlink()
         self._file: LogFile = file
+        self._is_spent = False
         self._number: int = number
         self._opened_s: float = time.monotonic()
         self._segments.setdefault(number, _Segment(0, self._opened_s))

@@ -3,7 +3,7 @@
 - Every batch goes to every coordinator, and is resent to those that have not acknowledged it.
 - It is acknowledged once a majority has synced it, not counting a reply from a coordinator's
   life that another reply shows to be over: that life's disk may be gone.
-- Only acks under the list of coordinators that this outbox holds count. A later list starts over.
+- Only acks under the list of coordinators that this outbox holds count. Another list starts over.
 - Each lane has its own window, so a backlog of bulk never holds up an urgent batch, and slow
   coordinators slow only the sending. A batch with a fault does not wait for the window at all.
 - Connections rarely lose a batch, so a missing ack most likely means overload. Only the oldest
@@ -77,7 +77,7 @@ class Outbox:
             self._waiting.append(batch)
 
     def set_members(self, members: Members) -> None:
-        if members.number > self.members.number:
+        if members.number != self.members.number:
             self.members = members
             for flight in self._flying.values():
                 flight.replies = {}

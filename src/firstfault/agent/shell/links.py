@@ -3,6 +3,7 @@
 It starts from the cluster's file. Any coordinator that it reaches tells it of a later list.
 """
 
+import time
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -16,6 +17,8 @@ from firstfault.wire.members import Members
 from firstfault.wire.messages import Ack, Ask, Orders
 from firstfault.wire.network import Network, PeerLink
 from firstfault.wire.peers import Address, Peer
+
+LIST_LOST_S = 3.0  # a coordinator learns of a new list much sooner
 
 _RECEIVES: dict[Lane, object] = {"urgent": Orders | Ask | Ack | Members, "bulk": Ack}
 
@@ -53,6 +56,7 @@ class Links:
 
     def _link_to(self, members: Members) -> None:
         self._members, host = members, self._network.me.name
+        self._behind_since_s: dict[str, float] = {}  # those that acknowledge under an earlier list
         wanted: dict[tuple[str, Lane], Address] = {}
         for name, location in members.locate(self._config.locations).items():
             wanted[name, "urgent"] = location.urgent_address(host)
@@ -70,6 +74,22 @@ class Links:
                 )
 
     def _deliver(self, coordinator: str, message: Orders | Ask | Ack | Members) -> None:
-        if isinstance(message, Members) and message.number > self._members.number:
-            self._link_to(message)
+        if isinstance(message, Members):
+            if message.number < self._members.number:
+                return
+            if message.number > self._members.number:
+                self._link_to(message)
         self._on_message(coordinator, message)
+        if isinstance(message, Ack) and self._shows_list_is_lost(coordinator, message):
+            self.start_over()
+            self._on_message(coordinator, self._members)
+
+    def _shows_list_is_lost(self, coordinator: str, ack: Ack) -> bool:
+        """As after a restore. No batch could be acknowledged under it, and any list is safe."""
+        if ack.members >= self._members.number:
+            self._behind_since_s.pop(coordinator, None)
+            return False
+        now_s = time.monotonic()
+        self._behind_since_s.setdefault(coordinator, now_s)
+        behind = sum(now_s - at_s >= LIST_LOST_S for at_s in self._behind_since_s.values())
+        return 2 * behind >= len(self._members.names)

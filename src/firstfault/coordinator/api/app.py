@@ -18,6 +18,7 @@ from firstfault.coordinator.api.guard import Guard, is_stale, mark_stale
 from firstfault.coordinator.api.schema import Schemas, body, reply
 from firstfault.coordinator.api.service import Service
 from firstfault.coordinator.local import NoQuorum, Refused
+from firstfault.store.reader import ForeignCursor
 
 PAGE = Path(__file__).with_name("page")
 MAX_WAIT_S = 60
@@ -33,6 +34,7 @@ _STATUS_CODES: dict[type[Exception], int] = {
     NotFound: 404,
     Refused: 409,
     Misdirected: 421,
+    ForeignCursor: 421,
     NoQuorum: 503,
 }
 

@@ -10,7 +10,7 @@ from firstfault.coordinator.ledger_files import API, LEDGER_FILE, LEDGER_KIND, V
 from firstfault.ledger.chosen import Trimming
 from firstfault.ledger.memory import MemberMemory
 from firstfault.recovery import pickles
-from firstfault.store.logfile import read_records
+from firstfault.store.logfile import scan
 from firstfault.store.reader import EvidenceReader
 
 
@@ -18,14 +18,17 @@ class Archive(Reports):
     """Has the read methods of firstfault.coordinator.api.client.Client."""
 
     stale = False
+    warning = ""
 
     def __init__(self, data_dir: Path) -> None:
         super().__init__(EvidenceReader(data_dir))
         try:
             # The log first, so that a running coordinator cannot trim what was not read.
-            log = read_records(data_dir / LEDGER_FILE, LEDGER_KIND)
+            log = scan(data_dir / LEDGER_FILE, LEDGER_KIND)
             self._volumes = Volumes(data_dir)
-            self._chosen = MemberMemory((), log, trimming=Trimming(self._volumes.end())).chosen
+            facts, end = (record.body for record in log.records), self._volumes.end()
+            memory = MemberMemory((), facts, trimming=Trimming(end))
+            self._chosen = memory.chosen
             saved = self._volumes.snapshot(API)
             if saved and saved.ends_with(next(self._values(saved.slot - 1), b"")):
                 self.history = pickles.load(saved.data)
@@ -33,6 +36,11 @@ class Archive(Reports):
                 self.history.apply(value)
         except (OSError, ValueError) as error:
             raise Rejected(f"cannot read {data_dir} as a data directory: {error}") from error
+        if log.damage == "corrupt" or memory.has_gap:
+            self.warning = (
+                f"the ledger in {data_dir} is damaged, so this may lack whatever came after its"
+                f" first {len(self._chosen):,} records. Read another coordinator's directory."
+            )
 
     def _values(self, first: int) -> Iterator[bytes]:
         chosen = self._chosen

@@ -117,7 +117,7 @@ class Client:
     def status_for_recover(self) -> models.Status:
         """Of a coordinator that needs `recover`, if one does. The first may be cut off."""
         first = self.status()
-        if first.quorum and first.quorum.has_quorum:
+        if first.quorum and first.quorum.needs_recover:
             return first
         for answer in self._race("/v1/status", self.endpoints, 0.0):
             found = self._decode(answer.body, models.Status) if answer.code == 200 else None

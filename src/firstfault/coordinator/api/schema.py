@@ -8,6 +8,7 @@ from fastapi import FastAPI, HTTPException, Request, Response
 from firstfault.coordinator.api.models import Problem
 
 MAX_BODY_BYTES = 8 << 20
+SMALL_BODY_BYTES = 128 << 10  # there is always room for these
 
 _T = TypeVar("_T")
 
@@ -61,12 +62,26 @@ def reply(value: object) -> Response:
     return Response(msgspec.json.encode(value), media_type="application/json")
 
 
+class _Room:
+    """How much more the large bodies that are being read may hold between them."""
+
+    free_bytes = 8 * MAX_BODY_BYTES
+
+
 async def body(request: Request, kind: type[_T]) -> _T:
-    data = bytearray()
-    async for chunk in request.stream():
-        data += chunk
-        if len(data) > MAX_BODY_BYTES:
-            raise HTTPException(413, f"the request is over the limit of {MAX_BODY_BYTES} bytes")
+    data, taken_bytes = bytearray(), 0
+    try:
+        async for chunk in request.stream():
+            data += chunk
+            if len(data) > MAX_BODY_BYTES:
+                raise HTTPException(413, f"the request is over the limit of {MAX_BODY_BYTES} bytes")
+            if len(data) > SMALL_BODY_BYTES:
+                _Room.free_bytes -= len(chunk)
+                taken_bytes += len(chunk)
+                if _Room.free_bytes < 0:
+                    raise HTTPException(503, "too many large requests are under way; try again")
+    finally:
+        _Room.free_bytes += taken_bytes
     try:
         return msgspec.json.decode(data.decode("utf-8-sig") or "{}", type=kind)
     except (ValueError, RecursionError, msgspec.DecodeError) as error:

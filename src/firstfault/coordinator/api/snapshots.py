@@ -22,7 +22,7 @@ class HistorySnapshots:
         self._unsaved_bytes, self._last = 0, b""
 
     async def further_than(self, slot: int) -> History | None:
-        """From this disk's snapshot, once the ledger has reached it. A peer may have sent it."""
+        """From this disk's snapshot, once the ledger has reached it."""
         snapshot, self._ahead = self._ahead or self._volumes.snapshot(API), None
         if snapshot is None or snapshot.slot <= slot:
             return None

@@ -186,6 +186,8 @@ def _attention(
         found.append((quorum.warning or quorum.waiting_for) + risk)
     for trouble in dict.fromkeys(store.trouble for store in stores if store.trouble):
         found.append(f"This coordinator cannot store evidence: {trouble}.")
+    if quorum and not _can_store(quorum):
+        found += _peers_store_troubles(quorum)
     found += _job_attention(state, live) if state.running else []
     if held := [host for host, why in state.aside.items() if why.standing == "held"]:
         found.append(
@@ -196,6 +198,20 @@ def _attention(
     if state.paused and not any("paused" in text for text in found):
         found.append("Plans are paused, so no fault is repaired. Run `firstfault resume`.")
     return found
+
+
+def _can_store(quorum: Quorum) -> bool:
+    """Whether a majority takes events, without which none is acknowledged."""
+    sound = sum(m.state == "voting" and not m.store_trouble for m in quorum.members)
+    return 2 * sound > len(quorum.members)
+
+
+def _peers_store_troubles(quorum: Quorum) -> list[str]:
+    return [
+        f"Coordinator {each.name} cannot store evidence: {each.store_trouble}."
+        for each in quorum.members
+        if each.store_trouble and each.name != quorum.name and each.state != "unreachable"
+    ]
 
 
 def _job_attention(state: JobState, live: Live | None) -> Iterator[str]:
@@ -294,6 +310,8 @@ def _notes(
         if member.state != "voting":
             cause = member.trouble or member.state.replace("_", " ")
             found.append(f"Coordinator {member.name} is not voting: {cause}.")
+    if quorum and _can_store(quorum):
+        found += _peers_store_troubles(quorum)
     if quorum and quorum.has_quorum and quorum.excused:
         found.append(
             f"The others cover for {quorum.excused}. If one of them goes down too, decisions wait, "
