@@ -1,5 +1,5 @@
-# One agent on each training node, in the training image, since it starts the ranks. Unlike under
-# systemd, ranks end with their agent's container, and that counts as a fault of their host.
+# One agent on each training node, in the training image, since it starts the ranks. Ranks end with
+# their container, so a shell keeps that running, and starts an agent again if it ends.
 # Each node has /etc/firstfault: the configuration, ca.pem, probe.key and its own certificate.
 # Leave [hooks] out of the nodes' copy: only coordinators need it, and ranks can read that file.
 # An unchanged script is held after a fault. Only if it resumes, set policy.max_full_restarts.
@@ -22,7 +22,17 @@ spec:
       containers:
         - name: agent
           image: registry.example/training:1.0 # pinned, so that a spare runs the same code
-          command: [firstfault, agent, --config, /etc/firstfault/firstfault.toml, --host, $(NODE)]
+          command:
+            - sh
+            - -c
+            - |
+              trap 'kill "$agent"; wait "$agent"; exit' TERM
+              while :; do
+                firstfault agent --config /etc/firstfault/firstfault.toml --host "$NODE" &
+                agent=$!
+                wait "$agent"
+                sleep 1
+              done
           env:
             - name: NODE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}

@@ -53,7 +53,7 @@ spec:
               labelSelector: {matchLabels: {app: firstfault-coordinator}}
       containers:
         - name: coordinator
-          image: registry.example/firstfault:0.1.0
+          image: registry.example/firstfault:0.2.0 # with kubectl, for drain.sh
           command: [firstfault, coordinator, --config, /etc/firstfault/firstfault.toml, --name, c$(INDEX)]
           env:
             - name: INDEX
@@ -83,6 +83,7 @@ spec:
                     - {key: c4.pem, path: credentials/coordinator/c4.pem}
                     - {key: reader.token, path: credentials/tokens/reader.token}
                     - {key: monitor.token, path: credentials/tokens/monitor.token}
+                    - {key: job.token, path: credentials/tokens/job.token}
                     - {key: operator.token, path: credentials/tokens/operator.token}
   volumeClaimTemplates:
     - metadata: {name: data}

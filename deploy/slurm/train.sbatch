@@ -45,41 +45,92 @@ resync_s = 120
 max_full_restarts = $restarts
 TOML
 
-say() { # one field of the status
+say() { # one field of the status. It is empty if no coordinator answers
   { firstfault status --json || true; } |
-    python3 -c 'import json, sys; print(json.load(sys.stdin)[sys.argv[1]])' "$1"
+    python3 -c 'import json, sys; print(json.loads(sys.stdin.read() or "{}").get(sys.argv[1], ""))' "$1"
 }
-is() { # whether the coordinators' job is this one, in a condition that starts so
-  [[ $(firstfault status --json || true) == *'"job":"slurm-'$SLURM_JOB_ID'","condition":"'$1* ]]
+look() { # the coordinators' job and its condition, from one answer
+  local status pattern='"job":"([^"]*)","condition":"([a-z]*)"'
+  status=$(firstfault status --json || true) job='' condition=''
+  if [[ $status =~ $pattern ]]; then job=${BASH_REMATCH[1]} condition=${BASH_REMATCH[2]}; fi
+}
+runs() { # whether that job is this one, and has not ended
+  look
+  [[ $job == "slurm-$SLURM_JOB_ID" && $condition != ended ]]
 }
 give_up() {
-  echo "firstfault: giving up: $(say "$1")" >&2
+  echo "firstfault: giving up: $1" >&2
   exit 1
 }
-
-# An allocation that lost the node of this script could not stop its job. That job is this one's
-# earlier run, or one that Slurm no longer runs.
-last=$(say job)
-if [[ $last == slurm-* && $(say condition) != ended ]]; then
-  running=$(squeue --noheader --states=running --format=%A)
-  if [[ $last == "slurm-$SLURM_JOB_ID" ]] || ! grep -qx "${last#slurm-}" <<<"$running"; then
-    firstfault stop --now --yes
+is_over() { # whether Slurm says so of this id. A job that it does not show may only be hidden
+  local shown
+  if shown=$(scontrol --all show job "$1" 2>&1); then
+    [[ $shown =~ JobState=(BOOT_FAIL|CANCELLED|COMPLETED|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PENDING|PREEMPTED|TIMEOUT) ]]
+  else
+    [[ $shown == *"Invalid job id"* ]] && shown=$(scontrol show config) &&
+      ! grep -Eq '^PrivateData.*(jobs|partitions)' <<<"$shown"
   fi
-fi
+}
+
+# An allocation that lost its nodes could not stop its job. That job is this one's earlier run, or
+# one that Slurm has ended. Any other is left alone.
+make_way() {
+  look
+  if [[ $condition == @(|waiting|ended) ]]; then return; fi
+  local last=$job
+  if [[ $last != "slurm-$SLURM_JOB_ID" ]] && ! { [[ $last == slurm-* ]] && is_over "${last#slurm-}"; }; then
+    give_up "the coordinators are running $last. If that job is over, run \`firstfault stop --now\`"
+  fi
+  look
+  if [[ $job == "$last" && $condition != ended ]]; then firstfault stop --now --yes; fi
+}
+
+# A start is refused until enough sound hosts have been heard, and the agents are still starting.
+begin() {
+  local refusal
+  for _ in {1..90}; do
+    if refusal=$(firstfault start "job-$SLURM_JOB_ID.toml" --wait 0 2>&1) || runs; then
+      echo "$refusal"
+      return
+    fi
+    if [[ $condition != @(|waiting|ended) ]] || ! kill -0 "$agents" 2>/dev/null; then break; fi
+    sleep 2
+  done
+  give_up "$refusal"
+}
 
 # A held job has no rank that can make progress, and may not be restarted. One look could catch a
-# spare that is a moment from ready, so it takes three in a row.
+# spare that is a moment from ready, so it takes three in a row. "$@" runs between looks.
 await_the_end() {
   local held=0
-  until is ended; do
-    if is held; then held=$((held + 1)); else held=0; fi
+  while runs || [[ ! $job ]]; do
+    if [[ $condition == held ]]; then held=$((held + 1)); else held=0; fi
     if ((held == 3)); then return 1; fi
-    if [[ ${agents:-} ]] && ! kill -0 "$agents" 2>/dev/null; then
-      echo "firstfault: giving up: srun has ended, and every agent with it" >&2
-      exit 1
-    fi
+    "$@"
     sleep 10
   done
+}
+need_agents() {
+  kill -0 "$agents" 2>/dev/null || give_up "srun has ended, and every agent with it"
+}
+failure() { # how this job ended, unless it ended well. The next may have begun by now
+  { firstfault history --json --last 10000 || true; } | python3 -c '
+import json, sys
+rows = [row for row in json.loads(sys.stdin.read() or "[]") if row["kind"] in ("begin", "end")]
+ends = [end["text"] for begin, end in zip(rows, rows[1:]) if begin["text"].startswith(sys.argv[1] + " begins")]
+how = ends[-1] if ends else "how the job ended is not known"
+print("" if how.startswith(("the job ended (finished)", "the job ended (stopped)")) else how)' "slurm-$SLURM_JOB_ID"
+}
+
+# Slurm's warning of the time limit goes to this script's node alone, which may have been lost.
+# shellcheck disable=SC2317
+save_in_time() {
+  local ends head others
+  read -r ends head others < <(SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$SLURM_JOB_ID" --format='%e %B %N') || true
+  if $elastic && [[ $ends =~ ^[0-9]+$ && $others ]] && ((ends - $(date +%s) <= 600)) &&
+    ! scontrol show hostnames "$others" | grep -qx "$head" && runs; then
+    firstfault stop --yes --wait 0 || true
+  fi
 }
 
 # Slurm kills a node's ranks when its task ends. So the task outlives an agent that crashes, and
@@ -89,26 +140,39 @@ task() {
   # The job trains on if this script's node is lost. Two others then give up the allocation.
   if ((SLURM_NODEID == 1 || SLURM_NODEID == 2)); then
     # Slurm may kill the sleep first at a normal end, which must not cancel a job that finished.
-    { until is "" && ! is ended; do sleep 1; done; await_the_end; sleep 30 && scancel "$SLURM_JOB_ID"; } &
+    { until runs; do sleep 1; done; await_the_end save_in_time; sleep 30 && scancel "$SLURM_JOB_ID"; } &
+    local deputy=$!
   fi
+  has_ranks() { grep -qsxz "FIRSTFAULT_SLURM_TASK=$$" /proc/[0-9]*/environ; }
   trap ending=1 TERM
+  local failures=0
   until [[ ${ending:-} ]]; do
+    SECONDS=0
     FIRSTFAULT_SLURM_TASK=$$ firstfault agent --host "$SLURMD_NODENAME" -- "$@" || sleep 1
+    if ((SECONDS > 30)) || has_ranks; then failures=0; elif ((++failures == 10)); then
+      echo "firstfault: the agent of $SLURMD_NODENAME cannot start" >&2
+      kill ${deputy:+"$deputy"} 2>/dev/null
+      return 1
+    fi
   done
-  while grep -qsxz "FIRSTFAULT_SLURM_TASK=$$" /proc/[0-9]*/environ; do sleep 0.2; done
+  while has_ranks; do sleep 0.2; done
 }
-export -f is await_the_end task
+
+make_way
+export elastic
+export -f look runs await_the_end save_in_time task
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
   bash -c 'task "$@"' task "${script[@]}" &
 agents=$!
 
 finish() { # after scancel too. A job that is left running would have its hosts blamed for silence
-  if is "" && ! is ended; then firstfault stop --now --yes --wait 0 || true; fi
-  kill "$agents"
+  if runs; then firstfault stop --now --yes --wait 0 || true; fi
+  kill "$agents" 2>/dev/null || true
 }
 trap finish EXIT
-trap 'if $elastic; then firstfault stop --yes --wait 540 || true; fi' USR1
+trap 'if $elastic && runs; then firstfault stop --yes --wait 540 || true; fi' USR1
 
-firstfault start "job-$SLURM_JOB_ID.toml" --wait 0
-await_the_end || give_up held
-case $(say headline) in "The job has ended (failed)"* | "The job has ended (terminated)"*) give_up headline ;; esac
+begin
+await_the_end need_agents || give_up "$(say held)"
+how=$(failure)
+if [[ $how ]]; then give_up "$how"; fi

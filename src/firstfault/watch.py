@@ -60,7 +60,10 @@ def send_sections_to(section: _Section) -> None:
 
 
 def _publisher() -> "Publisher | None":
-    if not _is_watched():
+    try:
+        if not _is_watched():
+            return None
+    except FileNotFoundError:  # the job is over, or its agent has yet to put its folder back
         return None
     from firstfault.rank.watch.publisher import publisher
 

@@ -95,6 +95,17 @@ def test_every_spelling_of_the_files_path_gives_one_run_folder(tmp_path, monkeyp
     assert len({Paths.of(load_config(f / "firstfault.toml"), "h0").run for f in folders}) == 1
 
 
+def test_users_who_share_a_data_folder_each_have_their_own_in_it(tmp_path, monkeypatch):
+    (tmp_path / "firstfault.toml").write_text('[[coordinator]]\nname = "c0"\n[agent]\ndata = "."')
+    (tmp_path / "h0").mkdir()
+    tmp_path.chmod(0o1777)
+    config = load_config(tmp_path / "firstfault.toml")
+    first = Paths.of(config, "h0")
+    monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
+    second = Paths.of(config, "h0")
+    assert first.state == tmp_path / "h0" != second.state and first.run != second.run
+
+
 def test_a_log_line_that_cannot_be_written_ends_nothing():
     code = "from firstfault.cli.logfmt import log_to_stderr as f; f(); import structlog as s; s.get_logger().error('x')"
     with open("/dev/full", "wb") as full:

@@ -1,8 +1,10 @@
 import asyncio
 import json
+import os
 import sys
 import threading
 import time
+from email.utils import formatdate
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -10,7 +12,7 @@ from msgspec.structs import replace
 
 from firstfault.config.hooks import HooksTable
 from firstfault.coordinator.api.history import History
-from firstfault.coordinator.api.hooks import owed
+from firstfault.coordinator.api.hooks import _Failed, owed
 from firstfault.recovery import records
 from tests.operator.staged import HOSTILE, serving, until
 
@@ -79,6 +81,33 @@ def test_a_webhook_is_left_alone_for_as_long_as_it_asks(tmp_path, ledger, webhoo
         (note,) = until(lambda: ledger.records(records.Note))
     assert note.text.endswith("the webhook answered 429")
     assert [each for each in waits_s if each > 2] == [30, 30, 30, 30, 60, 120, 300]
+
+
+def test_a_webhook_may_ask_with_a_date():
+    assert 50 < _Failed("", formatdate(time.time() + 60, usegmt=True)).wait_s <= 60
+
+
+@pytest.mark.parametrize(("exempt", "outcome"), [("127.0.0.1", "delivered"), ("", "failed")])
+def test_a_socks_proxy_ends_nothing(tmp_path, ledger, webhook, monkeypatch, exempt, outcome):
+    monkeypatch.setattr("firstfault.coordinator.api.hooks.RETRY_AFTER_S", ())
+    for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
+        monkeypatch.delenv(name)
+    monkeypatch.setenv("ALL_PROXY", f"socks5://127.0.0.1:{webhook.server_port}")
+    monkeypatch.setenv("NO_PROXY", exempt)
+    with serving(tmp_path, ledger, hooks={"webhook": webhook.url}):
+        (note,) = until(lambda: ledger.records(records.Note))
+    assert note.text.startswith(outcome)
+
+
+def test_a_webhook_that_is_still_owed_names_its_own_job(ledger):
+    (begin,) = ledger.records(records.Begin)
+    ledger.add(records.End("stopped"))
+    ledger.add(records.Begin(replace(begin.job, name="the next")))
+    history = History()
+    for value in ledger.values:
+        history.apply(value)
+    (hook,) = owed(history, HooksTable(webhook="http://127.0.0.1/"), time.time_ns())
+    assert hook.payload["job"] == begin.job.name
 
 
 def test_a_drain_gets_arguments_and_json(tmp_path, ledger):

@@ -13,46 +13,92 @@ from tests.operator.staged import run, until
 
 SCRIPT = Path(__file__).parents[2] / "deploy/slurm/train.sbatch"
 PROGRAMS = {
-    "scontrol": "seq -f gpu%02g 34",
-    "squeue": "echo 7",
+    "scontrol": """case $* in
+        *hostnames*) seq -f gpu%02g 34 ;;
+        *config*) echo "PrivateData = ${PRIVATE:-none}" ;;
+        *) echo "$SHOWN"; [ "${SHOWN#*error}" = "$SHOWN" ] ;;
+    esac""",
     "srun": "exec /bin/sleep 60",
     "sleep": "echo >>waiting; exec /bin/sleep 0.1",
-    "firstfault": 'case $1 in status) cat status.json ;; *) echo "$@" >>calls ;; esac',
+    "firstfault": """case $1 in
+        status | history) cat "$1.json" ;;
+        start) echo "$@" >>calls
+            if rm refusal 2>/dev/null; then exit 1; fi
+            cp started.json status.json ;;
+        *) echo "$@" >>calls ;;
+    esac""",
 }
+UNKNOWN = "slurm_load_jobs error: Invalid job id specified"
 
 
-def stage(folder, job_id, **status):
-    """Returns the script's environment."""
+def stage(folder, before=None, end="", **started):
+    """The status before job 7's start, and after. Returns the script's environment."""
     for name, body in PROGRAMS.items():
         (folder / name).write_text(f"#!/bin/sh\n{body}\n")
         (folder / name).chmod(0o755)
-    shown = json.loads(run("status", "--json").stdout) | {"job": "slurm-7"} | status
-    (folder / "status.json").write_text(json.dumps(shown, separators=(",", ":")))
+    usual = json.loads(run("status", "--json").stdout) | {"job": "slurm-7"}
+    for name, status in (("status", before or {"condition": "ended"}), ("started", started)):
+        (folder / f"{name}.json").write_text(json.dumps(usual | status, separators=(",", ":")))
+    rows = ("begin", "slurm-7 begins: 8 ranks"), ("end", end), ("begin", "slurm-9 begins: 8 ranks")
+    (folder / "history.json").write_text(json.dumps([{"kind": k, "text": t} for k, t in rows]))
+    (folder / "calls").touch()
     path = f"{folder}:{Path(sys.executable).parent}:{os.defpath}"
-    return {"PATH": path, "SLURM_JOB_ID": str(job_id), "SLURM_JOB_NODELIST": "any"}
+    return {"PATH": path, "SLURM_JOB_ID": "7", "SLURM_JOB_NODELIST": "any"}
+
+
+def submit(env):
+    return subprocess.run(["bash", SCRIPT], env=env, capture_output=True, text=True, timeout=60)
+
+
+FAILED, FINISHED = "the job ended (failed): no disk", "the job ended (finished)"
 
 
 @pytest.mark.parametrize(
     ("status", "code", "reason"),
     [
         ({"condition": "held", "held": 'no spare for "gpu07"'}, 1, 'no spare for "gpu07"'),
-        ({"condition": "ended", "headline": "The job has ended (failed): no disk"}, 1, "no disk"),
-        ({"condition": "ended", "headline": "The job has ended (finished)."}, 0, ""),
+        ({"condition": "ended", "end": FAILED}, 1, "no disk"),
+        ({"condition": "ended", "end": FINISHED}, 0, ""),
+        ({"job": "slurm-9", "end": FAILED}, 1, "no disk"),
+        ({"job": "slurm-9", "end": FINISHED}, 0, ""),
     ],
 )
 def test_a_job_that_cannot_go_on_gives_up_its_allocation(url, tmp_path, status, code, reason):
-    env = stage(tmp_path, 7, **status)
-    ended = subprocess.run(["bash", SCRIPT], env=env, capture_output=True, text=True, timeout=60)
+    ended = submit(stage(tmp_path, **status))
     assert ended.returncode == code and ended.stderr.strip().endswith(reason)
-    assert ("stop --now" in (tmp_path / "calls").read_text()) == (status["condition"] == "held")
+    assert ("stop --now" in (tmp_path / "calls").read_text()) == ("held" in status)
 
 
-@pytest.mark.parametrize(("job_id", "stops"), [(7, True), (8, False)])
-def test_a_cancelled_allocation_stops_its_own_job_and_no_other(url, tmp_path, job_id, stops):
-    env = stage(tmp_path, job_id)
-    with subprocess.Popen(["bash", SCRIPT], env=env) as script:
+def test_a_cancelled_allocation_stops_its_own_job(url, tmp_path):
+    with subprocess.Popen(["bash", SCRIPT], env=stage(tmp_path)) as script:
         until((tmp_path / "waiting").exists)
         script.terminate()
-    assert ("stop --now" in (tmp_path / "calls").read_text()) == stops
-    job = load_job(tmp_path / f"job-{job_id}.toml")
+    assert "stop --now" in (tmp_path / "calls").read_text()
+    job = load_job(tmp_path / "job-7.toml")
     assert (job.dp, job.spares) == (8, ("gpu33", "gpu34"))
+
+
+@pytest.mark.parametrize(
+    ("last", "shown", "private", "stops"),
+    [
+        ("slurm-6", "JobState=RUNNING", "none", False),
+        ("slurm-6", "JobState=SUSPENDED", "none", False),
+        ("slurm-6", UNKNOWN, "accounts,jobs", False),
+        ("slurm-6", "slurm_load_jobs error: Unable to contact slurm controller", "none", False),
+        ("by-hand", UNKNOWN, "none", False),
+        ("slurm-6", UNKNOWN, "none", True),
+        ("slurm-6", "JobState=NODE_FAIL", "jobs", True),
+        ("slurm-7", "JobState=RUNNING", "none", True),
+    ],
+)
+def test_only_a_job_that_is_known_to_be_over_is_stopped(url, tmp_path, last, shown, private, stops):
+    env = stage(tmp_path, {"job": last}, FINISHED, condition="ended")
+    ended = submit(env | {"SHOWN": shown, "PRIVATE": private})
+    assert ("stop" in (tmp_path / "calls").read_text()) == stops
+    assert ended.returncode == (0 if stops else 1)
+
+
+def test_a_start_that_is_refused_before_the_agents_are_heard_is_tried_again(url, tmp_path):
+    (tmp_path / "refusal").touch()
+    assert submit(stage(tmp_path, end=FINISHED, condition="ended")).returncode == 0
+    assert (tmp_path / "calls").read_text().count("start") == 2

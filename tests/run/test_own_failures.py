@@ -1,9 +1,15 @@
 """When `firstfault run` itself goes wrong, a healthy job goes on, and no rank is left behind."""
 
+import os
+import socket
+import subprocess
+import sys
+
 import psutil
 import pytest
 
-from tests.run.conftest import script, until
+from firstfault.agent.shell import store_server
+from tests.run.conftest import PATIENCE_S, needs_torch, script, until
 
 pytestmark = pytest.mark.job
 
@@ -74,3 +80,28 @@ Pid.open = fail
     assert job.wait() == 1
     assert "no way to wait" in job.output
     until(lambda: not running(path))
+
+
+@needs_torch
+def test_the_store_outlives_rank_0_and_its_agent_while_it_has_a_client(tmp_path):
+    from torch.distributed import TCPStore
+
+    (tmp_path / "pid").touch()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        ended, end = os.pipe()
+        descriptors = listener.fileno(), ended
+        command = [sys.executable, "-P", store_server.__file__, *map(str, descriptors)]
+        server = subprocess.Popen(
+            [*command, tmp_path / "pid", tmp_path / "no bell"], pass_fds=descriptors
+        )
+        client = TCPStore("127.0.0.1", listener.getsockname()[1])
+    try:
+        os.close(end)
+        os.close(ended)
+        with pytest.raises(subprocess.TimeoutExpired):
+            server.wait(3)
+        assert client.add("steps", 1) == 1
+        del client
+        assert server.wait(PATIENCE_S) == 0
+    finally:
+        server.kill()

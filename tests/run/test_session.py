@@ -11,6 +11,7 @@ from firstfault.coordinator.api.errors import Rejected
 from firstfault.coordinator.api.models import Status
 from firstfault.job.spec import Job
 from firstfault.recovery import records
+from firstfault.wire.members import Location
 
 BLANK = Status(**dict.fromkeys(Status.__struct_fields__, ()))
 TRAINING = replace(BLANK, condition="training", slot=1, held="")
@@ -86,7 +87,7 @@ class Ledger:
     stale = False
 
     def __init__(self, *pages):
-        self.pages = list(pages)
+        self.pages, self.endpoints = list(pages), []
 
     def entries(self, since, wait_s):
         return [records.Entry(record=each, by="c0", wall_ns=0) for each in self.pages.pop(0)]
@@ -113,3 +114,11 @@ def test_at_a_site_it_exits_with_its_own_jobs_status(pages):
     session = Session([], Ledger(*pages), console, Terms(lasting=True, shutdown_s=0))
     assert asyncio.run(session.run()) == 1
     console.close()
+
+
+def test_it_learns_of_coordinators_that_its_file_does_not_list():
+    added = records.Coordinators("add", "c1", where := Location("127.0.0.2", 1, 2, (3,), (4,)))
+    ledger, console = Ledger([BEGIN], [], [added, FINISHED]), Console(frozenset())
+    assert asyncio.run(Session([], ledger, console, Terms(lasting=True, shutdown_s=0)).run()) == 0
+    console.close()
+    assert ledger.endpoints == [where.api_address]

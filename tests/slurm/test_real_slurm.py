@@ -52,6 +52,15 @@ def test_a_job_that_loses_its_first_node_trains_on_and_then_frees_the_rest(parti
     assert (partition.named(), partition.restarted()) == ([["h0"]], [0])
 
 
+def test_a_job_that_loses_its_first_node_saves_before_its_time_limit(partition):
+    job = partition.submit()
+    partition.until("a checkpoint is recorded", lambda: partition.status()["checkpoint_step"])
+    partition.cut_power("h0")
+    partition.until("the spare trains", lambda: partition.holder(0) == "h2")
+    partition.slurm("scontrol", "update", f"jobid={job}", "timelimit=9")
+    partition.until("it saves", lambda: "(stopped)" in partition.status()["headline"])
+
+
 def test_a_requeued_job_resumes_with_nobody_blamed(partition):
     job = partition.submit(steps=200)
     partition.until("a checkpoint is recorded", lambda: partition.status()["checkpoint_step"])

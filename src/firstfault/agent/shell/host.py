@@ -97,6 +97,7 @@ class HostAgent:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at_s = inf
         self._bookmark_at_s = inf
+        self.ledgers: set[int] = set()  # that it has had orders from, if it serves one job
         self._own_job: int | None = None  # the slot at which it began
         self._open = False
 
@@ -311,6 +312,9 @@ class HostAgent:
         """Its ranks are left to the next agent, which has that job's command."""
         if (first := self._seams.one_job_from) is None:
             return False
+        self.ledgers.add(orders.ledger)
+        if len(self.ledgers) > 1:
+            return True
         if self._own_job is None and orders.running and orders.begun >= first:
             self._own_job = orders.begun
         return orders.running if self._own_job is None else orders.begun != self._own_job

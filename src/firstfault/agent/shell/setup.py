@@ -7,6 +7,7 @@ import stat
 import tempfile
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -38,6 +39,8 @@ class Paths:
     def of(cls, config: Config, host: str) -> "Paths":
         """The same however the file's path is spelled, unless 0.2.0.dev1 left ranks under one."""
         state = (config.agent.data / host).absolute()
+        if _is_another_users(state):
+            state = state.with_name(f"{host}@{os.geteuid()}")
         if not _run_folder(state).exists():
             state = Path(os.path.realpath(state))
         return cls(state, _run_folder(state), _kernel_log(config))
@@ -97,6 +100,14 @@ def host_name(config: Config, given: str | None) -> str:
     if not is_host_name(name):
         raise ValueError(f"{name!a} is not a host's name; give one with --host")
     return name
+
+
+def _is_another_users(state: Path) -> bool:
+    """In a folder that users share, as those of a scheduler's jobs do."""
+    with suppress(OSError):
+        is_shared = state.parent.stat().st_mode & stat.S_ISVTX
+        return bool(is_shared) and state.stat().st_uid != os.geteuid()
+    return False
 
 
 def _run_folder(state: Path) -> Path:

@@ -2,7 +2,7 @@
 
 It runs as a script, beside rank 0, on a socket that the agent has bound. It outlives an agent that
 is restarted, as the ranks do, and nobody has to end it: it stays while rank 0 runs, and then for as
-long as an agent still holds that rank's assignment.
+long as an agent still holds that rank's assignment. With no agent, it stays while it has a client.
 """
 
 import os
@@ -11,6 +11,8 @@ import socket
 import sys
 import time
 from pathlib import Path
+
+import psutil
 
 CHECK_S = 0.5
 
@@ -27,9 +29,16 @@ def serve(listener: int, rank: int, run_folder: Path, agent_bell: Path) -> None:
     ended = select.poll()
     ended.register(rank)
     ended.poll()
-    while run_folder.exists() and _has_reader(agent_bell):
+    while run_folder.exists() and (_has_reader(agent_bell) or _has_clients(port)):
         time.sleep(CHECK_S)
     del store
+
+
+def _has_clients(port: int) -> bool:
+    """Other than itself."""
+    ends = [each for each in psutil.Process().net_connections("tcp") if each.raddr]
+    own = {each.laddr.port for each in ends}
+    return any(each.laddr.port == port and each.raddr[1] not in own for each in ends if each.raddr)
 
 
 def _has_reader(fifo: Path) -> bool:

@@ -33,6 +33,10 @@ class LocalHost:
     def idle(self) -> bool:
         return self._agent is None or self._agent.idle
 
+    @property
+    def has_lost_its_ledger(self) -> bool:
+        return self._agent is not None and len(self._agent.ledgers) > 1
+
     async def start(self, first_slot: int) -> None:
         """A later agent adopts the ranks of the one before, as it would under systemd."""
         self.close()

@@ -25,7 +25,7 @@ from firstfault.coordinator.api.client import Client
 from firstfault.coordinator.api.errors import Rejected, Unreachable
 from firstfault.coordinator.api.models import Status
 from firstfault.evidence.logs.classify import warm
-from firstfault.recovery.records import Entry
+from firstfault.recovery.records import Coordinators, Entry
 from firstfault.recovery.state import JobState
 
 FAILED = 1
@@ -185,6 +185,11 @@ class Session:
             if self._took_part and self._state.ended:
                 return  # the rest is the next job's
             self._state.apply(entry)
+            if isinstance(entry.record, Coordinators) and (where := entry.record.location):
+                # The job may outlive every coordinator that the file lists.
+                self._client.endpoints = [
+                    *dict.fromkeys([*self._client.endpoints, where.api_address])
+                ]
             self._took_part |= self._caught_up and self._state.running
             if self._took_part:
                 self._console.record(entry)
@@ -218,7 +223,9 @@ class Session:
         return self._status.held if time.monotonic() - self._held_at_s >= patience_s else ""
 
     def _why_stranded(self) -> str:
-        """Nobody is left to tell how that node's ranks ended."""
+        """Whether nobody is left who could tell of the job's end."""
+        if any(host.has_lost_its_ledger for host in self._hosts):
+            return "the coordinators have another ledger now, which knows nothing of this command"
         if (meeting := self._terms.meeting) is None:
             return ""
         meeting.report(idle=all(host.idle for host in self._hosts))

@@ -6,10 +6,12 @@ the API process after their entry has committed, so recovery never waits for one
 """
 
 import asyncio
+import email.utils
 import os
 import signal
 import tempfile
 import time
+import urllib.request
 from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
@@ -48,9 +50,14 @@ class Owed(Struct, frozen=True):
 
 class _Failed(Exception):
     def __init__(self, cause: str, retry_after: str = "") -> None:
-        """`retry_after` is the HTTP header, which is honoured if it gives seconds."""
+        """`retry_after` is the HTTP header, which gives seconds or a date."""
         super().__init__(cause)
-        asked_s = float(retry_after) if retry_after.isascii() and retry_after.isdigit() else 0.0
+        asked_s = 0.0
+        if retry_after.isascii() and retry_after.isdigit():
+            asked_s = float(retry_after)
+        elif date := email.utils.parsedate_tz(retry_after):
+            with suppress(ValueError, OverflowError):
+                asked_s = email.utils.mktime_tz(date) - time.time()
         self.wait_s = min(asked_s, MAX_ASKED_WAIT_S)
 
 
@@ -62,18 +69,26 @@ def owed(history: History, hooks: HooksTable, wall_ns: int) -> list[Owed]:
 
 
 def _webhooks(history: History, since_ns: int) -> Iterator[Owed]:
-    job = history.state.job.name
     for brief in history.briefs:
         if brief.wall_ns < since_ns:
             continue
         name = f"incident-{brief.number}-{brief.wall_ns:x}"
         if f"hook/{name}" not in history.state.requests:
             row = incidents.row(history.state.incidents[brief.number - 1])
+            job = _job_at(history, history.state.incidents[brief.number - 1].slot)
             named = f"{row.outcome} {hostlist.brief(row.hosts)}".strip()
             text = f"{job}, incident {row.number}, {named}: {row.summary}\nAction: {row.action}"
             # Slack reads these three as markup, with which a log line could page a channel.
             text = text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;")
             yield Owed(name, "webhook", {"text": text, "id": name, "job": job, "incident": row})
+
+
+def _job_at(history: History, slot: int) -> str:
+    """The name of the job that ran then. A hook may still be owed when the next has begun."""
+    if slot >= history.state.begun:
+        return history.state.job.name
+    begins = (row for row in reversed(history.rows) if row.kind == "begin" and row.slot < slot)
+    return next((row.text.rpartition(" begins")[0] for row in begins), history.state.job.name)
 
 
 def _drains(history: History, cap: int, since_ns: int) -> Iterator[Owed]:
@@ -91,6 +106,18 @@ def _drains(history: History, cap: int, since_ns: int) -> Iterator[Owed]:
             yield Owed(
                 name, "drain", {"id": name, "incident": entry.aside.incident, **about}, capped
             )
+
+
+def _transport(webhook: str) -> httpx.AsyncHTTPTransport:
+    """Left to itself, httpx sets up every proxy that a variable names, even one it cannot use."""
+    url, proxies = httpx.URL(webhook), urllib.request.getproxies()
+    proxy = proxies.get(url.scheme) or proxies.get("all")
+    if not proxy or urllib.request.proxy_bypass(url.netloc.decode()):
+        return httpx.AsyncHTTPTransport()
+    proxy = proxy if "://" in proxy else f"http://{proxy}"
+    if not proxy.startswith(("http://", "https://")):
+        raise _Failed("the proxy in the coordinator's environment is not an HTTP proxy")
+    return httpx.AsyncHTTPTransport(proxy=proxy)
 
 
 class Hooks:
@@ -144,7 +171,7 @@ class Hooks:
                 async with self._slots[hook.kind], asyncio.timeout(self._table.timeout_s):
                     await (self._post(hook) if hook.kind == "webhook" else self._drain(hook))
                 return f"delivered {hook.id}"
-            except (_Failed, OSError, httpx.HTTPError, httpx.InvalidURL) as error:
+            except Exception as error:  # whatever it is, the API must go on
                 # An HTTP error's own text may quote the URL, which is a secret.
                 cause = str(error) if isinstance(error, _Failed | OSError) else ""
                 cause = cause or type(error).__name__
@@ -156,7 +183,7 @@ class Hooks:
         headers = {"Content-Type": "application/json", "Idempotency-Key": hook.id}
         content = msgspec.json.encode(hook.payload)
         async with (
-            httpx.AsyncClient(timeout=None) as client,
+            httpx.AsyncClient(timeout=None, transport=_transport(self._table.webhook)) as client,
             client.stream("POST", self._table.webhook, content=content, headers=headers) as answer,
         ):
             if not answer.is_success:

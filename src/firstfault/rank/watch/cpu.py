@@ -3,6 +3,9 @@
 A `Work` holds its operation's tensors, so each is let go of as soon as it can be: in the
 script's own `wait`, or, if C++ waits for it, at the next operation or sweep.
 
+Some have no future, such as Gloo's sends, receives and reduce-scatters. Those finish only inside
+`wait`, so they are never polled or kept. A functional collective's wait is seen by its output.
+
 Gloo runs a group's collectives on a few worker threads, which also run the callbacks of their
 futures. While every worker is in a callback, none of the group's collectives can have started.
 """
@@ -21,7 +24,7 @@ import torch.distributed as dist
 
 from firstfault.rank.watch.tracker import MAX_OPEN, Call, Tracker
 
-plain_wait = dist.Work.wait
+plain_wait, plain_get_future = dist.Work.wait, dist.Work.get_future
 
 
 class Workers:
@@ -56,6 +59,7 @@ class Works:
         # The script is handed the same Python object for a Work only if ours is still alive.
         self._latest = threading.local()
         self._polled: deque[Call] = deque(maxlen=MAX_OPEN)
+        self._by_output: WeakKeyDictionary[Any, Call] = WeakKeyDictionary()  # by its storage
 
     def follow(self, call: Call, work: Any, group: Any, lazy: bool) -> None:
         self._calls[work] = call
@@ -67,6 +71,20 @@ class Works:
             self._served_by[work] = workers
             call.poll, call.has_started = partial(self._has_ended, work), workers.are_free
             self._polled.append(call)
+
+    def note_outputs(self, call: Call, outputs: Any) -> None:
+        """Of a lazy collective. PyTorch too finds a functional one's Work by their storage."""
+        for output in outputs if isinstance(outputs, list) else [outputs]:
+            if (storage := _storage_of(output)) is not None:
+                self._by_output[storage] = call
+
+    def wait_for_output(self, tensor: Any, wait: Callable[[], Any]) -> Any:
+        storage = _storage_of(tensor)
+        call = None if storage is None else self._by_output.pop(storage, None)
+        if call is None or call.is_closed or call.failed:
+            return wait()
+        self._latest.work = None
+        return blocked(self._tracker, call, wait)
 
     def note_future(self, source: Any, future: Any) -> None:
         """The future is completed by whichever thread completes `source`."""
@@ -107,6 +125,19 @@ class Works:
         self._calls.pop(work, None)
         plain_wait(work)  # returns at once, or raises the operation's error
         return True
+
+
+def has_future(work: Any) -> bool:
+    try:
+        plain_get_future(work)
+    except RuntimeError:
+        return False
+    return True
+
+
+def _storage_of(tensor: Any) -> Any:
+    is_dense = isinstance(tensor, torch.Tensor) and torch._C._has_storage(tensor)
+    return tensor.untyped_storage() if is_dense else None
 
 
 def work_in(returned: Any) -> Any:

@@ -33,6 +33,7 @@ class Group:
         self.queues: dict[
             tuple[str, int, int], Any
         ] = {}  # with the parts, by name, peer and device
+        self.is_lazy: dict[tuple[str, int], bool] = {}  # by name and device, once one has shown it
         self._parts: dict[tuple[str, int], Parts] = {}
 
     def parts(self, group: Any, name: str, peer: int, rank: int) -> Parts:
@@ -58,11 +59,13 @@ def all_known() -> list[Group]:
     return list(_groups.values())
 
 
-def passed_s(timeout: timedelta | None) -> float:
+def passed_s(timeout: object) -> float:
     """Where the script passed none, PyTorch hands on one of its two constants, the very object."""
-    if timeout is None or timeout is default_pg_timeout or timeout is default_pg_nccl_timeout:
+    if timeout is default_pg_timeout or timeout is default_pg_nccl_timeout:
         return 0.0
-    return timeout.total_seconds()
+    if isinstance(timeout, timedelta):
+        return timeout.total_seconds()
+    return timeout if isinstance(timeout, float) else 0.0  # C++ takes seconds too
 
 
 def note_timeout(group: Any, timeout: timedelta | None) -> None:

@@ -21,7 +21,7 @@ from firstfault.job.channels import group_channel
 from firstfault.rank.run_folder import STORE_VARIABLE, VARIABLE
 from firstfault.rank.watch import groups, shortcut
 from firstfault.rank.watch.cpu import blocked
-from firstfault.rank.watch.observer import observer
+from firstfault.rank.watch.observer import has_communicated, hide_from_compiler, observer
 from firstfault.rank.watch.publisher import publisher
 from firstfault.rank.watch.tracker import Part
 
@@ -31,10 +31,6 @@ OWN_ERROR_S = 2.0
 _Key = torch._C.DispatchKey
 _BACKEND_SELECT, _CUDA, _META = _Key.BackendSelect, _Key.CUDA, _Key.Meta
 _unbox_group = dist.ProcessGroup.unbox
-
-
-def _has_communicated() -> bool:
-    return bool(observer.cache_info().currsize)
 
 
 @cache
@@ -50,7 +46,7 @@ def install() -> Any:
             names = [argument.name for argument in operator._schema.arguments]
             if "process_group" in names:
                 kernel = _kernel(operator, name.strip("_"), names)
-                library.impl(name, _hide_from_compiler(kernel), "BackendSelect", with_keyset=True)
+                library.impl(name, hide_from_compiler(kernel), "BackendSelect", with_keyset=True)
     for owner, name, around in (
         (import_module("torch.distributed.rendezvous"), "_create_c10d_store", _create_store),
         (dist.Work, "wait", _wait),
@@ -75,7 +71,7 @@ def install() -> Any:
     for name in shortcut.METHODS if groups.NCCL else ():
         if plain := getattr(dist.ProcessGroup, name, None):
             method = wraps(plain)(shortcut.around(name, plain))
-            setattr(dist.ProcessGroup, name, _hide_from_compiler(method))
+            setattr(dist.ProcessGroup, name, hide_from_compiler(method))
     _wrap(dist, "init_process_group", _init)
     for module in (dist.distributed_c10d, dist.device_mesh):  # each has its own name for it
         module.init_process_group = dist.init_process_group
@@ -91,20 +87,7 @@ def _wrap(owner: Any, name: str, around: Callable[..., Any]) -> None:
     def wrapped(*arguments: Any, **options: Any) -> Any:
         return around(plain, *arguments, **options)
 
-    setattr(owner, name, _hide_from_compiler(wrapped))
-
-
-def _hide_from_compiler(function: Any) -> Any:
-    """`torch.compile` would compile this, and all that it calls, wherever its graph breaks.
-
-    `torch.compiler.disable` does the same, but imports the compiler, which takes seconds.
-    """
-    frames = torch._C._dynamo.eval_frame
-    if hasattr(frames, "set_code_exec_strategy"):  # since PyTorch 2.7
-        skip = frames._FrameAction.SKIP
-        frames.set_code_exec_strategy(function.__code__, frames._FrameExecStrategy(skip, skip))
-    function._torchdynamo_disable = True
-    return function
+    setattr(owner, name, hide_from_compiler(wrapped))
 
 
 def _kernel(operator: Any, name: str, names: list[str]) -> Callable[..., Any]:
@@ -124,6 +107,7 @@ def _kernel(operator: Any, name: str, names: list[str]) -> Callable[..., Any]:
             arguments[timeout_at] if timeout_at < len(arguments) else -1,
             _device_of(arguments[0]) if keys.has(_CUDA) else -1,
             run,
+            arguments[0],
         )
 
     return kernel
@@ -149,19 +133,19 @@ def _create_store(plain: Any, hostname: str, port: int, *arguments: Any, **optio
 
 
 def _wait(plain: Any, work: Any, *arguments: Any, **options: Any) -> Any:
-    wait = observer().works.wait if _has_communicated() else plain
+    wait = observer().works.wait if has_communicated() else plain
     return wait(work, *arguments, **options)
 
 
 def _get_future(plain: Any, work: Any) -> Any:
     future = plain(work)
-    if _has_communicated():
+    if has_communicated():
         observer().works.note_future(work, future)
     return future
 
 
 def _add_callback(plain: Any, future: Any, callback: Any) -> Any:
-    if not _has_communicated():
+    if not has_communicated():
         return plain(future, callback)
     return observer().works.add_callback(future, callback, partial(plain, future))
 
@@ -171,7 +155,7 @@ def _init(plain: Any, *arguments: Any, **options: Any) -> Any:
     given = inspect.signature(plain).bind(*arguments, **options).arguments
     rank = publisher()
     if (
-        _has_communicated()
+        has_communicated()
         or dist.is_initialized()
         or given.get("world_size", -1) not in (-1, rank.ranks)
     ):
@@ -210,7 +194,7 @@ def _split_group(plain: Any, parent: Any, *arguments: Any, **options: Any) -> An
 
 def _join(ranks: list[int], timeout: Any, join: Callable[[], Any]) -> Any:
     """A new group's members wait for each other outside any operator, which looks like a hang."""
-    if not _has_communicated():
+    if not has_communicated():
         return join()
     world = publisher().world
     ranks = [world[each] for each in ranks if 0 <= each < len(world)]
@@ -254,19 +238,19 @@ def _abort_backend(plain: Any, backend: Any) -> None:
 
 
 def _capture_begin(plain: Any, graph: Any, *arguments: Any, **options: Any) -> None:
-    if _has_communicated():
+    if has_communicated():
         observer().start_capture()
     plain(graph, *arguments, **options)
 
 
 def _capture_end(plain: Any, graph: Any) -> None:
     plain(graph)
-    if _has_communicated():
+    if has_communicated():
         observer().end_capture(graph)
 
 
 def _replay(plain: Any, graph: Any) -> None:
-    if _has_communicated():
+    if has_communicated():
         observer().replay(graph, partial(plain, graph))
     else:
         plain(graph)

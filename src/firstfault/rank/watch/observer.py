@@ -1,5 +1,6 @@
 """Follows each operation of one process from its start to its end, for the tracker."""
 
+import _thread
 import atexit
 import os
 import sys
@@ -15,7 +16,7 @@ import torch.distributed as dist
 
 from firstfault.rank.watch import cuda
 from firstfault.rank.watch.batch import Batch
-from firstfault.rank.watch.cpu import Works, work_in
+from firstfault.rank.watch.cpu import Works, has_future, work_in
 from firstfault.rank.watch.groups import PAIRED, Group, known
 from firstfault.rank.watch.publisher import publisher
 from firstfault.rank.watch.tracker import Call
@@ -44,12 +45,21 @@ class Observer:
         self._graphs: WeakKeyDictionary[Any, Gathered] = WeakKeyDictionary()
         self._pid = os.getpid()
         self._exiting = threading.Event()
-        self._sweeper = threading.Thread(target=self._sweep, name="firstfault", daemon=True)
-        self._sweeper.start()
+        # `threading` does not list it, so a script that joins all its threads does not wait for it.
+        self._sweeping = threading.Lock()
+        self._sweeping.acquire()
+        _thread.start_new_thread(self._run_sweeper, ())
         atexit.register(self._exit)
 
     def operate(
-        self, group: Any, name: str, peer: int, timeout_ms: int, device: int, run: Callable[[], Any]
+        self,
+        group: Any,
+        name: str,
+        peer: int,
+        timeout_ms: int,
+        device: int,
+        run: Callable[[], Any],
+        outputs: Any = None,
     ) -> Any:
         """`device` is -1 for the CPU. `run` returns the operator's result, which ends in a Work."""
         facts = known(group)
@@ -61,8 +71,15 @@ class Observer:
         returned = self._run(call, run)
         if (work := work_in(returned)) is None:
             self.tracker.complete(call)
-        else:
-            self.works.follow(call, work, group, lazy)
+            return returned
+        if name not in PAIRED:
+            if (name, device) not in facts.is_lazy:
+                facts.is_lazy[name, device] = not has_future(work)
+            if lazy := facts.is_lazy[name, device]:
+                _watch_functional_waits()
+                self.tracker.put_off(call)
+                self.works.note_outputs(call, outputs)
+        self.works.follow(call, work, group, lazy)
         return returned
 
     def launch(
@@ -134,6 +151,12 @@ class Observer:
             self.tracker.give_up(call, by_a_peer=waits or isinstance(error, dist.DistError))
             raise
 
+    def _run_sweeper(self) -> None:
+        try:
+            self._sweep()
+        finally:
+            self._sweeping.release()
+
     def _sweep(self) -> None:
         while not self._exiting.wait(SWEEP_S):
             self._sweep_once()
@@ -151,7 +174,7 @@ class Observer:
         if os.getpid() != self._pid:
             return
         self._exiting.set()
-        self._sweeper.join()  # a thread inside torch would abort the interpreter's exit
+        self._sweeping.acquire()  # a thread inside torch would abort the interpreter's exit
         if hasattr(sys, "last_value"):  # set by an uncaught exception
             self.tracker.crash()
         else:
@@ -159,3 +182,34 @@ class Observer:
 
 
 observer = cache(Observer)
+
+
+@cache
+def _watch_functional_waits() -> Any:
+    """Only once it is needed, since NCCL would pay for it. The kernel lasts as the result does."""
+    key, operator = torch._C.DispatchKey.BackendSelect, torch.ops._c10d_functional.wait_tensor
+
+    def kernel(keys: Any, tensor: Any) -> Any:
+        wait = partial(operator.default.redispatch, keys.remove(key), tensor)
+        return observer().works.wait_for_output(tensor, wait) if has_communicated() else wait()
+
+    library = torch.library.Library("_c10d_functional", "IMPL")
+    library.impl("wait_tensor", hide_from_compiler(kernel), "BackendSelect", with_keyset=True)
+    return library
+
+
+def has_communicated() -> bool:
+    return bool(observer.cache_info().currsize)
+
+
+def hide_from_compiler(function: Any) -> Any:
+    """`torch.compile` would compile this, and all that it calls, wherever its graph breaks.
+
+    `torch.compiler.disable` does the same, but imports the compiler, which takes seconds.
+    """
+    frames = torch._C._dynamo.eval_frame
+    if hasattr(frames, "set_code_exec_strategy"):  # since PyTorch 2.7
+        skip = frames._FrameAction.SKIP
+        frames.set_code_exec_strategy(function.__code__, frames._FrameExecStrategy(skip, skip))
+    function._torchdynamo_disable = True
+    return function

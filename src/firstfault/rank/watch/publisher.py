@@ -4,12 +4,14 @@ A rank's children inherit its assignment. A data loader's worker may give a hint
 asynchronous checkpointing makes a process group of its own in a child. So the first process to
 communicate takes the board, and holds it until it exits. Until then, only the process that the
 agent started may write, so that a long section can come before the first operation.
+A child that has outlived its rank, or that a scheduler runs elsewhere, writes nothing.
 """
 
 import fcntl
 import os
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import cache
 
 from firstfault.rank.client import RankClient
@@ -20,25 +22,31 @@ from firstfault.rank.watch.tracker import Tracker
 
 class Publisher:
     def __init__(self) -> None:
-        self.client = RankClient(Assignment.from_environment())
-        job, view = self.client.orders()
-        self.rank, self.ranks, self.lineage = self.client.assignment.rank, job.ranks, view.lineage
-        self.world: Sequence[int] = range(job.ranks)  # the job's rank for each of torch's
-        self._pass_on: Callable[[Progress], None] = self.client.publish
-        start = Progress(
-            view.number, 0, 0, "loading", (), {}, time.monotonic(),
-            allowed_s=2 * job.timing.resync_s + START_ALLOWANCE_S,
-            epoch=self.client.assignment.generation, regroup=view.regroup,
-        )  # fmt: skip
+        assignment = Assignment.from_environment()
+        self.rank, self.ranks, self.lineage = 0, 1, 0
+        self._board: int | None = None
+        self._writes = False
+        start = Progress(0, 0, 0, "loading", (), {}, time.monotonic())
+        if _has_an_agent(assignment):
+            self.client = RankClient(assignment)
+            job, view = self.client.orders()
+            self.rank, self.ranks, self.lineage = assignment.rank, job.ranks, view.lineage
+            self._pass_on: Callable[[Progress], None] = self.client.publish
+            start = Progress(
+                view.number, 0, 0, "loading", (), {}, time.monotonic(),
+                allowed_s=2 * job.timing.resync_s + START_ALLOWANCE_S,
+                epoch=assignment.generation, regroup=view.regroup,
+            )  # fmt: skip
+            self._board = os.open(assignment.path("board"), os.O_RDWR)  # closing it would unlock
+            self._writes = _is_the_rank(assignment)
+        self.world: Sequence[int] = range(self.ranks)  # the job's rank for each of torch's
         self.tracker = Tracker(self._publish, time.monotonic, start)
-        self._board = os.open(
-            self.client.assignment.path("board"), os.O_RDWR
-        )  # closing it would unlock
-        self._writes = os.getsid(0) == os.getpid()  # the agent gives each rank its own session
         os.register_at_fork(after_in_child=self._disown)
 
     def claim(self) -> None:
         """A POSIX lock is not inherited by a child, and ends with its process."""
+        if self._board is None:
+            return
         try:
             fcntl.lockf(self._board, fcntl.LOCK_EX | fcntl.LOCK_NB)
             self._writes = True
@@ -58,6 +66,28 @@ class Publisher:
     def _publish(self, progress: Progress) -> None:
         if self._writes:
             self._pass_on(progress)
+
+
+def _has_an_agent(assignment: Assignment) -> bool:
+    """If the rank's waiter is above it, a run folder that is missing will be put back."""
+    if assignment.path("board").exists():
+        return True
+    import psutil
+
+    for parent in psutil.Process().parents():
+        with suppress(psutil.Error):
+            if str(assignment.path("exit")) in parent.cmdline():
+                return True
+    return False
+
+
+def _is_the_rank(assignment: Assignment) -> bool:
+    """The agent gives each rank its own session, but a rank may give a child one too."""
+    if os.getsid(0) != os.getpid():
+        return False
+    with suppress(OSError):
+        return assignment.path("pid").read_text().startswith(f"{os.getpid()} ")
+    return True
 
 
 publisher = cache(Publisher)

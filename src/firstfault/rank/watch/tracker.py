@@ -6,8 +6,8 @@ has reached it until it completes. The one that the script is blocked in comes f
 - An operation gets its number as it is *issued*, and counts only once it is *reached*. NCCL's are
   reached when the device is seen to have come to them. Others are taken to be reached at once, and
   stop counting if they are then found to be *queued* behind the rank's own work.
-- Gloo finishes a send or receive only inside `wait`, and until then the script is free to do
-  anything else. Such a *lazy* operation is pending only while it is waited for.
+- Gloo finishes a send, receive or reduce-scatter only inside `wait`, and until then the script is
+  free to do anything else. Such a *lazy* operation is pending only while it is waited for.
 - One that has failed stays pending until one that was issued after the failure completes. Issuing
   proves nothing: DistributedDataParallel goes on to its next bucket before it sees the error.
 
@@ -60,6 +60,7 @@ class Call(Struct, eq=False, gc=False):  # or a sweep's worth of them would set 
     poll: Callable[[], bool] | None = None
     is_reached: bool = False
     failed: bool = False
+    is_closed: bool = False
     has_started: Callable[[], bool] | None = None  # None if it starts as it is enqueued
 
 
@@ -151,6 +152,12 @@ class Tracker:
         with self._lock:
             self._close(call)
             self.move()
+
+    def put_off(self, call: Call) -> None:
+        """It has turned out to be lazy."""
+        with self._lock:
+            self._open.pop(call, None)
+            self._report()
 
     def block(self, call: Call) -> None:
         with self._lock:
@@ -278,6 +285,7 @@ class Tracker:
         self._queued.discard(call)
         self._open.pop(call, None)
         self._blocking.pop(call, None)
+        call.is_closed = True
         call.poll = call.has_started = None  # they may hold the operation's tensors
         if self._state == "loading":  # the rendezvous is over, and the rest of start-up follows
             self._allowed_s = self._start.allowed_s
