@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import hashlib
 import os
 import socket
 import subprocess
@@ -68,6 +69,27 @@ def test_a_memory_that_cannot_be_replaced_is_not_left_for_a_successor(tmp_path, 
     kept.remember(Memory(slot=2), sync=True)
     assert kept.memory() is None
     kept.close()
+
+
+def test_a_memory_that_a_power_loss_has_emptied_gives_way_to_the_last_synced(tmp_path):
+    kept = spool.Spool(tmp_path)
+    kept.remember(Memory(slot=1), sync=True)
+    kept.remember(Memory(slot=2), sync=False)
+    assert kept.memory().slot == 2
+    (tmp_path / "memory").write_bytes(b"")
+    assert kept.memory().slot == 1
+    kept.close()
+
+
+def test_a_code_file_that_is_replaced_is_read_again(tmp_path):
+    async def scenario():
+        (code := tmp_path / "version").write_text("1")
+        async with cluster_in(tmp_path, code_file=str(code)) as cluster:
+            await cluster.start("h0")
+            code.write_text("22")
+            await until(lambda: cluster.beats["h0"].code == hashlib.sha256(b"22").hexdigest())
+
+    uvloop.run(scenario())
 
 
 def test_the_agent_of_one_job_starts_no_rank_of_another(tmp_path):

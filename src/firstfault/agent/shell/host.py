@@ -31,7 +31,7 @@ from firstfault.agent.shell.launch import Launcher, SeesProcesses
 from firstfault.agent.shell.links import Links
 from firstfault.agent.shell.rank_processes import Key, RankProcesses
 from firstfault.agent.shell.recall import recall
-from firstfault.agent.shell.setup import Paths, Seams, classifier_for, settings_for
+from firstfault.agent.shell.setup import CodeFile, Paths, Seams, classifier_for, settings_for
 from firstfault.agent.shell.spawn import boot_id
 from firstfault.agent.shell.spool import Bookmarks, Spool
 from firstfault.config.cluster import Config
@@ -83,6 +83,7 @@ class HostAgent:
         self.host = host
         self._config, self._paths, self._seams = config, paths, seams or Seams()
         self._settings = settings_for(config, host, spare)
+        self._code = CodeFile(config.agent.code_file, self._settings.code)
         self._rank_processes = RankProcesses(
             host, paths.run, paths.logs, launcher, self._on_lines, self._on_exit, self._seams.screen
         )
@@ -304,6 +305,7 @@ class HostAgent:
                 return
             if self._core.ledger not in (0, message.ledger):
                 self._join(message.ledger)
+            self._check_code()
             if self._core.is_released_by(message):
                 self._drain_host_logs()
         self.apply(partial(self._core.on_message, coordinator, message))
@@ -383,7 +385,13 @@ class HostAgent:
             self._rank_processes.trim_logs()
         self._keep_run_folder()
         self._rank_processes.catch_up()
+        self._check_code()
         self._check_health()
+
+    def _check_code(self) -> None:
+        if self._code.has_changed():
+            self._settings = replace(self._settings, code=self._code.digest)
+            self.apply(partial(self._core.on_code, self._code.digest))
 
     def _check_health(self) -> None:
         if self._settings.checks_health:

@@ -80,11 +80,32 @@ def settings_for(config: Config, host: str, spare: bool) -> Settings:
         host=host,
         coordinators=config.names,
         spare=spare,
-        code=hashlib.sha256(table.code_file.read_bytes()).hexdigest() if table.code_file else "",
+        code=_digest(table.code_file) if table.code_file else "",
         checks_health=bool(table.health_check),
         timing=timing_before(config.job_spec()),
         max_spool_bytes=table.spool_mib << 20,
     )
+
+
+class CodeFile:
+    """It may be replaced under a running agent."""
+
+    def __init__(self, path: Path | None, digest: str) -> None:
+        self._path, self.digest = path, digest
+        self._seen: tuple[int, int, int] | None = None
+
+    def has_changed(self) -> bool:
+        before = self.digest
+        with suppress(OSError):  # such as in the midst of a copy
+            if self._path:
+                found = self._path.stat()
+                if (seen := (found.st_ino, found.st_size, found.st_ctime_ns)) != self._seen:
+                    self.digest, self._seen = _digest(self._path), seen
+        return self.digest != before
+
+
+def _digest(path: Path) -> str:
+    return hashlib.sha256(path.read_bytes()).hexdigest()
 
 
 def classifier_for(config: Config) -> Callable[[str], Reading]:

@@ -49,8 +49,13 @@ _decode = msgspec.msgpack.Decoder(Batch | _Done | Bookmarks).decode
 
 
 def read_memory(folder: Path) -> Memory | None:
-    """None also if a power loss has torn it: the orders then show what was lost."""
-    path = folder / "memory"
+    """If a power loss has torn it, the last that was synced. Failing that, the orders must do."""
+    if not (folder / "memory").exists():
+        return None
+    return _read_memory(folder / "memory") or _read_memory(folder / "memory.synced")
+
+
+def _read_memory(path: Path) -> Memory | None:
     try:
         memory = msgspec.msgpack.decode(path.read_bytes(), type=Memory)
     except FileNotFoundError:
@@ -92,6 +97,9 @@ class Spool:
                 # A successor would trust the old one, and not look for the ranks started since.
                 (self._folder / "memory").unlink(missing_ok=True)
                 raise
+            if sync:
+                (self._folder / "memory.synced").unlink(missing_ok=True)
+                (self._folder / "memory.synced").hardlink_to(self._folder / "memory")
 
     def add(self, record: Batch | Bookmarks) -> None:
         self._write(record)
