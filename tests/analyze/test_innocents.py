@@ -177,6 +177,23 @@ def test_a_record_is_dated_by_its_own_hosts_clock(tmp_path, stepping):
     assert judged(tmp_path, {f"{SOUND}/dmesg": [xid("10:00:44")]}) == ("attributed", (SOUND,))
 
 
+def test_a_host_whose_date_is_days_ahead_makes_no_earlier_run_of_the_rest(tmp_path):
+    files, name = logs({}, lambda place: dies("KeyError: 1", place)), f"{SOUND}/train.log"
+    files[name] = [x.replace("05-04", "05-09").replace("0504", "0509") for x in files[name]]
+    assert judged(tmp_path, files) == NOBODY
+
+
+def test_an_earlier_run_in_a_file_with_no_steps_is_not_judged(tmp_path):
+    def first(place):
+        ended = dies("KeyError: 1", 1) if place == 1 else reset(2 * place) + torchrun(place, 0, 1)
+        return [x.replace("pid: 7", "pid: 5").replace("process 7", "process 5") for x in ended]
+
+    second = {at: timed_out(2 * at) + torchrun(at, 0, -6) for at in range(4)}
+    second[2] = dies("EOFError: Ran out of input")
+    files = {f"{host}.err": at_hour(7, first(at)) + second[at] for at, host in enumerate(HOSTS)}
+    assert judged(tmp_path, files) == ("attributed", (BROKEN,))
+
+
 # ---- kernel logs
 
 
@@ -214,6 +231,7 @@ def test_an_undated_record_convicts_no_host_that_waited_like_the_rest(
         ("", lambda text: text.encode("utf-16-le"), "ambiguous"),
         ("", lambda text: b"", "ambiguous"),
         ("", lambda text: text.partition("step: 502")[0].encode(), "ambiguous"),
+        ("", lambda text: text.partition("step: 500")[0].encode(), "ambiguous"),
     ],
 )
 def test_a_log_that_is_not_whole_shows_nothing(tmp_path, suffix, save, outcome):
@@ -222,6 +240,30 @@ def test_a_log_that_is_not_whole_shows_nothing(tmp_path, suffix, save, outcome):
     log.unlink()
     log.with_name(log.name + suffix).write_bytes(save(text))
     assert judged(tmp_path)[0] == outcome
+
+
+def test_a_time_out_is_not_lost_when_files_are_joined_end_to_end(tmp_path):
+    lines = [line for rank in range(2) for line in steps() + timed_out(rank)]
+    assert judged(tmp_path, {"all.log": lines})[0] != "attributed"
+
+
+def test_a_number_in_every_hosts_file_name_makes_up_no_ranks(tmp_path):
+    files = {f"lora_rank16-{name.partition('/')[0]}.log": x for name, x in logs({}).items()}
+    assert judged(tmp_path, files) == NOBODY
+    assert analyze(tmp_path).ranks_without_files == []
+
+
+@pytest.mark.parametrize("kept", [6, 12])
+def test_the_tail_of_a_log_does_not_show_that_its_rank_said_nothing(tmp_path, kept):
+    files = logs({2: []}, lambda place: reset(2 * place) + torchrun(place, 0, 1), stepping=[0])
+    files[f"{SOUND}/train.log"] = files[f"{SOUND}/train.log"][-kept:]
+    outcome, hosts = judged(tmp_path, files)
+    assert outcome != "attributed" or hosts == (BROKEN,)
+
+
+def test_the_only_host_whose_ranks_are_known_is_not_named_for_waiting(tmp_path):
+    files = {f"{HOSTS[0]}/train.log": reset(0) + reset(1) + torchrun(0, 0, 1)}
+    assert judged(tmp_path, files | {f"{HOSTS[2]}/train.log": reset()})[0] != "attributed"
 
 
 def test_a_host_is_silent_only_if_its_errors_were_collected(tmp_path):
@@ -270,3 +312,18 @@ def test_a_dump_from_a_host_whose_clock_is_off_is_of_this_run(tmp_path):
     for rank in range(4):
         gloo_dump(tmp_path, rank, retired=False, at_s=-900 * (rank == 1))
     assert analyze(tmp_path).verdict.outcome != "attributed"
+
+
+# ---- open bugs
+
+
+@pytest.mark.xfail(strict=True, reason="nothing shows a kernel log's zone")
+def test_an_old_record_that_the_kernel_logs_zone_moves_to_the_stall(tmp_path):
+    """The ranks log in UTC, and `dmesg -T` was run five hours east of it."""
+    assert judged(tmp_path, logs({}) | {f"{SOUND}/dmesg": [xid()]})[0] != "attributed"
+
+
+@pytest.mark.xfail(strict=True, reason="a run's name and a host's look alike")
+def test_files_that_are_named_after_the_run_name_no_host(tmp_path):
+    files = {f"llama3-{rank}.log": steps() + timed_out(rank) for rank in (0, 2)}
+    assert judged(tmp_path, files | {"llama3-1.log": steps() + raised("KeyError: 1", 1)})[1] == ()

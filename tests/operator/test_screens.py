@@ -242,3 +242,14 @@ def test_a_host_that_is_not_heard_is_not_filed_as_a_hang():
     ledger.add(records.Ruling(replace(verdict, findings=(unseen,)), b"", held="paused"))
     (cause,) = goodput.report(folded(ledger), None, time.time_ns(), None).causes
     assert cause.label == "host unheard: down or hung"
+
+
+@pytest.mark.xfail(strict=True, reason="a cost is the gap between two stamps of wall clocks")
+def test_a_coordinators_clock_that_jumps_changes_no_cost():
+    ledger, ahead_ns = outage(), 3600 * S
+    plan = records.Plan(epoch=1, scope="full", trigger="failure", reason="", replicas=(0, 1, 2),
+                        moves={2: "spare0"}, incidents=(1,))  # fmt: skip
+    ledger.add(records.Replan(plan), wall_ns=1125 * S)
+    at_ns = 1131 * S + ahead_ns
+    ledger.add(records.Healed((0, 1, 2)), wall_ns=at_ns, pace=Pace(1, 102, at_ns, 1.0))
+    assert goodput.report(folded(ledger), None, at_ns, None).lost_s == pytest.approx(30)

@@ -40,7 +40,30 @@ class Clocks:
         return self.last_step_at.since(self.aligned(host, stamp))
 
     def outlived(self, errors: Sequence[Line]) -> set[Line]:
-        """The errors that came well before the last step, which may be in another file."""
+        """The errors that came well before the last step, or are of an earlier run."""
+        found = self._before_last_step(errors) if self.last_step_at else self._earlier_runs(errors)
+        # A launcher's summary has no date, and repeats the exit that it has just reported.
+        exits = {(x.log.path, x.note.who.pid) for x in found if x.note.is_exit and x.note.who.pid}
+        undated = (line for line in errors if line.note.is_exit and line.stamp is None)
+        return found.union(x for x in undated if (x.log.path, x.note.who.pid) in exits)
+
+    def _earlier_runs(self, errors: Sequence[Line]) -> set[Line]:
+        """In files with no steps. torchrun reports one failure a run, so a later one is another's."""
+        stepping = {path for _, path in self._step_lines}
+        by_file: dict[tuple[str, str], list[Line]] = defaultdict(list)
+        for line in errors:
+            if line.who.host and line.log.path not in stepping:
+                by_file[line.who.host, line.log.path].append(line)
+        found: set[Line] = set()
+        for lines in by_file.values():
+            exits = [(x, x.stamp) for x in lines if x.stamp and "local_rank" in x.fields]
+            exits = [(line, at) for line, at in exits if line.note.is_exit]
+            ended = [x for x, at in exits if exits[-1][1].since(at) > CLOCK_SLACK_S]
+            end = max((line.note.last for line in ended), default=0)
+            found.update(line for line in lines if line.note.last <= end)
+        return found
+
+    def _before_last_step(self, errors: Sequence[Line]) -> set[Line]:
         early = {line for line in errors if self._is_early(line)}
         if all(line in early for line in errors if line.stamp):
             return set()  # the steps and the errors are stamped in different zones
@@ -60,10 +83,7 @@ class Clocks:
             if (path := line.log.path) in ends and ends[path] < again.get(path, 0)
             if line.note.last < again[path]
         )
-        # A launcher's summary has no date, and repeats the exit that it has just reported.
-        exits = {(x.log.path, x.note.who.pid) for x in found if x.note.is_exit and x.note.who.pid}
-        undated = (line for line in errors if line.note.is_exit and line.stamp is None)
-        return found.union(x for x in undated if (x.log.path, x.note.who.pid) in exits)
+        return found
 
     def _is_early(self, line: Line) -> bool:
         host, stamp = line.who.host, line.note.latest

@@ -32,9 +32,13 @@ def find(collected: Collected, stories: Stories, names: Names) -> dict[int, Gap]
         (rank, story)
         for rank in range(stories.layout.ranks)
         if rank not in collected.dumps
-        if not ((story := stories.of_rank.get(rank)) and (story.lines or story.own_error))
+        if not ((story := stories.of_rank.get(rank)) and _tells_its_end(story))
     )
     return {rank: gap for rank, story in unheard if (gap := files.gap(rank, story))}
+
+
+def _tells_its_end(story: Story) -> bool:
+    return bool(story.blocked or story.own_error or (story.lines and not story.cut))
 
 
 class _Files:
@@ -70,6 +74,8 @@ class _Files:
         host = self._stories.layout.host(rank)
         if self._folded:
             return Gap("unread", f"{self._folded} folds several ranks' errors into one line")
+        if story and story.survived_a_wait and not self._has_dumps:
+            return Gap("missing", f"rank {rank} logs a time-out, but steps follow it in that file")
         logs: list[Log] = story.logs if story else []
         forms = {self._form(log.path) for log in logs}
         has_errors_log = self._is_shared or not self._telling.isdisjoint(forms | self._empty[host])
@@ -104,7 +110,7 @@ def _lacks(rank: int, story: Story | None) -> str:
     if story is None or not story.logs:
         return f"no log of rank {rank} was found, or it is empty"
     if story.cut:
-        return f"{story.logs[-1].path} ends before the last step"
+        return f"{story.logs[-1].path} is cut short"
     if not any(log.notes or log.began for log in story.logs):
         return f"no line of {story.logs[0].path} is dated or recognized"
     return ""

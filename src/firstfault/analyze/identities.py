@@ -4,6 +4,7 @@ A process goes by many numbers: its rank, its local rank, its task and its pid. 
 two of them ties them together, as NCCL's "Init" lines and torchrun's summary do.
 """
 
+from collections import Counter
 from collections.abc import Iterator
 
 from msgspec import Struct
@@ -46,6 +47,7 @@ class Line(Struct, gc=False, eq=False):
 class Identities:
     def __init__(self, collected: Collected, described: JobFile | None) -> None:
         self.names = names.Names(collected, described.hosts if described else ())
+        self._drop_false_ranks(collected.logs)
         self.lines = [line for log in collected.logs for line in self._lines_of(log)]
         self._processes: dict[tuple[str, int], Who] = {}  # by host and pid
         ties = Ties(ranks=max((dump.world_size for dump in collected.dumps.values()), default=0))
@@ -76,6 +78,14 @@ class Identities:
         if who.local_rank is not None:
             return Who(who.host, local_rank=who.local_rank)
         return Who(who.host, pid=who.pid)
+
+    def _drop_false_ranks(self, logs: list[Log]) -> None:
+        """A number that several hosts' files bear is no rank, as in lora_rank16-HOST.log."""
+        placed = {(x.who.rank, self.names.of_file(x.path)) for x in logs if x.who.rank is not None}
+        hosts = Counter(rank for rank, host in placed if host)
+        for log in logs:
+            if hosts[log.who.rank] > 1:
+                log.who = replace(log.who, rank=None)
 
     def _lines_of(self, log: Log) -> Iterator[Line]:
         """With what the file's path says, and what its other lines say of the same pid."""

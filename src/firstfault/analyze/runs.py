@@ -82,10 +82,12 @@ def _keep_logs_of_one_time(collected: Collected) -> None:
     for log, began_s, _ in whole:
         for voice in _voices(log) if began_s <= trained_s else ():
             latest_s[voice] = max(latest_s.get(voice, began_s), began_s)
+    # A log of hosts and ranks that no later one tells of may only have a wrong date.
+    newest = {v for log, _, s in whole if s + ZONES_APART_S >= newest_s for v in _voices(log)}
     earlier = {
         log.path
         for log, _, ended_s in whole
-        if ended_s + ZONES_APART_S < newest_s
+        if (ended_s + ZONES_APART_S < newest_s and not _is_apart(log, newest))
         or any(ended_s + CLOCK_SLACK_S < latest_s.get(voice, -inf) for voice in _voices(log))
     }
     collected.logs = [log for log in collected.logs if log.path not in earlier]
@@ -103,9 +105,14 @@ def _ended_s(log: Log, origin: Stamp) -> float:
     return max(stamp.since(origin) for stamp in stamps)
 
 
+def _is_apart(log: Log, voices: set[str | int]) -> bool:
+    own = _voices(log)
+    return bool(own) and own.isdisjoint(voices)
+
+
 def _voices(log: Log) -> set[str | int]:
     """The hosts and the ranks that it tells of."""
-    whos = {note.who for note in log.notes}
+    whos = {log.who, *(note.who for note in log.notes)}
     return {x for who in whos for x in (who.host, who.rank) if x is not None and x != ""}
 
 

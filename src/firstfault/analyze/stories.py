@@ -45,11 +45,12 @@ class Story:
     exits: list[Line] = field(default_factory=list)
     survived: int = 0  # earlier error lines, which the job went on stepping after
     last_survived: Line | None = None
+    survived_a_wait: bool = False  # by the order of lines, which joining files can upset
     progress: Line | None = None
     joined: Line | None = None  # its last line about joining a group
     steps: dict[str, int] = field(default_factory=dict)  # the last in each of its files
     logs: list[Log] = field(default_factory=list)
-    cut: bool = False  # its log has lost its end
+    cut: bool = False  # its log has lost its end, or its beginning
 
     @property
     def last_step(self) -> int:
@@ -257,6 +258,7 @@ class Stories:
         elif line.kind != "cancelled" and self._is_stepped_past(line):
             story = self._story(who)
             story.survived, story.last_survived = story.survived + line.note.repeats, line
+            story.survived_a_wait |= line.kind == "collective_timeout"
         elif line.note.is_exit or line.kind in _OF_THE_LAUNCHER:
             if line.note.is_exit and self._is_teardown(line):
                 self.torn_down.append(line)
@@ -348,11 +350,11 @@ class Stories:
             for path, step in story.steps.items():
                 reached[path] = max(reached[path], step)
         got_to = [max(reached[log.path] for log in story.logs) for story in told]
-        last_step = statistics.median_high(story.last_step for story in told) if told else 0
+        last_step = statistics.median_high(got_to or [0])
         usual = statistics.median_high([step for step in got_to if step] or [0])
         for story, step in zip(told, got_to, strict=True):
             is_short = step < last_step - 1 or 0 < step < usual - 1
-            story.cut = is_short or any(log.damage for log in story.logs)
+            story.cut = is_short or any(log.damage or _is_a_tail(log) for log in story.logs)
 
 
 def _owners(error: Line, unsigned: Sequence[Line], wordless: Sequence[Story]) -> list[Who]:
@@ -375,6 +377,14 @@ def _owners(error: Line, unsigned: Sequence[Line], wordless: Sequence[Story]) ->
     owners = [each for each in ended if each[0] < until] or ended[:1]
     # Each process prints it once, so there are no more of them than repeats.
     return [wordless[index].who for _, index in owners[: error.note.repeats]]
+
+
+def _is_a_tail(log: Log) -> bool:
+    """Whether it begins amid a launcher's report, so that the ranks' last words are not in it."""
+    first = log.notes[0] if log.notes and not log.who.is_a_process else None
+    if first is None or not (first.is_exit or first.reading.kind == "launcher_summary"):
+        return False
+    return first.first == 1 or first.stamp is None
 
 
 def _began(line: Line, stamp: Stamp) -> Stamp:

@@ -285,7 +285,7 @@ def unproven_record(case: Case) -> None:
 def stuck_in_operation(case: Case) -> None:
     """As in a live job, except that a list of every host, or of very many, names nobody."""
     hosts = {case.facts.host(waiter.rank) for sink in case.graph.sinks for waiter in sink.waiters}
-    everyone = len(hosts) == len(case.facts.job.hosts) > 1
+    everyone = len(hosts) == len(case.facts.job.hosts)
     if len(hosts) <= MAX_AMBIGUOUS_HOSTS and not everyone:
         elimination.inside_operations(case, TRAINING)
 
