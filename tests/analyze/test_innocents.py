@@ -155,6 +155,21 @@ def test_a_rank_that_went_on_to_wait_had_survived_its_error(tmp_path):
     assert judged(tmp_path, logs({1: raised("OSError: busy", 3) + waited(1)})) == NOBODY
 
 
+def test_a_rank_that_finishes_early_is_not_taken_to_have_been_stopped(tmp_path):
+    """Its launcher reports only its sibling, which lost a peer as the rest did."""
+
+    def lost(place, peer, gpus=(0, 1)):
+        said = (
+            x.replace("10.200.0.9", f"10.9.0.{peer + 1}")
+            for g in gpus
+            for x in reset(2 * place + g)
+        )
+        return [*said, *torchrun(place, 0, 1)[1:]]
+
+    files = logs({2: lost(2, 1, gpus=[0])}, lambda place: lost(place, (place - 1) % 4))
+    assert judged(tmp_path, files) in (NOBODY, ("attributed", (BROKEN,)))
+
+
 # ---- clocks
 
 

@@ -48,7 +48,7 @@ class Clocks:
         return found.union(x for x in undated if (x.log.path, x.note.who.pid) in exits)
 
     def _earlier_runs(self, errors: Sequence[Line]) -> set[Line]:
-        """In files with no steps. torchrun reports one failure a run, so a later one is another's."""
+        """In files with no steps. torchrun reports one failure a run, so two are of two runs."""
         stepping = {path for _, path in self._step_lines}
         by_file: dict[tuple[str, str], list[Line]] = defaultdict(list)
         for line in errors:
