@@ -84,7 +84,7 @@ class Identities:
         placed = {(x.who.rank, self.names.of_file(x.path)) for x in logs if x.who.rank is not None}
         hosts = Counter(rank for rank, host in placed if host)
         for log in logs:
-            if hosts[log.who.rank] > 1:
+            if log.who.rank is not None and hosts[log.who.rank] > 1:
                 log.who = replace(log.who, rank=None)
 
     def _lines_of(self, log: Log) -> Iterator[Line]:
