@@ -129,3 +129,65 @@ assert not group.thread.is_alive()
 def test_a_rank_with_an_abandoned_call_exits_cleanly():
     ended = subprocess.run([sys.executable, "-c", ABANDONED_CALL], capture_output=True, text=True)
     assert ended.returncode == 0, ended.stderr
+
+
+def named_break(steps, seen):
+    named = enumerate(steps)
+    for count, _ in named:
+        for _ in iter(lambda: 1, 1):
+            pass
+        if count == 1:
+            break
+    seen.append("next line")
+
+
+def named_return(steps, seen):
+    seen.append(steps)
+    for _ in steps:
+        return
+
+
+def named_error(steps, seen):
+    with suppress(KeyError):
+        for _ in steps:
+            raise KeyError
+    seen.append("next line")
+
+
+def named_and_cut_short(steps, seen):
+    for _ in zip(range(2), steps, strict=False):
+        pass
+    seen.append("next line")
+
+
+def followed(exits, seen):
+    for _ in range(3):
+        exits.follow_for(lambda: seen.append("left"))
+        yield
+        exits.forget_for()
+
+
+@pytest.mark.skipif(sys.gettrace(), reason="a debugger, or coverage, is tracing")
+@pytest.mark.parametrize(
+    ("leave", "wanted"),
+    [
+        (named_break, ["left", "next line"]),
+        (named_return, ["left"]),
+        (named_error, ["next line"]),
+        (named_and_cut_short, ["next line"]),
+    ],
+)
+def test_a_break_is_seen_before_the_next_line_though_the_iterator_has_a_name(leave, wanted):
+    seen = []
+    leave(followed(Exits(), seen), seen)
+    assert [each for each in seen if isinstance(each, str)] == wanted and not sys.gettrace()
+
+
+@pytest.mark.skipif(sys.gettrace(), reason="a debugger, or coverage, is tracing")
+@pytest.mark.parametrize("status", [0, None, 1, "why"])
+def test_an_exit_that_is_raised_between_steps_shows_its_status(status):
+    exits = Exits()
+    with suppress(SystemExit):
+        for _ in followed(exits, []):
+            raise SystemExit(status)
+    assert exits.is_exiting_well == (not status)

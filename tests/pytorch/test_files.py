@@ -12,7 +12,7 @@ from firstfault.job.view import View
 from firstfault.rank.disk import Disk
 from firstfault.rank.folder import Folder
 from firstfault.rank.lineages import Shape
-from firstfault.torch.files import Exports
+from firstfault.torch.files import Exports, Replay
 
 FIRST = View(ledger=1)
 LATER = {
@@ -26,7 +26,7 @@ def writer(root, view):
     folder = Folder(Disk(root / "checkpoints"), Shape(1, 1), 0)
     folder.origin(view)
     turns = SimpleNamespace(turn=partial(folder.turn, view), take_turn=folder.take_turn)
-    turns.has_come = lambda path, turn: turn in folder.turns_at(path)
+    turns.turns_at, turns.job_name = folder.turns_at, f"job{view.ledger}"
     return Exports(turns)
 
 
@@ -85,6 +85,55 @@ def test_a_deputy_writes_what_a_lead_missed_though_that_is_back_in_the_job(tmp_p
     assert [each.read_bytes() for each in path.parent.iterdir()] == [
         b"lead" if lead_wrote else b"deputy"
     ]
+
+
+def test_a_deputy_never_replaces_what_its_lead_has_confirmed(tmp_path, monkeypatch):
+    monkeypatch.setattr("os.fsync", lambda _: None)
+    lead, deputy, line = writer(tmp_path, FIRST), writer(tmp_path, FIRST), 0
+    while True:
+        line += 1
+        deputy.stand_in(0, path := tmp_path / f"{line}/x", 10, lambda file: file.write(b"deputy"))
+        settle = partial(deputy.settle, lambda _: False)
+        if not suspended(settle, line, partial(write, lead, path, 10, b"lead")):
+            break
+        assert [each.read_bytes() for each in path.parent.iterdir()] == [b"lead"]
+    assert line > 20
+
+
+def test_an_export_is_in_place_once_the_deputy_has_settled_wherever_its_lead_stopped(tmp_path):
+    lead, deputy, line, found = writer(tmp_path, FIRST), writer(tmp_path, FIRST), 1, set()
+
+    def take_over():
+        deputy.stand_in(0, path, 10, lambda file: file.write(b"deputy"))
+        deputy.settle(lambda _: False)
+        found.add(path.read_bytes())
+
+    while suspended(
+        partial(write, lead, path := tmp_path / f"{line}/x", 10, b"lead"), line, take_over
+    ):
+        line += 1
+    assert found == {b"lead", b"deputy"}
+
+
+def test_exports_keep_their_order_when_the_checkpoint_folder_takes_no_mark(tmp_path):
+    late, twin, path = writer(tmp_path, FIRST), writer(tmp_path, FIRST), tmp_path / "x"
+    late._turns.take_turn = twin._turns.take_turn = lambda *_: None
+    assert write(twin, path, 30, b"new") and not write(late, path, 10, b"old")
+    assert write(writer(tmp_path / "other", View(ledger=2)), path, 5, b"another job")
+
+
+def test_a_process_that_catches_up_replaces_no_binary_file(tmp_path):
+    (old := tmp_path / "epoch-1.pt").write_bytes(b"trained")
+    replay = Replay(print)
+    replay.begin()
+    try:
+        with open(old, "wb") as file:
+            file.write(b"untrained")
+        (draft := tmp_path / "draft").write_bytes(b"untrained")
+        draft.replace(old)
+    finally:
+        replay.end()
+    assert old.read_bytes() == b"trained"
 
 
 def test_a_rerun_that_never_trains_does_not_shut_the_live_job_out(tmp_path):

@@ -94,6 +94,8 @@ def train(model):
                 after()
                 if automatic:
                     automatic.update(number)
+            if automatic:
+                automatic.check_has_trained()
         finally:
             guards.end()
 
@@ -178,6 +180,60 @@ def test_a_step_on_a_gradient_that_was_not_averaged_is_refused(train, model, opt
 def test_a_loop_that_drops_every_gradient_is_refused(train, model, optimizer):
     with pytest.raises(RefusalError, match="zero_grad"):
         train(model, optimizer, after=optimizer.zero_grad)
+
+
+def test_a_loop_may_drop_its_first_gradients_once_it_has_seen_their_mean(model, optimizer):
+    automatic = Automatic(State([model, optimizer], []))
+    for number in range(6):
+        model(torch.ones(2)).sum().backward()
+        automatic.note_reduced(ran_backward=True)
+        if number < 5:
+            optimizer.zero_grad()
+        automatic.update(number)
+    automatic.check_has_trained()
+    assert model.bias.grad == 1
+
+
+def test_a_scheduler_that_the_script_steps_between_automatic_loops_is_refused(model, optimizer):
+    scheduler = schedulers.StepLR(optimizer, 1)
+    automatic = Automatic(State([model, optimizer, scheduler], []))
+    automatic.update(0)
+    automatic.check_not_stepped_since()
+    scheduler.step()
+    with pytest.raises(RefusalError, match="between two loops"):
+        automatic.check_not_stepped_since()
+
+
+@pytest.mark.parametrize("counts", [True, False])
+def test_a_scaler_that_unscales_before_the_average_sees_a_twins_overflow(model, optimizer, counts):
+    scaler, before = torch.amp.GradScaler("cpu"), model.bias.item()
+    guards = Guards(State([model, optimizer, scaler], []), Probes(True), None, on_gradient=id)
+    guards.begin()
+    try:
+        for _ in range(1 if counts else 2):  # the first of two attempts is dropped
+            guards.watch(list(model.parameters()))
+            scaler.scale(model(torch.ones(2)).sum()).backward()
+            scaler.unscale_(optimizer)
+        guards.unaveraged.clear()
+        model.bias.grad.fill_(float("inf"))
+        guards.close_passes(counts=True)
+        scaler.step(optimizer)
+    finally:
+        guards.end()
+    assert model.bias.item() == before
+
+
+def test_clipping_is_seen_in_bfloat16_though_twins_norms_are_close():
+    def change(seed, factor):
+        weight, probes = torch.zeros(999, dtype=torch.bfloat16, requires_grad=True), Probes(True)
+        probes.choose([weight])
+        weight.grad = torch.randn(999, generator=torch.Generator().manual_seed(seed)).bfloat16()
+        probes.note(weight)
+        weight.grad.mul_(factor).div_(3).mul_(0.7)
+        return probes.change()
+
+    assert shows_clipping([change(0, 0.01), change(1, 0.0104)])
+    assert not shows_clipping([change(seed, 0.01) for seed in range(500)])
 
 
 @pytest.mark.parametrize("value", ["nan", "inf", "-inf"])

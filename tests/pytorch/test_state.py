@@ -292,12 +292,20 @@ class Rewinder(Counts):
             yield self.at - 1
 
 
+class Tally(Counts):
+    def __iter__(self):  # its state is the same after a skipped item
+        for item in range(4)[self.at :]:
+            self.at += 1
+            yield item
+        self.at = 0
+
+
 def for_ever(stream):
     while True:
         yield from stream
 
 
-@pytest.mark.parametrize("kind", [Stream, Rewinder])
+@pytest.mark.parametrize("kind", [Stream, Rewinder, Tally])
 @pytest.mark.parametrize("dropped", [{1}, {3, 4}, {2}, {1, 2, 3, 6}])
 def test_an_iterator_gives_again_what_an_attempt_read_that_did_not_count(kind, dropped):
     own = Own([stream := kind(at=0)])
@@ -348,6 +356,85 @@ def test_the_counts_of_a_scheduler_that_is_not_tracked_come_back():
     through_a_file(source, rerun)
     assert [(each.updates, each.peak) for each in schedules] == [(7, 0), (7, 1), (7, 2)]
     assert [each.loss for each in trainers] == [1.5, 0.0, 0.0]
+
+
+def test_a_generator_that_counts_its_items_fails_its_replica_too():
+    def read(cursor):
+        for item in range(100)[cursor.at :]:
+            cursor.at += 1
+            yield item
+
+    own = Own([cursor := Counts(at=0)])
+    items, saved = read(cursor), own.dump()
+    next(items), own.dropped(), own.restore(saved), next(items)
+    with pytest.raises(RuntimeError, match="would skip the batch"):
+        own.check_repeated()
+
+
+class Schedule:
+    def __init__(self, optimizer, epochs=0):
+        self.optimizer, self.epochs = optimizer, epochs
+
+
+def test_a_replacement_passes_on_a_count_that_it_had_reached_by_itself():
+    states = first, replacement, sitter = [make_state(seed) for seed in range(3)]
+    schedules = [Schedule(s.optimizers[0], n) for s, n in zip(states, [0, 2, 0], strict=True)]
+    for state in states:
+        state.setup.find_schedulers()
+    schedules[0].epochs = schedules[2].epochs = 2
+    replacement.load(copy.deepcopy(first.snapshot(Course())))
+    sitter.load(copy.deepcopy(replacement.snapshot(Course())))
+    assert [each.epochs for each in schedules] == [2, 2, 2]
+
+
+def test_two_schedulers_that_nothing_tells_apart_are_refused_once_they_count():
+    state = make_state(0)
+    schedules = [Schedule(state.optimizers[0]) for _ in range(2)]
+    state.setup.find_schedulers()
+    state.setup.whole()
+    schedules[1].epochs += 1
+    with pytest.raises(RefusalError, match="give them to track"):
+        state.setup.whole()
+
+
+def layered(*groups):
+    layers = torch.nn.ParameterList([torch.zeros(2) for _ in range(3)])
+    state = State([layers, torch.optim.SGD([{"params": layers[i]} for i in groups])], [])
+    state.setup.note_first()
+    return state, layers
+
+
+def test_groups_come_back_though_a_new_process_has_added_only_the_last():
+    (source, _), (target, layers) = layered(2, 1, 0), layered(2, 0)
+    held = target.optimizers[0].param_groups[1]
+    through_a_file(source, target)
+    groups = target.optimizers[0].param_groups
+    assert [id(group["params"][0]) for group in groups] == [id(each) for each in layers][::-1]
+    assert groups[2] is held
+
+
+def test_a_layer_that_was_frozen_and_then_unfrozen_is_saved_as_unfrozen():
+    (source, layers), (target, theirs) = layered(0), layered(0)
+    layers[0].requires_grad = theirs[0].requires_grad = False
+    source.setup.note_flags(source.parameters())
+    layers[0].requires_grad = True
+    through_a_file(source, target)
+    assert theirs[0].requires_grad
+
+
+def test_gradients_stay_views_of_the_scripts_buffer_and_carried_ones_are_loaded_last():
+    (source, layers), (target, theirs), flat = layered(0), layered(0), torch.full([6], 9.0)
+    layers[1].grad, source.unapplied = torch.ones(2), {layers[1]}
+    for layer, part in zip(theirs, flat.split(2), strict=True):
+        layer.grad = part
+    source.for_a_checkpoint(Course()).write(file := io.BytesIO())
+    file.seek(0)
+    assert target.read(file, is_final=False)  # so it is read again after the script's next lines
+    assert flat.tolist() == [0, 0, 1, 1, 0, 0] and all(each.grad._base is flat for each in theirs)
+
+
+def test_the_deputy_is_on_another_host_than_the_lead():
+    assert Course(dealt=(0, 1, 2, 3)).deputy({1, 2, 3}, near_lead={0, 1}) == 2
 
 
 @pytest.mark.parametrize(("drop_last", "seen"), [(False, 10), (True, 9)])

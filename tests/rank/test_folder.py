@@ -61,6 +61,27 @@ def test_a_rerun_starts_from_the_latest_checkpoint_that_has_all_its_shards(tmp_p
     assert Lineage(tmp_path, 2).origin == Checkpoint(0, 20)
 
 
+@pytest.mark.parametrize("deleted", [[20], [10, 20]])
+def test_a_restart_before_the_first_step_loads_what_the_job_began_from(tmp_path, deleted):
+    Lineage(tmp_path, 1).save(10, 20)
+    Lineage(tmp_path, 2)
+    for step in deleted:
+        shutil.rmtree(tmp_path / f"lineage-0/step-{step}")
+    assert Lineage(tmp_path, 2, **restart(1)).read(1) == b"1 20"
+
+
+@pytest.mark.parametrize("held", [0, 10])
+def test_a_ledger_that_names_another_folders_checkpoint_is_told_what_was_loaded(tmp_path, held):
+    if held:
+        Lineage(tmp_path, 1).save(held)
+    job = Lineage(tmp_path, 2, first_epoch=3, **restart(3, restore=Checkpoint(0, 35))).claim()
+    told = job.ranks[0].correction(job.view)
+    job.prune(told, keep=1)
+    again = Lineage(tmp_path, 2, first_epoch=3, **restart(4, restore=told))
+    assert (told, again.origin) == (Checkpoint(3, held), job.origin)
+    assert (tmp_path / "lineage-1/parent").exists() == bool(held)
+
+
 def test_all_ranks_start_alike_though_a_live_run_saves_and_prunes_between_them(tmp_path):
     live = Lineage(tmp_path, 1).save(10).save(20, shards=[0])
     first = Lineage(tmp_path, 2)

@@ -63,7 +63,8 @@ class RankClient:
 
     def log(self, lines: Iterable[str]) -> None:
         """Lines count toward the epoch last published, so log a view's end before leaving it."""
-        os.write(self._log, "".join([f"{line}\n" for line in lines]).encode(errors="replace"))
+        with suppress(OSError):  # a full disk costs these lines, and not the rank
+            os.write(self._log, "".join([f"{line}\n" for line in lines]).encode(errors="replace"))
 
     def close(self) -> None:
         self._board.close()

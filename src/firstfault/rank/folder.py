@@ -48,10 +48,14 @@ class Turn(NamedTuple):
     job: int  # the number of its first lineage
     epoch: int  # in which its lineage began
     step: int
-    earlier: int  # writes of that file at that step
+    earlier: int  # twice the writes of that file at that step, and one more unless by a deputy
 
     def __str__(self) -> str:
         return "-".join(map(str, self))
+
+    def yields_to(self, other: "Turn") -> bool:
+        """A later job that has not trained may have been refused. If it has, its claim fences."""
+        return other > self and (other.job == self.job or other.step >= self.step)
 
     @classmethod
     def parse(cls, text: str) -> "Turn | None":
@@ -92,7 +96,8 @@ class Folder:
 
     def read(self, view: View, origin: Checkpoint, read: Stream) -> None:
         found = self._look()
-        own, copies = found.begun_in(view.lineage, view), found.copies(origin)
+        own = found.begun_in(view.lineage, view)
+        copies = found.copies(origin, own)
         for copy in [*copies, own.parent] if own else copies:
             with suppress(Unreadable), self._disk.opened(f"{copy}/shard-{self._shard}") as file:
                 read(file)
@@ -102,6 +107,22 @@ class Folder:
             f"shard {self._shard} of {self.root / holding} is missing or damaged; "
             "remove that folder, and run the job again, to resume from the checkpoint before it"
         )
+
+    def is_of_job(self, view: View, origin: Checkpoint) -> bool:
+        return any(each.number == origin.lineage for each in self._look().of_job(view))
+
+    def correction(self, view: View) -> Checkpoint | None:
+        """What to tell a ledger that names an earlier job's checkpoint, but not the one loaded.
+
+        A lineage's first step stands for whatever it began from.
+        """
+        own, named = self._look().begun_in(view.lineage, view), view.restore
+        if own and named and named.lineage < view.first_epoch and named.step != _first_step(own):
+            return Checkpoint(view.lineage, _first_step(own))
+        return None
+
+    def has_trained_before(self) -> bool:
+        return self._look().head() is not None
 
     def give_up(self, view: View) -> None:
         """A job that is refused before it has trained need not hold on to its parent."""
@@ -145,6 +166,15 @@ class Folder:
         self.check_not_fenced(view, replica, generation)
         self._disk.create(f"{folder_of(Checkpoint(own.number, step))}/shard-{self._shard}", write)
 
+    def save_shared(self, view: View, step: int, means: dict[str, float]) -> None:
+        if own := self._look().begun_in(view.lineage, view):
+            path = f"{folder_of(Checkpoint(own.number, step))}/shared-{self._shard}"
+            self._disk.put(path, msgspec.msgpack.encode(means))
+
+    def read_shared(self, origin: Checkpoint) -> dict[str, float] | None:
+        data = self._disk.get(f"{folder_of(origin)}/shared-{self._shard}")
+        return None if data is None else msgspec.msgpack.decode(data, type=dict[str, float])
+
     def latest_complete(self, view: View) -> Checkpoint | None:
         """Of this view's lineage, as its ledger counts."""
         found = self._look()
@@ -173,10 +203,7 @@ class Folder:
         for other in others:
             if other < turn:
                 self._disk.remove(f"{marks}/{other}")
-        # A later job that has not trained may have been refused. If it has, its claim fences.
-        return not any(
-            other > turn and (other.job == turn.job or other.step >= turn.step) for other in others
-        )
+        return not any(map(turn.yields_to, others))
 
     # Pruning
 
@@ -208,7 +235,7 @@ class Folder:
         wanted = set(islice(filter(found.is_complete, history), keep or 0))
         for lineage in found.of_job(view):
             if lineage.has_parent:
-                yield lineage.parent, Checkpoint(lineage.epoch, 0)
+                yield lineage.parent, Checkpoint(lineage.epoch, _first_step(lineage) + 1)
             for step in lineage.steps if keep else ():
                 if (checkpoint := Checkpoint(lineage.number, step)) not in wanted:
                     yield folder_of(checkpoint), Checkpoint(lineage.epoch, step + 1)
@@ -250,7 +277,9 @@ class Folder:
         found = self._look()
         if planned := _of_this_job(view.restore, view):
             if lineage := found.begun_in(planned.lineage, view):
-                return Checkpoint(lineage.number, planned.step)
+                own = Checkpoint(lineage.number, planned.step)
+                is_its_start = planned.step == _first_step(lineage) and not found.is_complete(own)
+                return lineage.origin if is_its_start else own
             raise self._unseen()
         # Others may claim, save and prune between two listings, so ask until nothing has moved.
         before, now = None, (found.by_number, _start_of_job(found, view))
@@ -258,7 +287,8 @@ class Folder:
             found = self._look()
             before, now = now, (found.by_number, _start_of_job(found, view))
         _, origin = now
-        if view.restore and view.last_folder == self.path_hash and not (origin or view.fresh):
+        has_saved_here = view.last_folder == self.path_hash and not view.fresh
+        if view.restore and view.restore.step and has_saved_here and not origin:
             raise Unusable(
                 f"the last job saved step {view.restore.step} in {self.root}, which now holds no "
                 "checkpoint; check that it is mounted, or use `firstfault start --fresh`"
@@ -269,7 +299,7 @@ class Folder:
         """Links these shards of a lineage's parent. False if one of them is gone."""
         if own.origin is None:
             return True
-        copies = self._look().copies(own.origin)
+        copies = self._look().copies(own.origin, own)
         missing = {f"shard-{shard}" for shard in shards} - set(self._disk.names(own.parent))
         for name, copy in product(sorted(missing), copies):
             with suppress(FileNotFoundError):
@@ -281,6 +311,10 @@ class Folder:
             f"this host does not see the job's files in the checkpoint folder {self.root}; "
             "check that the shared storage is mounted here"
         )
+
+
+def _first_step(lineage: Lineage) -> int:
+    return lineage.origin.step if lineage.origin else 0
 
 
 def _marks_of(path: Path) -> str:
@@ -295,4 +329,6 @@ def _of_this_job(checkpoint: Checkpoint | None, view: View) -> Checkpoint | None
 def _start_of_job(found: Lineages, view: View) -> Checkpoint | None:
     if first := next((lineage for lineage in found.of_job(view) if lineage.claimed), None):
         return first.origin
-    return None if view.fresh else found.latest()
+    # Its owner's copy may have been deleted since, and the job must not go back for that.
+    loaded = (lineage.origin for lineage in found.of_job(view))
+    return None if view.fresh else max(filter(None, [found.latest(), *loaded]), default=None)

@@ -3,6 +3,7 @@
     lineage-2/intent           whose lineage this is, and the checkpoint that it starts from
     lineage-2/claim            the same file, once every rank has loaded that and trained with it
     lineage-2/step-20/shard-3
+    lineage-2/step-20/shared-3 the means of the metrics that were shared just after that step
     lineage-2/parent/shard-3   a hard link to that checkpoint's shard, which its owner may prune
     lineage-2/views/7          the latest views of the lineage, which fence replaced writers
     exports/9f3c/2-5-20-0      the latest `Turn` at one of the script's own files
@@ -151,9 +152,15 @@ class Lineages:
             raise self._other_shape(f"has only {most_shards} of {self._shape.shards} shards")
         return None
 
-    def copies(self, checkpoint: Checkpoint) -> list[str]:
-        """The folders that may hold its shards: its own, and then those of its children."""
-        children = (c for c in self.by_number.values() if c.claimed and c.origin == checkpoint)
+    def copies(self, checkpoint: Checkpoint, reader: Lineage | None = None) -> list[str]:
+        """The folders that may hold its shards: its own, and then those of its children.
+
+        A child that has not trained may have been refused, so it counts only for its own job.
+        """
+        trusted = (
+            c for c in self.by_number.values() if c.claimed or (reader and c.job == reader.job)
+        )
+        children = (c for c in trusted if c.origin == checkpoint)
         return [folder_of(checkpoint), *(child.parent for child in children if child.has_parent)]
 
     def is_complete(self, checkpoint: Checkpoint) -> bool:

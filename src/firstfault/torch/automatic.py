@@ -12,6 +12,8 @@ from firstfault.torch.state import State
 MANUAL = "use steps(total, manual=True), and call it yourself after step.reduce()"
 # A loop may skip a step or two by dropping its gradients. One that drops all is not training.
 STEPS_TO_SHOW_A_GRADIENT = 3
+# One that drops them after `reduce()` may have looked at them, and found them to be outliers.
+STEPS_TO_KEEP_A_GRADIENT = 100
 
 
 class Automatic:
@@ -29,7 +31,7 @@ class Automatic:
             each for each in state.optimizers if not any(_holds(o, each) for o in state.optimizers)
         ]
         self._empty_steps: int | None = 0  # None once any step has had a gradient
-        self.is_stepping = self._is_suspect = False
+        self.is_stepping = self._is_suspect = self._had_a_gradient = False
         if not self._optimizers:
             raise RefusalError(
                 "track() was given no torch.optim.Optimizer; for a wrapper or an update of your "
@@ -51,8 +53,24 @@ class Automatic:
                     f"script; take that call out, or {MANUAL}"
                 )
 
+    def check_not_stepped_since(self) -> None:
+        """Between loops a script may set a schedule back, but not step it once more."""
+        for each, epoch in zip(self._stepped, self._epochs, strict=True):
+            if epoch is not None and each.last_epoch == epoch + 1:
+                raise RefusalError(
+                    f"leaving `with step:` calls {type(each).__name__}.step(), and so does the "
+                    "script between two loops; for a schedule by epochs, use steps(total, "
+                    "manual=True), and step the optimizer yourself after step.reduce()"
+                )
+
     def note_reduced(self, ran_backward: bool) -> None:
         self._is_suspect = ran_backward and self._empty_steps is not None and self._are_finite()
+        self._had_a_gradient = self._is_suspect and self._has_a_gradient()
+
+    def check_has_trained(self) -> None:
+        """At the loop's end."""
+        if (self._empty_steps or 0) >= STEPS_TO_SHOW_A_GRADIENT:
+            raise _no_gradient()
 
     def update(self, number: int) -> None:
         self._check_gradients(number)
@@ -80,16 +98,16 @@ class Automatic:
                 f"the gradient of step {number} is not finite, and was not applied; to skip such "
                 "a step, call step.reduce(), test the gradients, and call optimizer.zero_grad()"
             )
-        if self._empty_steps is None or any(p.grad is not None for p in self._state.parameters()):
+        if self._empty_steps is None or self._has_a_gradient():
             self._empty_steps = None
             return
         self._empty_steps += self._is_suspect
-        if self._empty_steps == STEPS_TO_SHOW_A_GRADIENT:
-            raise RefusalError(
-                "the backward pass has run, but no step has ended with a gradient; do not call "
-                "zero_grad() after it, or capture it in a CUDA graph: the optimizer steps when "
-                "`with step:` is left, and each step begins with no gradients"
-            )
+        limit = STEPS_TO_KEEP_A_GRADIENT if self._had_a_gradient else STEPS_TO_SHOW_A_GRADIENT
+        if self._is_suspect and self._empty_steps >= limit:
+            raise _no_gradient()
+
+    def _has_a_gradient(self) -> bool:
+        return any(each.grad is not None for each in self._state.parameters())
 
     def _are_finite(self) -> bool:
         """One pass, with no temporary as large as a tensor, and no sum that could overflow."""
@@ -117,6 +135,14 @@ class Automatic:
             held = [optimizer for optimizer in self._optimizers if _holds(each, optimizer)]
             if held and not any(map(_has_step_hooks, held)):
                 raise RefusalError(f"nothing would call {name}.step(); {MANUAL}")
+
+
+def _no_gradient() -> RefusalError:
+    return RefusalError(
+        "the backward pass has run, but no step has ended with a gradient; do not call "
+        "zero_grad() after it, or capture it in a CUDA graph: the optimizer steps when "
+        "`with step:` is left, and each step begins with no gradients"
+    )
 
 
 def _inner(scheduler: LRScheduler) -> Iterator[LRScheduler]:

@@ -21,7 +21,7 @@ import xxhash
 from msgspec import Struct
 
 from firstfault.torch import clipping, skeleton, snapshot, threads
-from firstfault.torch.buckets import Buckets, Home, Parameters, Passes, Spare, reserve
+from firstfault.torch.buckets import Buckets, Home, Parameters, Passes, Spare, reserve, summed_as
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.sampler import LocalSamplers
 from firstfault.torch.twins import Twins
@@ -35,6 +35,15 @@ class Kind(IntEnum):
     DENSE = 2
 
 
+class Place(Struct, frozen=True, array_like=True):
+    """Where in the script a gradient was computed, and what came before its step."""
+
+    loop: int = 0
+    phase: int = 0
+    own: bytes = b""  # own state, if lines between loops have moved it since the last batch
+    waited: tuple[str, ...] = ()  # the metrics that were shared between steps
+
+
 class Report(Struct, frozen=True, array_like=True):
     layout: int  # a hash of the parameters' and buffers' shapes
     kinds: bytes
@@ -44,6 +53,7 @@ class Report(Struct, frozen=True, array_like=True):
     gradient: bytes  # a digest, if its data is in doubt
     own: bytes
     metrics: dict[str, float]
+    place: Place
 
 
 class Offer(NamedTuple):
@@ -52,6 +62,7 @@ class Offer(NamedTuple):
     change: clipping.Change
     own: bytes
     metrics: dict[str, float]
+    place: Place = Place()
 
 
 class Average(NamedTuple):
@@ -65,7 +76,10 @@ class Average(NamedTuple):
         for report in self.reports:
             for name, value in report.metrics.items():
                 given[name].append(value)
-        return {name: sum(values) / len(values) for name, values in given.items()}
+        return {
+            name: values[0] if len(set(values)) == 1 else sum(values) / len(values)
+            for name, values in given.items()
+        }
 
     @torch.no_grad()  # type: ignore[untyped-decorator]
     def put_back(self) -> None:
@@ -137,6 +151,7 @@ class Averager:
     def _report(self, offer: Offer, changed: list[int]) -> Report:
         tensors = (*map(skeleton.local, offer.parameters), *offer.buffers)
         shapes = repr([(each.shape, each.dtype) for each in tensors])
+        shapes += repr(list(map(summed_as, offer.parameters)))
         return Report(
             layout=xxhash.xxh32_intdigest(shapes.encode()),
             kinds=bytes(_kind(parameter.grad) for parameter in offer.parameters),
@@ -146,12 +161,18 @@ class Averager:
             gradient=LocalSamplers.digest(offer.parameters),
             own=offer.own,
             metrics=offer.metrics,
+            place=offer.place,
         )
 
 
 def _exchange_reports(twins: Twins, own: Report) -> list[Report]:
     sent = twins.exchange(msgspec.msgpack.encode(own))
     reports = [msgspec.msgpack.decode(data, type=Report) for data in sent]
+    if len({(report.place.loop, report.place.phase) for report in reports}) > 1:
+        raise RefusalError(
+            "replicas are in different loops or phases; make the same calls of job.steps and "
+            "job.phases in each"
+        )
     if any(report.layout != own.layout for report in reports):
         raise RefusalError(
             "the tracked parameters or buffers differ in number, shape or type between replicas; "

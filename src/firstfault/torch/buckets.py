@@ -187,21 +187,27 @@ def reserve(spare: Spare, parameters: Sequence[torch.Tensor], home: Home) -> Non
 def fill(mean: torch.Tensor, gradient: torch.Tensor | None, share: float) -> None:
     """Divides before the sum, as DDP does, so that half precision cannot overflow in it."""
     part = None if gradient is None else skeleton.local(gradient)
-    if part is None or (part.shape, part.dtype) != (mean.shape, mean.dtype):
+    if part is None or part.shape != mean.shape:
         mean.zero_()  # or its layout has changed, and it will be packed again
         return
     part = part.detach().to_dense() if part.requires_grad or part.is_sparse else part
-    if part.device == mean.device:
+    if (part.device, part.dtype) == (mean.device, mean.dtype):
         torch.mul(part, share, out=mean)
     else:
-        mean.copy_(part * share)
+        mean.copy_(part.to(mean.dtype) * share)
+
+
+def summed_as(parameter: torch.Tensor) -> torch.dtype:
+    """A `grad_dtype` of None allows any type, and is for accumulating in a finer one."""
+    dtype = getattr(parameter, "grad_dtype", parameter.dtype)
+    return dtype or torch.promote_types(parameter.dtype, torch.float32)
 
 
 def _packs(parameters: Parameters, home: Home) -> list[tuple[Shape, Parameters]]:
     packs: list[tuple[Shape, Parameters]] = []
     open_packs: dict[tuple[torch.dtype, torch.device], int] = {}
     for place, parameter in sorted(parameters.items(), reverse=True):
-        dtype = getattr(parameter, "grad_dtype", None) or parameter.dtype
+        dtype = summed_as(parameter)
         kind = dtype, home(parameter.device)
         length, at = skeleton.local(parameter).numel(), open_packs.get(kind)
         if at is None or (packs[at][0][2] + length) * dtype.itemsize > BUCKET_BYTES:

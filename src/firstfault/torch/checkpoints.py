@@ -47,8 +47,12 @@ class Checkpoints:
         self._folder = Folder(Disk(root), Shape(job.tp, job.pp), self._shard)
         self.path_hash = self._folder.path_hash
         self.trouble = ""
+        self.is_rerun = False  # what it has loaded is not this job's own
+        self.job_name = f"job{runtime.driver.view.ledger}-{runtime.driver.view.first_epoch}"
+        self._job_number = 0  # in the folder, as last seen
         self._origin: Checkpoint | None = None
         self._saved_step: int | None = None
+        self._begun_step: int | None = None  # of the latest save
         self._has_claimed = self._is_shared = False
         self._steps_in_view = (-1, 0)  # a view's number, and how many
         self._awaits_ledger = False  # it could prune more, if the ledger had caught up
@@ -61,8 +65,13 @@ class Checkpoints:
         """For a rank that loads: the step that its lineage starts from."""
         with self._starting(view):
             self._origin = self._folder.origin(view)
+            self.is_rerun = not (self._origin and self._folder.is_of_job(view, self._origin))
+            if correction := self._folder.correction(view):
+                self._runtime.tell(self._runtime.driver.found, correction)
         if self._origin and self._assignment.rank == 0:
             self._runtime.say(f"resuming from {self._folder.root / folder_of(self._origin)}")
+        elif self._assignment.rank == 0 and not view.fresh and self._folder.has_trained_before():
+            self._runtime.say(f"{self._folder.root} holds no checkpoint; starting at step 0")
         return self._origin.step if self._origin else 0
 
     def read(self, view: View, read: Stream) -> None:
@@ -80,6 +89,15 @@ class Checkpoints:
                     "tracks; run the script that wrote it, or give this job a new folder "
                     f"({' '.join(str(error).split())})"
                 ) from None
+
+    def note_shared(self, view: View, step: int, means: dict[str, float]) -> None:
+        """What twins shared just after a checkpoint's step is averaged only in the next one."""
+        if means and step == self._begun_step:
+            with suppress(OSError, Unusable):  # the checkpoint holds its writer's own values
+                self._folder.save_shared(view, step, means)
+
+    def shared_after_origin(self) -> dict[str, float] | None:
+        return self._folder.read_shared(self._origin) if self._origin else None
 
     def applied(self, view: View) -> None:
         """After each step. As a rule it touches no file."""
@@ -104,7 +122,7 @@ class Checkpoints:
         self.wait()
         if self._saved_step == step:
             return self._runtime.tell(self._runtime.driver.saved, step, True)
-        own = state()
+        own, self._begun_step = state(), step
         copy = None if is_last else memory.stage(own, self._runtime.job.ranks_per_host)
         if copy is None:
             self._save(view, step, own.write)
@@ -141,10 +159,11 @@ class Checkpoints:
     def turn(self, step: int, earlier: int) -> Turn:
         view = self._runtime.driver.view
         with suppress(OSError, Unusable):
-            return self._folder.turn(view, step, earlier)
-        return Turn(0, view.lineage, step, earlier)
+            self._job_number = max(self._job_number, self._folder.turn(view, step, earlier).job)
+        return Turn(self._job_number, view.lineage, step, earlier)
 
-    def take_turn(self, path: Path, turn: Turn) -> bool:
+    def take_turn(self, path: Path, turn: Turn) -> bool | None:
+        """None if the folder could take no mark, and nothing says that the turn has passed."""
         driver, generation = self._runtime.driver, self._assignment.generation
         try:
             self._folder.check_not_fenced(driver.view, self._replica, generation)
@@ -152,12 +171,13 @@ class Checkpoints:
         except (Fenced, Unusable):
             return False
         except OSError:
-            return not outdated(driver.latest, self._replica, generation)
+            is_late = any(map(turn.yields_to, self.turns_at(path)))
+            return False if is_late or outdated(driver.latest, self._replica, generation) else None
 
-    def has_come(self, path: Path, turn: Turn) -> bool:
+    def turns_at(self, path: Path) -> list[Turn]:
         with suppress(OSError):
-            return any(other >= turn for other in self._folder.turns_at(path))
-        return False
+            return self._folder.turns_at(path)
+        return []
 
     # Tasks.
 

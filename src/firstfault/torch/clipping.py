@@ -23,7 +23,7 @@ ELEMENTS = 64
 # Any change to a very small tensor can pass for scaling, such as a sum over a replica's ranks.
 FEWEST_TO_SHOW_SCALING = 4
 ROUNDINGS = 4  # that may separate a scaled element from its exact value
-CLEARLY = 4  # times that rounding error
+CLEARLY = 2  # times the error of a factor
 
 
 class Change(Struct, frozen=True, array_like=True):
@@ -55,18 +55,21 @@ class Probes:
         for parameter, before in self._noted.items():
             if (after := self._sample(parameter)) is None:
                 continue
+            epsilon, pair = (
+                torch.finfo(before.dtype).eps,
+                (before.cpu().double(), after.cpu().double()),
+            )
             if torch.equal(before, after):
-                factor = 1.0 if before.any() else None
+                factor = (1.0, ROUNDINGS * epsilon / _spread(pair[0])) if before.any() else None
             elif before.isfinite().all() and after.isfinite().all():
-                changed.append((before.cpu().double(), after.cpu().double()))
-                if (factor := _factor(*changed[-1], torch.finfo(before.dtype).eps)) is None:
+                changed.append(pair)
+                if (factor := _factor(*pair, epsilon)) is None:
                     factors = None
             else:
                 continue
             shows = self._trusts_small_tensors or len(before) >= FEWEST_TO_SHOW_SCALING
             if factors is not None and factor is not None and shows:
-                error = ROUNDINGS * torch.finfo(before.dtype).eps
-                factors[self._indices[parameter]] = factor, error
+                factors[self._indices[parameter]] = factor
         return Change(factors or {}, bool(changed) and _is_clamped(changed))
 
     def _sample(self, parameter: torch.Tensor) -> torch.Tensor | None:
@@ -87,17 +90,30 @@ def shows_clipping(changes: Sequence[Change]) -> bool:
         return False
     first = changes[0].factors
     return any(change.clamped for change in changes) or any(
-        abs(factor - first[index][0]) > CLEARLY * error * max(factor, first[index][0])
+        abs(factor - first[index][0])
+        > CLEARLY * max(error, first[index][1]) * max(abs(factor), abs(first[index][0]))
         for change in changes
         for index, (factor, error) in change.factors.items()
         if index in first and factor and first[index][0]  # a loop may zero a bad gradient
     )
 
 
-def _factor(before: torch.Tensor, after: torch.Tensor, epsilon: float) -> float | None:
+def _factor(
+    before: torch.Tensor, after: torch.Tensor, epsilon: float
+) -> tuple[float, float] | None:
+    """With its relative error."""
     factor = (before @ after / (before @ before)).item()
-    is_scaled = (after - factor * before).norm() <= ROUNDINGS * epsilon * after.norm()
-    return factor if is_scaled else None
+    rest, size = (after - factor * before).norm().item(), after.norm().item()
+    if not rest <= ROUNDINGS * epsilon * size:
+        return None
+    return factor, ROUNDINGS * max(epsilon, rest / size if size else 0.0) / _spread(before)
+
+
+def _spread(values: torch.Tensor) -> float:
+    """By how much a fit shrinks the error of rounding, which differs from value to value."""
+    sizes, counts = (values / values.abs().max()).abs().unique(return_counts=True)
+    weights = counts * sizes.square()
+    return float(weights.sum() / weights.norm())
 
 
 def _is_clamped(changed: list[tuple[torch.Tensor, torch.Tensor]]) -> bool:

@@ -246,7 +246,10 @@ class CommitPoint:
             fetcher.finish()  # an optimizer has taken copies of what had not arrived
             self._load(fetched)
         self._arriving.enter_context(self.state.arriving(fetcher.finish))
-        differed, self.course = self.course.differed, Course.decode(fetched.manifest.header)
+        before, self.course = self.course, Course.decode(fetched.manifest.header)
+        # What its twins have shared meanwhile has been acted on, and must not come again.
+        shared_in, differed = self.course.shared_in, before.differed
+        self.metrics = {k: v for k, v in self.metrics.items() if shared_in.get(k, -1) < before.step}
         for replica, own in differed.items():  # the snapshot may be older than the latest vote
             self.course.differed[replica] = max(own, self.course.differed.get(replica, own))
         self.has_fetched = self.holds_state = True

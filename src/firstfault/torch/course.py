@@ -2,13 +2,19 @@
 
 from bisect import bisect_left
 from collections.abc import Collection, Sequence
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
 
+from firstfault.torch.calls import Call
+from firstfault.torch.phases import Phases
+
 FIRST_CHECKS = 3  # twins compare digests in so many steps of each loop
 CHECK_STEPS = 100  # and at least this often
 CHECKS_AFTER_A_JOIN = 2
+
+Ending = Literal["total", "break", "exit", "stop"]
 
 
 class Course(Struct):
@@ -21,30 +27,47 @@ class Course(Struct):
     lead: int = 0  # the replica that does what is to be done once
     # The states of each replica's own objects, before and after its latest batch.
     own: dict[int, tuple[bytes, bytes]] = {}
-    # The latest call of `steps`.
+    own_loop: dict[int, int] = {}  # the loop of that batch
+    own_moved: int = 0  # the latest loop whose leading lines changed own state
+    own_moved_early: bool = False  # they did so in the phase before that loop's
+    replicas: int = 0  # of the job; 0 if that was not recorded
+    shared: dict[str, float] = {}  # in a checkpoint, what its writer had yet to share
+    shared_in: dict[str, int] = {}  # the latest step that had each metric
+    calls: tuple[Call, ...] = ()  # of `steps`, in order
+    # The latest of them.
+    loop: int = 0  # its number, from 1
     total: int = 0
-    phase: int = 0  # how many ends of a phase of `Training.phases` the script had passed
+    phase: int = 0  # as `Phases.edges`
+    phases: tuple[int, ...] = ()  # as `Phases.counts`
     ended: bool = False
-    left_early: list[int] = []  # the totals of calls that ended short of them
+    ending: Ending = "break"  # how, if it has
+    save_at: int = 0  # a step that is saved, to show a rerun that the job went on after a `break`
+    left_early: list[int] = []  # format 2's, in place of `calls`: totals that were not reached
     check_until: int = 0  # twins compare digests in each step before this one
     # For each replica: the last step at which it differed, and how often in a row it had.
     differed: dict[int, tuple[int, int]] = {}
 
-    def deputy(self, present: Collection[int]) -> int | None:
-        """The replica that stands in if the lead dies.
+    def deputy(self, present: Collection[int], near_lead: Collection[int]) -> int | None:
+        """The replica that stands in if the lead dies, so not one that would die with it."""
+        return min(
+            present,
+            key=lambda each: (each in near_lead, each not in self.dealt, each),
+            default=None,
+        )
 
-        One that was in the last step comes first. The rest run the same lines only if they joined
-        as a loop ended.
-        """
-        others = set(present) - {self.lead}
-        return min(others.intersection(self.dealt) or others, default=None)
+    def own_lags(self, replica: int) -> bool:
+        """Whether lines between loops have moved own state since that replica's latest batch."""
+        return self.own_moved > self.own_loop.get(replica, 0)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
 
     @classmethod
     def decode(cls, data: bytes) -> "Course":
-        return msgspec.msgpack.decode(data, type=cls)
+        course = msgspec.msgpack.decode(data, type=cls)
+        if course.total and not course.calls:  # format 2
+            course.calls = (Call(course.total, (course.phase + 1) // 2),)
+        return course
 
     def deal(self, replicas: Collection[int]) -> dict[int, int]:
         """The lowest unused numbers go to those that were in the last step, and then to the rest.
@@ -70,14 +93,16 @@ class Course(Struct):
             self.check_until = max(self.check_until, self.step + 1 + CHECKS_AFTER_A_JOIN)
         return used
 
-    def enter(self, total: int, phase: int) -> None:
-        self.total, self.phase, self.ended = total, phase, False
-        self.check_until = self.step + FIRST_CHECKS
+    def enter(self, call: Call, phases: Phases, is_again: bool = False) -> None:
+        if not is_again and self.ended and self.ending == "break" and self.step < self.total:
+            self.save_at = self.step + 1
+        self.calls, self.loop = (*self.calls, call), self.loop + (not is_again)
+        self.total, self.phase, self.phases = call.total, phases.edges, phases.counts
+        self.ended, self.check_until = False, self.step + FIRST_CHECKS
 
-    def leave(self) -> None:
-        self.ended = True
-        if self.step < self.total and self.total not in self.left_early:
-            self.left_early = [*self.left_early, self.total]
+    def leave(self, ending: Ending) -> None:
+        if not self.ended:
+            self.ended, self.ending = True, ending
 
     def is_check_due(self, checkpoint_steps: int) -> bool:
         """Also in the step that a checkpoint follows, so that twins which differ save nothing."""
@@ -94,9 +119,3 @@ class Course(Struct):
             is_just_healed = self.step <= step + 1 + CHECKS_AFTER_A_JOIN  # it joins a step later
             self.differed[replica] = self.step, times + 1 if is_just_healed else 1
         return max(self.differed[replica][1] for replica in replicas)
-
-    def is_past(self, total: int) -> bool:
-        """Whether `steps(total)` is an earlier call than the latest."""
-        if total == self.total:
-            return False
-        return total < self.step or total in self.left_early or total == self.step < self.total

@@ -3,6 +3,9 @@
 A failing rank must die at once, and must save nothing. But Python shows the error that is in flight
 neither to a generator that it closes nor, if it is a `SystemExit`, to an exit handler. So a way of
 leaving counts as a success only where that is certain.
+
+A `break` closes no generator if the iterator has a name. So outside the block of each step, the
+frame with the `for` is traced, unless a debugger is tracing.
 """
 
 import dis
@@ -10,7 +13,9 @@ import inspect
 import signal
 import sys
 import traceback
-from types import FrameType
+from collections.abc import Callable, Iterable
+from functools import lru_cache
+from types import CodeType, FrameType
 from typing import Any, NoReturn
 
 # With these, `break` and `return` drop a loop's iterator. They cannot raise.
@@ -24,6 +29,9 @@ class Exits:
             self._script = self._script.f_back
         self._plain_exit = sys.exit
         self.is_exiting_well = self._is_signalled = False
+        self._for: FrameType | None = None  # the frame that asked for the latest attempt
+        self._body = range(0)  # the offsets of that statement's body
+        self._on_break: Callable[[], object] = int
 
     def open_loop(self) -> None:
         """Nothing else shows the status of a `sys.exit` between two steps."""
@@ -31,29 +39,63 @@ class Exits:
             self._plain_exit, sys.exit = sys.exit, self._exit
 
     def close_loop(self) -> None:
+        self.forget_for()
         if sys.exit == self._exit:
             sys.exit = self._plain_exit
+
+    def follow_for(self, on_break: Callable[[], object]) -> None:
+        """For a generator that is about to yield an attempt."""
+        frame = _consumer(sys._getframe(1))
+        self._for, self._on_break = None, on_break
+        if _instruction(frame) == "FOR_ITER":
+            self._for, self._body = frame, _body(frame.f_code, frame.f_lasti)
+            self.look()
+
+    def forget_for(self) -> None:
+        self.look_away()
+        self._for = None
+
+    def look(self) -> None:
+        if self._for and sys.gettrace() in (None, getattr):
+            self._for.f_trace = self._trace
+            sys.settrace(getattr)  # it answers None for each new frame, and runs no Python code
+
+    def look_away(self) -> None:
+        if sys.gettrace() is getattr:
+            sys.settrace(None)
+            if self._for:
+                self._for.f_trace = None
 
     def note(self, error: BaseException) -> bool:
         """Whether it is a good exit. A signal handler's is not, as it may cut any line short."""
         is_good = isinstance(error, SystemExit) and error.code in (None, 0)
-        self.is_exiting_well = is_good and not self._is_signalled
+        is_signalled = self._is_signalled or _has_a_handler(traceback.walk_tb(error.__traceback__))
+        self.is_exiting_well = is_good and not is_signalled
         return self.is_exiting_well
 
     def is_leaving_on_purpose(self) -> bool:
         """For a generator that is being closed."""
-        frame = sys._getframe(1)
-        # Past the caller, and any generators that wrap it, such as a progress bar's.
-        while frame.f_code.co_flags & inspect.CO_GENERATOR and frame.f_back:
-            frame = frame.f_back
+        frame = _consumer(sys._getframe(1))
         return self.is_exiting_well or _instruction(frame) in _DROPS_AN_ITERATOR
 
     def has_ended_well(self) -> bool:
         """For an exit handler."""
         return self.is_exiting_well or _instruction(self._script).startswith("RETURN_")
 
+    def _trace(self, frame: FrameType, event: str, argument: Any) -> None:
+        if event == "exception":
+            if _instruction(frame) != "FOR_ITER" or argument[0] is not StopIteration:
+                self.look_away()
+                self.note(argument[1].with_traceback(argument[2]))
+        elif frame.f_lasti < self._body.start and _is_back_at_for(frame, self._body):
+            self.look_away()
+        elif event == "return" or frame.f_lasti not in self._body:
+            self.look_away()
+            if not frame.f_code.co_flags & inspect.CO_COROUTINE:
+                self._on_break()
+
     def _exit(self, status: Any = None, /) -> NoReturn:
-        self._is_signalled = _is_in_a_signal_handler()
+        self._is_signalled = _has_a_handler(traceback.walk_stack(sys._getframe()))
         self.note(SystemExit(status))
         self._plain_exit(status)
 
@@ -62,9 +104,29 @@ def uncaught() -> BaseException | None:
     return getattr(sys, "last_value", None)
 
 
-def _is_in_a_signal_handler() -> bool:
+def _has_a_handler(frames: Iterable[tuple[FrameType, int]]) -> bool:
     handlers = {getattr(signal.getsignal(each), "__code__", None) for each in signal.Signals}
-    return any(frame.f_code in handlers for frame, _ in traceback.walk_stack(sys._getframe()))
+    return any(frame.f_code in handlers for frame, _ in frames)
+
+
+def _consumer(frame: FrameType) -> FrameType:
+    """Past this generator, and all that wrap it, such as a progress bar."""
+    while frame.f_back and (
+        frame.f_code.co_flags & inspect.CO_GENERATOR or frame.f_code.co_name == "__next__"
+    ):
+        frame = frame.f_back
+    return frame
+
+
+@lru_cache
+def _body(code: CodeType, offset: int) -> range:
+    end = next(each.argval for each in dis.get_instructions(code) if each.offset == offset)
+    return range(offset + 2, end)
+
+
+def _is_back_at_for(frame: FrameType, body: range) -> bool:
+    between = frame.f_code.co_code[frame.f_lasti : body.start - 2 : 2]
+    return all(each == dis.EXTENDED_ARG for each in between)
 
 
 def _instruction(frame: FrameType) -> str:

@@ -1,11 +1,15 @@
 """The script's own files, such as an exported model, which a restart must not spoil."""
 
+import builtins
+import io
 import os
 import secrets
+import tempfile
+import threading
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
-from functools import wraps
+from functools import partial, wraps
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
@@ -16,9 +20,11 @@ from firstfault.rank.folder import Turn
 
 
 class Turns(Protocol):
+    job_name: str
+
     def turn(self, step: int, earlier: int) -> Turn: ...
-    def take_turn(self, path: Path, turn: Turn) -> bool: ...
-    def has_come(self, path: Path, turn: Turn) -> bool: ...
+    def take_turn(self, path: Path, turn: Turn) -> bool | None: ...
+    def turns_at(self, path: Path) -> list[Turn]: ...
 
 
 class _Draft(NamedTuple):
@@ -34,14 +40,16 @@ class Exports:
     Instead a later writer takes away the draft that the rename needs. Each writer, in this order:
 
     1. Writes a draft beside the file, with its turn in the name.
-    2. Marks its turn in the checkpoint folder, and gives up if a later one is marked.
+    2. Marks its turn in the checkpoint folder, or beside the file if that folder is broken, and
+       gives up if a later one is marked.
     3. Deletes the drafts of earlier turns.
     4. Renames its draft, if that is still there.
 
     An earlier writer that saw no later mark made its draft before that mark, so step 3 finds it.
 
     The replica that leads may die, or sit out and miss that line, while its twins train on. So a
-    *deputy* writes a draft too, which it keeps until the lead has left its mark and moved on.
+    *deputy* writes a draft too, whose turn is just before the lead's, and places it a step later.
+    If the lead has left its mark by then, the deputy renames the lead's draft, should that be left.
     """
 
     def __init__(self, turns: Turns) -> None:
@@ -51,23 +59,26 @@ class Exports:
         self._stand_ins: list[tuple[int, _Draft]] = []  # each with its lead
 
     def write(self, path: Path, step: int, write: Stream) -> bool:
-        return self._place(self._draft(path, step, write))
+        return self._place(self._draft(path, step, write, leads=True))
 
     def stand_in(self, lead: int, path: Path, step: int, write: Stream) -> None:
-        self._stand_ins.append((lead, self._draft(path, step, write)))
+        self._stand_ins.append((lead, self._draft(path, step, write, leads=False)))
 
     def settle(self, is_past_them: Callable[[int], bool]) -> None:
         stand_ins, self._stand_ins = self._stand_ins, []
         for lead, draft in stand_ins:
-            if is_past_them(lead) and self._turns.has_come(draft.place, draft.turn):
+            leads = draft.turn._replace(earlier=draft.turn.earlier + 1)
+            if leads in self._marks(draft.place):
                 draft.file.unlink(missing_ok=True)
-            else:
-                self._place(draft)
+            elif self._place(draft):
+                continue
+            if not is_past_them(lead):
+                self._finish(draft.place, leads)
 
-    def _draft(self, path: Path, step: int, write: Stream) -> _Draft:
+    def _draft(self, path: Path, step: int, write: Stream, leads: bool) -> _Draft:
         if step != self._step:
             self._step, self._writes = step, Counter()
-        turn = self._turns.turn(step, self._writes[path])
+        turn = self._turns.turn(step, 2 * self._writes[path] + leads)
         self._writes[path] += 1
         draft = path.with_name(f".{path.name}.{turn}.{secrets.token_hex(4)}")
         path.parent.mkdir(parents=True, exist_ok=True)
@@ -82,54 +93,103 @@ class Exports:
         return _Draft(draft, path, turn)
 
     def _place(self, draft: _Draft) -> bool:
+        place, turn = draft.place, draft.turn
         try:
-            if self._turns.take_turn(draft.place, draft.turn):
-                _delete_drafts_before(draft)
-                with suppress(FileNotFoundError):
-                    draft.file.replace(draft.place)
-                    return True
-            return False
+            if (is_due := self._turns.take_turn(place, turn)) is None:
+                place.with_name(f".{place.name}.{turn}.{self._turns.job_name}").touch()
+            if is_due is False or any(map(turn.yields_to, self._marks_beside(place))):
+                return False
+            return _rename(draft)
         finally:
             draft.file.unlink(missing_ok=True)
 
+    def _finish(self, place: Path, turn: Turn) -> None:
+        """A draft is whole before its turn is marked."""
+        if turn in (marks := self._marks(place)) and not any(map(turn.yields_to, marks)):
+            for file, other in _beside(place):
+                if other == turn and not file.suffix.startswith(".job"):
+                    _rename(_Draft(file, place, turn))
 
-def _delete_drafts_before(draft: _Draft) -> None:
-    prefix = f".{draft.place.name}."
-    for other in draft.place.parent.iterdir():
-        if other.name.startswith(prefix):
-            turn = Turn.parse(other.name.removeprefix(prefix).rpartition(".")[0])
-            if turn and turn < draft.turn:
-                other.unlink(missing_ok=True)
+    def _marks(self, place: Path) -> list[Turn]:
+        return self._turns.turns_at(place) + self._marks_beside(place)
+
+    def _marks_beside(self, place: Path) -> list[Turn]:
+        return [turn for file, turn in _beside(place) if file.suffix[1:] == self._turns.job_name]
+
+
+def _rename(draft: _Draft) -> bool:
+    for file, turn in _beside(draft.place):
+        if turn < draft.turn:
+            file.unlink(missing_ok=True)
+    with suppress(FileNotFoundError):
+        draft.file.replace(draft.place)
+        return True
+    return False
+
+
+def _beside(place: Path) -> list[tuple[Path, Turn]]:
+    """Its drafts and marks."""
+    prefix = f".{place.name}."
+    files = [file for file in place.parent.iterdir() if file.name.startswith(prefix)]
+    turns = (Turn.parse(file.name.removeprefix(prefix).rpartition(".")[0]) for file in files)
+    return [(file, turn) for file, turn in zip(files, turns, strict=True) if turn]
 
 
 class Replay:
-    """While a new process runs through phases that have ended, `torch.save` replaces no file.
+    """While a new process runs through loops that have ended, it replaces no binary file.
 
-    The lines after such a phase ran once already, with that phase's weights.
+    The lines after such a loop ran once already, with that loop's weights. A text file may be a log
+    that stays open into the loop that the job is in, so those are left to the script.
     """
 
     def __init__(self, say: Callable[[str], None]) -> None:
         self._say = say
-        self._plain: Any = None
+        self._plain: dict[tuple[object, str], Any] = {}
+        self._thread = 0
 
     @property
     def is_on(self) -> bool:
-        return self._plain is not None
+        return bool(self._plain)
 
-    def begin(self) -> None:
+    def begin(self, is_warming_up: bool = False) -> None:
+        """A warm-up is in the right loop, where compilers and loaders may be filling caches."""
         if self.is_on:
             return
-        plain = self._plain = torch.save
-
-        @wraps(plain)
-        def save(obj: object, f: Any, *arguments: Any, **options: Any) -> None:
-            if self.is_on and isinstance(f, str | os.PathLike) and os.path.exists(f):
-                self._say(f"{f} is left as it is, since its phase ended before this process began")
-            else:
-                plain(obj, f, *arguments, **options)
-
-        torch.save = save
+        self._thread = threading.get_ident()
+        self._patch(torch, "save", self._save)
+        if not is_warming_up:
+            for module in (builtins, io):
+                self._patch(module, "open", self._open)
+            for name in ("replace", "rename"):
+                self._patch(os, name, self._replace)
 
     def end(self) -> None:
-        if self.is_on:
-            torch.save, self._plain = self._plain, None
+        while self._plain:
+            (module, name), plain = self._plain.popitem()
+            setattr(module, name, plain)
+
+    def _patch(self, module: object, name: str, guarded: Callable[..., Any]) -> None:
+        plain = self._plain[module, name] = getattr(module, name)
+        setattr(module, name, wraps(plain)(partial(guarded, plain)))
+
+    def _save(self, plain: Any, obj: object, f: Any, *arguments: Any, **options: Any) -> None:
+        if not self._spares(f):
+            plain(obj, f, *arguments, **options)
+
+    def _open(self, plain: Any, file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
+        if {"w", "b"} <= set(mode) and self._spares(file):
+            return tempfile.TemporaryFile()
+        return plain(file, mode, *arguments, **options)
+
+    def _replace(self, plain: Any, src: Any, dst: Any, **options: Any) -> None:
+        if options or not self._spares(dst):
+            plain(src, dst, **options)
+
+    def _spares(self, path: object) -> bool:
+        is_the_scripts = self.is_on and threading.get_ident() == self._thread
+        if not (is_the_scripts and isinstance(path, str | os.PathLike) and os.path.isfile(path)):
+            return False
+        if not os.path.getsize(path):  # as `mkstemp` leaves it
+            return False
+        self._say(f"{path} is left as it is, since its phase ended before this process began")
+        return True

@@ -65,7 +65,10 @@ class Guards:
         self._known: set[Optimizer] = set()  # to be tracked, or to train something else
         self._scaler_is_known = self._scheduler_is_known = False
         self._plain_scale = torch.amp.GradScaler.scale
+        self._plain_unscale = torch.amp.GradScaler.unscale_
+        self._unscaled: list[tuple[Any, Optimizer]] = []  # by a scaler, before `reduce()`
         self.loaders = UntrackedLoaders()
+        self.is_before_reduce = False
         self.unaveraged: set[torch.Tensor] = set()  # parameters, since a backward pass
 
     def begin(self) -> None:
@@ -79,18 +82,36 @@ class Guards:
             self._check_scaler(scaler)
             return self._plain_scale(scaler, outputs)
 
-        torch.amp.GradScaler.scale = scale
+        @wraps(self._plain_unscale)
+        def unscale(scaler: Any, optimizer: Optimizer) -> None:
+            self._plain_unscale(scaler, optimizer)
+            if self.is_before_reduce and scaler.is_enabled():
+                self._unscaled.append((scaler, optimizer))
+
+        torch.amp.GradScaler.scale, torch.amp.GradScaler.unscale_ = scale, unscale
         if not self._state.own.objects:
             self.loaders.begin()
 
     def end(self) -> None:
         torch.amp.GradScaler.scale = self._plain_scale
+        torch.amp.GradScaler.unscale_ = self._plain_unscale
         self.loaders.end()
         while self._hooks:
             self._hooks.popitem()[1].remove()
 
+    def close_passes(self, counts: bool) -> None:
+        """A scaler that has looked for an overflow in one replica's gradient must look again."""
+        unscaled, self._unscaled, self.is_before_reduce = self._unscaled, [], False
+        for scaler, optimizer in unscaled:
+            if counts:
+                scaler._check_inf_per_device(optimizer)
+            else:
+                scaler._per_optimizer_states.pop(id(optimizer), None)
+
     def watch(self, parameters: Sequence[torch.Tensor]) -> None:
         """Before each attempt, since a parameter may have been unfrozen."""
+        self.close_passes(counts=False)
+        self.is_before_reduce = True
         self._probes.choose(parameters)
         for each in parameters:
             if each.requires_grad and each.is_leaf and each not in self._hooks:

@@ -3,8 +3,8 @@
 When an attempt does not count, those objects are loaded back to where they were before it. An
 iterator that keeps its place in a local variable does not notice, and would skip a batch. Making a
 new one is not always right either, since many an `__iter__` starts its object afresh. So the old
-iterator is tried first: if its next item leaves the object as the same item did before, it has
-followed. Only otherwise is a new one made in its place.
+iterator is tried first: if its next item is the same as before, and leaves the object as it did
+before, it has followed. Only otherwise is a new one made in its place.
 """
 
 import gc
@@ -15,7 +15,8 @@ from typing import Any
 
 import torch
 
-from firstfault.torch import digests
+from firstfault.torch import digests, skeleton
+from firstfault.torch.calls import enclosing_fors
 
 _END = object()
 
@@ -26,6 +27,7 @@ class Source:
     def __init__(self, iterable: Any) -> None:
         self._iterable, kind = iterable, type(iterable)
         self._after_first: bytes | None = None  # its digest, after the first item since `counted`
+        self._first_item: bytes | None = None  # and that item's
         self._load: Callable[[], None] | None = None  # that the iterator may not have followed
         self.is_in_use = False
         plain = self._plain_iter = kind.__iter__
@@ -51,16 +53,33 @@ class Source:
         while True:
             item, load, self._load = next(made, _END), self._load, None
             if self._after_first is None:
-                self._after_first = self._digest()
-            elif load and self._digest() != self._after_first:
+                self._after_first, self._first_item = self._digest(), _digest_of(item)
+            elif load and not self._is_repeat(item):
+                is_in_place = self._digest() == self._after_first
                 load()
-                item = next(made := self._plain_iter(self._iterable), _END)
+                item = next(fresh := self._plain_iter(self._iterable), _END)
+                if is_in_place and self._digest() != self._after_first:
+                    load()  # its items are random, and a new iterator starts it afresh
+                    item = next(made, _END)
+                else:
+                    made = fresh
             if item is _END:
                 return
             yield item
 
+    def _is_repeat(self, item: object) -> bool:
+        is_same = self._first_item is not None and _digest_of(item) == self._first_item
+        return is_same and self._digest() == self._after_first
+
     def _digest(self) -> bytes:
         return digests.of_tree([self._iterable.state_dict()])
+
+
+def _digest_of(item: object) -> bytes | None:
+    try:
+        return b"" if item is _END else digests.of_tree([item])
+    except (skeleton.NotPlainError, RecursionError):
+        return None
 
 
 def _is_plain(iterator: object) -> bool:
@@ -73,8 +92,19 @@ def source_of(each: object) -> Source | None:
     return Source(each) if isinstance(each, Iterable) and not follows else None
 
 
-def is_read_by_a_generator(each: object) -> bool:
-    return any(isinstance(holder, GeneratorType) for holder in gc.get_referrers(each))
+def generators_reading(each: object) -> list[Any]:
+    return [holder for holder in gc.get_referrers(each) if isinstance(holder, GeneratorType)]
+
+
+def keeps_a_place(generator: Any) -> bool:
+    """Whether it is suspended in a `for`, whose own iterator no load could take back."""
+    return generator.gi_frame is not None and any(enclosing_fors(generator.gi_frame))
+
+
+def take_up(loader: Any) -> None:
+    """A stateful DataLoader keeps a loaded state for its next iterator."""
+    if loader._iterator is None or vars(loader).get("_initial_iter_for_state_dict"):
+        iter(loader)
 
 
 def load_with_its_iterator(loader: Any, state: Any) -> None:

@@ -16,16 +16,18 @@ from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 
 import torch
+from msgspec.structs import replace
 
 from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.job.view import Checkpoint
 from firstfault.rank.driver import effects
-from firstfault.torch import memory
+from firstfault.torch import memory, skeleton
 from firstfault.torch.automatic import Automatic
-from firstfault.torch.averaging import Offer
+from firstfault.torch.averaging import Average, Offer, Place
 from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
 from firstfault.torch.clipping import Probes
 from firstfault.torch.commit import CommitPoint
+from firstfault.torch.course import Ending
 from firstfault.torch.exits import Exits
 from firstfault.torch.files import Exports
 from firstfault.torch.guards import Guards
@@ -42,11 +44,13 @@ class Loop:
         checkpoints: Checkpoints,
         exports: Exports,
         exits: Exits,
+        place: Place,
         manual: bool,
     ) -> None:
         self._runtime, self._driver, self._point = runtime, runtime.driver, point
         self._checkpoints, self._state = checkpoints, point.state
         self._exports, self._exits = exports, exits
+        self._place = place
         self._automatic = None if manual else Automatic(self._state)
         self._probes = Probes(trusts_small_tensors=runtime.topology.shards == 1)
         self.guards = Guards(self._state, self._probes, self._automatic, self._on_gradient)
@@ -55,18 +59,24 @@ class Loop:
         self._has_failed = False  # its block raised
         self._is_torn = False  # from an offer until its answer has been acted on in full
         self._is_warm = self._is_first_attempt = False
-        self._total = 0
         self._restored: bytes | None = None  # the own state that was last put back
         self.is_over = False  # the job has left this loop, or an operator has stopped it
+        self.ending: Ending | None = None  # how the script has left it, or the job before it
         self.refusal: RefusalError | None = None  # it stands, even if the script has caught it
+
+    def check_after(self) -> None:
+        """Where the script comes to its next loop."""
+        if self._automatic:
+            self._automatic.check_not_stepped_since()
 
     def share(self, metrics: dict[str, float]) -> None:
         """What is shared between attempts waits for one that counts."""
         is_open = self._step and not (self._step.reduced or self._step.ended)
-        (self._metrics if is_open else self._point.metrics).update(metrics)
+        if is_open or self._point.holds_state:  # a warm-up's are of untrained weights
+            (self._metrics if is_open else self._point.metrics).update(metrics)
 
     def next_step(self, total: int) -> Step | None:
-        point, state, last, self._total = self._point, self._state, self._step, total
+        point, state, last = self._point, self._state, self._step
         if last and not last.ended:
             raise RefusalError("put the body of the training loop inside `with step:`")
         self._finish_attempt()
@@ -80,6 +90,7 @@ class Loop:
             self._follow(point.offer(None), has_read=False)
         if self.is_over or point.course.step >= total:
             return None
+        state.reshard()
         for order in self._runtime.take_orders(effects.Save):
             self.save(order.step, is_last=False)
         parameters = state.parameters()
@@ -88,6 +99,7 @@ class Loop:
             for parameter in parameters:
                 parameter.grad = None
         self.guards.watch(parameters)
+        state.setup.note_flags(parameters)
         self._is_first_attempt = last is None
         with self._looking_at_weights():
             state.mark(by_content=self._is_first_attempt)
@@ -97,21 +109,28 @@ class Loop:
             point.averager.expect(parameters)
         batches = course.deal({*course.dealt, replica} if point.holds_state else {replica})
         self._runtime.position.begin_passes()
-        self._step, self._metrics = Step(course.step, batches, replica, self._reduce, self._end), {}
+        self._step = Step(
+            course.step, batches, replica, self._exits.look_away, self._reduce, self._end
+        )
+        self._metrics = {}
         return self._step
 
     def leave(self) -> bool:
         """Returns whether all have left. If not, this rank is alone, and the rest train on."""
         runtime, point = self._runtime, self._point
+        self._state.reshard()
         self._finish_attempt(is_leaving=True)
+        self.guards.close_passes(counts=False)
         if self._automatic and point.holds_state:
             self._automatic.check_schedules()
+            self._automatic.check_has_trained()
         runtime.position.end_passes()
         self._checkpoints.wait()
         runtime.position.move(state="running", between_steps=False)
         before = copy.copy(point.course)
         self._state.mark()
-        point.course.leave()
+        if point.course.loop == self._place.loop:  # or it has copied from twins in a later one
+            point.course.leave(self._how_it_ends())
         have_left = point.leave(is_first=True)
         while have_left and not point.holds_state:  # that was the end of a loop that it skipped
             have_left = point.leave(is_first=True)
@@ -123,6 +142,10 @@ class Loop:
             self._restore_own()
         point.show()
         point.leave(save=True)
+        runtime.mesh.flush()  # others wait for its word, and the script's next line may be an exit
+        self._state.own.leave()
+        if self._automatic:
+            self._automatic.note_schedules()
         return True
 
     def is_saved(self) -> bool:
@@ -132,18 +155,28 @@ class Loop:
 
     def save(self, step: int, is_last: bool = True) -> None:
         point = self._point
-        if not (point.holds_state and point.course.step == step):
-            return self._runtime.tell(self._driver.saved, step, False)
         # A replica that sits out is asked to save while it waits in the step after.
+        is_spoiled = self._is_in_passes and self._state.passes_change_weights
+        if is_spoiled or not (point.holds_state and point.course.step == step):
+            return self._runtime.tell(self._driver.saved, step, False)
         at_top = self._state.as_marked() if self._is_in_passes else nullcontext()
         with self._runtime.tracker.long_section(CHECKPOINT_S), at_top:
             self._state.check_plain()
-            state = partial(self._state.for_a_checkpoint, point.course)
+            course = replace(point.course, shared=dict(point.metrics))
+            state = partial(self._state.for_a_checkpoint, course)
             self._checkpoints.save(self._driver.view, step, state, is_last)
 
     @property
     def _is_in_passes(self) -> bool:
         return self._step is not None and not (self._step.reduced or self._step.dropped)
+
+    def _how_it_ends(self) -> Ending:
+        course = self._point.course
+        if self.ending:
+            return self.ending
+        if course.step >= course.total:
+            return "total"
+        return "stop" if self._point.is_stopped else "break"
 
     def _looking_at_weights(self) -> AbstractContextManager[None]:
         """A loop's first attempt hashes them, to learn which its passes change."""
@@ -160,6 +193,9 @@ class Loop:
             raise RefusalError("call step.reduce() inside `with step:`")
         if self._automatic:
             self._automatic.check_schedules()
+        state.reshard()
+        for parameter in state.parameters():  # the script may have set a gradient by hand
+            skeleton.place_gradient(parameter)
         state.settle(whole=False)  # early sums wait on twins, which is no part of computing
         runtime.position.end_passes()
         state.settle()
@@ -170,11 +206,17 @@ class Loop:
         metrics = point.metrics | self._metrics
         if not point.holds_state:
             step.shared, step.reduced = metrics, True
+            self.guards.close_passes(counts=True)
             self._restore_own()
             return
         state.own.check_repeated()
         own = state.own.dump()
-        offer = Offer(state.parameters(), state.buffers(), self._probes.change(), own, metrics)
+        if point.course.loop != self._place.loop:
+            raise RuntimeError("this process has come to another loop than the job is in")
+        first = state.own.first if state.own.was_moved and self._lacks_a_batch else b""
+        place = replace(self._place, own=first, waited=tuple(point.metrics))
+        change = self._probes.change()
+        offer = Offer(state.parameters(), state.buffers(), change, own, metrics, place)
         if point.course.step < point.course.check_until:  # what a first step adds must be plain too
             state.check_plain()
         self._is_torn = True
@@ -184,21 +226,32 @@ class Loop:
             return self._follow(answer)
         average, course, point.has_trained = point.take_average(), point.course, True
         average.put_back()
+        self.guards.close_passes(counts=True)
         state.own.counted()
         state.settle()
         step.shared, step.reduced, point.metrics = average.metrics(), True, {}
         self._exports.settle(set(answer.members).difference(answer.joined).__contains__)
         step.batches = course.use(answer.members, answer.joined)
-        course.own = course.own | {
-            replica: (course.own.get(replica, (b"", b""))[1], report.own)
-            for replica, report in zip(answer.members, average.reports, strict=True)
-            if report.own
-        }
+        self._record(average, answer.members, step)
         state.unapplied = set() if self._automatic else set(offer.parameters)
         point.is_stopped = self.is_over = answer.stop
         if self._automatic:
             self._automatic.note_schedules()
             self._automatic.note_reduced(ran_backward)
+
+    def _record(self, average: Average, members: tuple[int, ...], step: Step) -> None:
+        """What the twins sent with their gradients."""
+        course = self._point.course
+        own = {r: report for r, report in zip(members, average.reports, strict=True) if report.own}
+        course.own = course.own | {
+            replica: (report.place.own or course.own.get(replica, (b"", b""))[1], report.own)
+            for replica, report in own.items()
+        }
+        course.own_loop = course.own_loop | dict.fromkeys(own, course.loop)
+        course.shared_in = course.shared_in | dict.fromkeys(step.shared, step.number)
+        waited = {name for report in average.reports for name in report.place.waited}
+        means = {name: step.shared[name] for name in waited}
+        self._checkpoints.note_shared(self._driver.view, step.number, means)
 
     def _follow(self, answer: effects.Effect, has_read: bool = True) -> None:
         """The step is to be run again, or the job has left a loop."""
@@ -208,7 +261,7 @@ class Loop:
         if not point.has_fetched:
             self._state.rewind()
         # A new process may hear only now of loops that ended before it began. Its copy shows that.
-        is_in_place = not point.has_trained and point.course.total == self._total
+        is_in_place = not point.has_trained and point.course.loop == self._place.loop
         is_skipping = is_in_place and not point.course.ended
         has_ended = point.course.ended or (
             isinstance(answer, effects.Overtaken) and not is_in_place
@@ -238,6 +291,8 @@ class Loop:
         except RefusalError as refusal:
             self.refusal = refusal
             raise
+        if error is None:
+            self._exits.look()
 
     def _finish_attempt(self, is_leaving: bool = False) -> None:
         if self._is_torn:
@@ -263,20 +318,28 @@ class Loop:
         step.committed, self._is_torn = True, False
         point.show()
         runtime.position.applied()
-        runtime.tell(self._driver.applied)
+        runtime.tell(self._driver.applied, point.course.step == point.course.save_at)
         if runtime.client.assignment.local_rank == 0:
             course = point.course
             runtime.client.log([f"{METRIC_PREFIX}step={course.step} batches={course.batches}"])
         with runtime.tracker.long_section(CHECKPOINT_S):
             self._checkpoints.applied(self._driver.view)
 
+    @property
+    def _lacks_a_batch(self) -> bool:
+        """Whether none of this replica's has counted in this loop."""
+        return self._point.course.own_loop.get(self._runtime.replica) != self._place.loop
+
     def _restore_own(self, has_read: bool = True) -> None:
-        """To where it was after the replica's last batch that counted.
+        """To where it was after the replica's last batch that counted, or as this loop began.
 
         If no attempt has been dropped since it was last put there, it is left alone, because the
         script may have the next batch in hand.
         """
+        own = self._state.own
         _, latest = self._point.course.own.get(self._runtime.replica, (b"", b""))
+        if own.was_moved and self._lacks_a_batch:
+            latest = own.first
         if has_read or latest != self._restored:
-            self._state.own.restore(latest or self._state.own.first)
+            own.restore(latest or own.first)
         self._restored = latest

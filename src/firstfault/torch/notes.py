@@ -10,9 +10,10 @@ class Meet(Signed, frozen=True):
 
 
 class Ask(Signed, frozen=True):
-    """From a new process to a twin, before it trains."""
+    """To a twin, which answers only once it has come to a later loop than `after`."""
 
     host: str
+    after: int = -1
 
 
 class Told(Signed, frozen=True):

@@ -20,12 +20,22 @@ MAX_BYTES = 16 << 20  # every twin gets a copy at every step
 class Own:
     def __init__(self, objects: Sequence[Any]) -> None:
         self.objects = objects
-        self.first = b""
+        self.first = b""  # as the latest loop began
+        self.was_moved = False  # by the lines before that loop
+        self._as_left: list[bytes] | None = None  # digests, as the loop before it ended
         self._sources = [iterators.source_of(each) for each in objects]
-        self._to_repeat: dict[int, bytes] = {}  # digests, by object
+        self._to_repeat: dict[int, bytes | None] = {}  # digests, by object
 
-    def begin(self) -> None:
-        """Not at `track`, since asking a loader for its state may start it."""
+    def leave(self) -> None:
+        self._as_left = self._digests()
+
+    def has_moved(self) -> bool:
+        """Since the last loop ended."""
+        return self._as_left is not None and self._as_left != self._digests()
+
+    def begin(self, was_moved: bool) -> None:
+        """At a loop's start. Not at `track`, since asking a loader for its state may start it."""
+        self.was_moved = was_moved
         try:
             self.first = self.dump()
             if self.first:
@@ -52,14 +62,23 @@ class Own:
         """Loads only what differs, since a load may disturb an iterator that the script holds."""
         if not (data and self.objects):
             return
+        self.check_fits(data)
         saved = snapshot.unpack(data)
-        if len(saved) != len(self.objects):
-            raise ValueError(f"it holds {len(saved)} objects for own=, not {len(self.objects)}")
         for index, (now, wanted) in enumerate(zip(self._digests(), saved, strict=True)):
             if now != digests.of_tree([wanted]):
                 self._load(index, data)
                 if source := self._sources[index]:
                     source.loaded_back(partial(self._load, index, data))
+
+    def check_fits(self, data: bytes) -> None:
+        if data and self.objects and (count := len(snapshot.unpack(data))) != len(self.objects):
+            raise ValueError(f"it holds {count} objects for own=, not {len(self.objects)}")
+
+    def take_up(self) -> None:
+        """After a load, so that the script's next `iter` begins a new pass, as its twins' did."""
+        for each in self.objects:
+            if isinstance(each, DataLoader):
+                iterators.take_up(each)
 
     def counted(self) -> None:
         for source in filter(None, self._sources):
@@ -70,8 +89,10 @@ class Own:
         pairs = enumerate(zip(self.objects, self._sources, strict=True))
         for index, (each, source) in pairs:
             is_followed = isinstance(each, DataLoader) or (source and source.is_in_use)
-            if not is_followed and iterators.is_read_by_a_generator(each):
-                self._to_repeat[index] = self._digests()[index]
+            if readers := [] if is_followed else iterators.generators_reading(each):
+                # One that counts what it has given leaves the same state after another item.
+                is_lost = any(map(iterators.keeps_a_place, readers))
+                self._to_repeat[index] = None if is_lost else self._digests()[index]
 
     def check_repeated(self) -> None:
         """Before a gradient is offered. Only a new process can take such a generator back."""

@@ -5,8 +5,10 @@
 - All that touches tensors is an *order*, which waits for the training thread to ask for it.
 """
 
+import copy
 import secrets
 import threading
+import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -59,6 +61,8 @@ class Runtime:
         self._changed = threading.Condition()
         self._orders: deque[Order] = deque()
         self._notes: dict[tuple[type, int], Any] = {}  # the latest, by kind and sender
+        self._told: Course | None = None  # the furthest that a twin has shown
+        self._turn = 0  # which twin to ask
         self._groups: list[Group] = []  # the last is the latest, and the rest may still be stuck
         self.position = Position(publisher, self.driver, self._changed)
 
@@ -144,14 +148,26 @@ class Runtime:
             return note  # type: ignore[no-any-return]
 
     def ask_a_twin(self) -> Course:
-        """Tries each twin that trains in turn."""
-        turn = 0
+        while (told := self.await_later_loop(-1, RESEND_S)) is None:
+            pass
+        return told
+
+    def await_later_loop(self, after: int, for_s: float) -> Course | None:
+        """The course of a twin that has come to one. Tries each twin that trains in turn."""
+        give_up_s = time.monotonic() + for_s
+        ask = Ask(self.sender, self.client.assignment.host, after)
+
+        def is_told() -> bool:
+            return self._told is not None and self._told.loop > after
+
         with self._changed:
-            while not (told := [n for n in self._notes.values() if isinstance(n, Told)]):
-                if twin := twin_for(self.topology, self.driver.latest, self.sender.rank, turn):
-                    self.mesh.send([twin], Ask(self.sender, self.client.assignment.host))
-                turn += not self._changed.wait(RESEND_S)
-        return Course.decode(told[0].course)
+            while not is_told() and time.monotonic() < give_up_s:
+                if twin := twin_for(
+                    self.topology, self.driver.latest, self.sender.rank, self._turn
+                ):
+                    self.mesh.send([twin], ask)
+                self._turn += not self._changed.wait_for(is_told, RESEND_S)
+            return copy.copy(self._told) if is_told() else None
 
     # Effects, views and messages, mostly on the mesh's thread.
 
@@ -201,14 +217,18 @@ class Runtime:
                 self._take_note(host, message)
 
     def _take_note(self, host: str, note: Note) -> None:
-        rank = note.sender.rank
-        if not isinstance(note, Ask):
+        rank, shown, trains = note.sender.rank, self.shown, self.driver.view.trains(self.replica)
+        if isinstance(note, Told):
+            told = Course.decode(note.course)
+            if self._told is None or told.loop > self._told.loop:
+                self._told = told
+        elif not isinstance(note, Ask):
             self._notes[type(note), rank] = note
-            self._changed.notify_all()
-        elif note.host == host and self.shown and self.driver.view.trains(self.replica):
+        elif shown and shown.loop > note.after and note.host == host and trains:
             replica = self.topology.replica(rank)
-            own = {replica: self.shown.own[replica]} if replica in self.shown.own else {}
-            self.mesh.send([(host, rank)], Told(self.sender, replace(self.shown, own=own).encode()))
+            own = {replica: shown.own[replica]} if replica in shown.own else {}
+            self.mesh.send([(host, rank)], Told(self.sender, replace(shown, own=own).encode()))
+        self._changed.notify_all()
 
     def _speaks_for(self, host: str, sender: Sender) -> bool:
         """A host speaks only for its own ranks. Other generations are the fence's to judge."""

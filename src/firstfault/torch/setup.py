@@ -7,13 +7,17 @@ those numbers that have changed, in any object that holds a tracked optimizer an
 """
 
 import gc
-from collections.abc import Callable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from types import FunctionType, ModuleType
 from typing import Any
 
 import torch
 from torch.optim import Optimizer
 
+from firstfault.torch.refusal import RefusalError
+
+MAX_DEPTH = 4
 _NO_SCHEDULERS = type, ModuleType, FunctionType, torch.nn.Module
 
 
@@ -26,7 +30,10 @@ class Setup:
         self._parameters, self._tracked = parameters, tracked
         self._optimizers = [each for each in tracked if isinstance(each, Optimizer)]
         self._schedulers: dict[str, tuple[object, dict[str, Any]]] = {}  # with their first numbers
+        self._namesakes: list[tuple[object, dict[str, Any]]] = []  # which nothing tells apart
+        self._counting: defaultdict[str, set[str]] = defaultdict(set)  # numbers that ever changed
         self._first: dict[int, bool] | None = None
+        self._changed: set[int] = set()  # the places whose flags have ever differed from those
         self._loaded_flags: dict[int, bool] = {}  # from a checkpoint, as are the counts
         self._loaded_counts: dict[str, Any] = {}
 
@@ -35,17 +42,23 @@ class Setup:
         if self._first is None:
             self._first = self.whole()["requires_grad"]
 
+    def note_flags(self, parameters: Sequence[torch.Tensor]) -> None:
+        """Wherever the script may have changed them. A new process may run only some such lines."""
+        first = self._first or {}
+        self._changed.update(i for i, p in enumerate(parameters) if p.requires_grad != first.get(i))
+
     def find_schedulers(self) -> None:
         """Where the script comes to a loop, since it may build one for each phase."""
         known = {id(each) for each in self._tracked}
         holders = [each for each in _holders(self._optimizers) if id(each) not in known]
-        before = {id(each): first for each, first in self._schedulers.values()}
+        before = {id(each): first for each, first in (*self._schedulers.values(), *self._namesakes)}
         names = [self._name(each) for each in holders]
-        self._schedulers = {
-            name: (each, before.get(id(each), _numbers(each)))
-            for name, each in zip(names, holders, strict=True)
-            if names.count(name) == 1
-        }
+        found = [(each, before.get(id(each), _numbers(each))) for each in holders]
+        named = list(zip(names, found, strict=True))
+        self._schedulers = {name: each for name, each in named if names.count(name) == 1}
+        alike = [each for name, each in named if names.count(name) > 1]
+        parts = set(map(id, _with_parts(self._tracked))) if alike else set()
+        self._namesakes = [each for each in alike if id(each[0]) not in parts]
 
     def whole(self) -> dict[str, Any]:
         places = {parameter: place for place, parameter in enumerate(self._parameters())}
@@ -55,17 +68,15 @@ class Setup:
                 [[places[each] for each in group["params"]] for group in _groups(optimizer)]
                 for optimizer in self._optimizers
             ],
-            "counts": {
-                name: dict(_numbers(each).items() - first.items())
-                for name, (each, first) in self._schedulers.items()
-            },
+            "counts": self._counts(),
         }
 
     def changes(self) -> dict[str, Any]:
         """For a checkpoint, from which another script may go on with other parameters frozen."""
-        whole, first = self.whole(), self._first or {}
-        unchanged = {each for each in first.items() if each[0] not in self._loaded_flags}
-        return whole | {"requires_grad": dict(whole["requires_grad"].items() - unchanged)}
+        self.note_flags(self._parameters())
+        whole, changed = self.whole(), self._changed | self._loaded_flags.keys()
+        flags = {place: flag for place, flag in whole["requires_grad"].items() if place in changed}
+        return whole | {"requires_grad": flags}
 
     def restore_early(self, saved: dict[str, Any]) -> None:
         """At `track`, after which the script may yet add groups, and build its schedulers."""
@@ -82,22 +93,57 @@ class Setup:
             if name in self._schedulers:
                 scheduler, first = self._schedulers[name]
                 vars(scheduler).update(first | counts)
+                self._counting[name].update(counts)
         parameters = self._parameters()
         for place, flag in saved["requires_grad"].items():
             if place < len(parameters):
                 parameters[place].requires_grad_(flag)
         for optimizer, wanted in zip(self._optimizers, saved["groups"], strict=False):
-            groups = _groups(optimizer)
-            if may_shrink:
-                del groups[len(wanted) :]
-            for places in wanted[len(groups) :]:
-                if all(place < len(parameters) for place in places):
-                    groups.append(optimizer.defaults | {"params": [parameters[i] for i in places]})
+            if all(place < len(parameters) for places in wanted for place in places):
+                _regroup(optimizer, [[parameters[i] for i in each] for each in wanted], may_shrink)
+
+    def _counts(self) -> dict[str, dict[str, Any]]:
+        moved = [self._name(each) for each, first in self._namesakes if _numbers(each) != first]
+        if moved:
+            raise RefusalError(
+                f"several schedulers are each a {moved[0].rpartition(' of ')[0]} of one optimizer, "
+                "and not tracked, so a restart would lose their state; give them to track()"
+            )
+        counts = {}
+        for name, (each, first) in self._schedulers.items():
+            now, counting = _numbers(each), self._counting[name]
+            counting.update(dict(now.items() - first.items()))
+            counts[name] = {key: now[key] for key in sorted(counting & now.keys())}
+        return counts
 
     def _name(self, scheduler: object) -> str:
         held = set(map(id, vars(scheduler).values()))
         places = [place for place, each in enumerate(self._optimizers) if id(each) in held]
         return f"{type(scheduler).__qualname__} of {places}"
+
+
+def _regroup(optimizer: Optimizer, wanted: list[list[torch.Tensor]], may_shrink: bool) -> None:
+    """A new process may have added only some of the groups, so they are matched by content."""
+    rest, groups = list(_groups(optimizer)), []
+    for members in wanted:
+        same = (i for i, g in enumerate(rest) if [*map(id, g["params"])] == [*map(id, members)])
+        index = next(same, None)
+        groups.append(
+            optimizer.defaults | {"params": members} if index is None else rest.pop(index)
+        )
+    _groups(optimizer)[:] = groups if may_shrink else groups + rest
+
+
+def _with_parts(objects: Iterable[object], depth: int = MAX_DEPTH) -> Iterator[object]:
+    """A tracked object answers for the schedulers in it, as a SequentialLR does."""
+    for each in objects:
+        yield each
+        if depth and not isinstance(each, (*_NO_SCHEDULERS, Optimizer)):
+            if isinstance(each, list | tuple | dict):
+                parts = each.values() if isinstance(each, dict) else each
+            else:
+                parts = getattr(each, "__dict__", {}).values()
+            yield from _with_parts(parts, depth - 1)
 
 
 def _holders(optimizers: Sequence[Optimizer]) -> list[object]:

@@ -18,7 +18,8 @@ from msgspec import Struct
 
 from firstfault.torch import skeleton
 
-FORMAT = 2
+FORMAT = 3  # the header of format 2 has fewer fields
+OLDEST_FORMAT = 2
 PIECE_BYTES = 4 << 20  # small enough to stay in a core's cache between two passes over it
 
 _LENGTH = struct.Struct("<Q")
@@ -86,7 +87,7 @@ class Snapshot(NamedTuple):
 
 
 def read_manifest(file: BinaryIO) -> Manifest:
-    if (found := file.read(1)[0]) != FORMAT:
+    if not OLDEST_FORMAT <= (found := file.read(1)[0]) <= FORMAT:
         raise ValueError(f"this state has format {found}, and this release reads up to {FORMAT}")
     (length,) = _LENGTH.unpack(file.read(_LENGTH.size))
     return msgspec.msgpack.decode(file.read(length), type=Manifest)

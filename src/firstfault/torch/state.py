@@ -4,6 +4,7 @@ The script may compute on any CUDA streams, so whoever reads or writes the state
 whole device first.
 """
 
+import sys
 from collections import Counter, UserDict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -13,6 +14,7 @@ import torch
 from torch.optim import Optimizer
 
 from firstfault.torch import digests, first_format, skeleton, snapshot
+from firstfault.torch.calls import Call
 from firstfault.torch.course import Course
 from firstfault.torch.own import Own
 from firstfault.torch.refusal import RefusalError
@@ -92,6 +94,13 @@ class State:
             else:
                 torch.cuda.current_stream(device).synchronize()
 
+    def reshard(self) -> None:
+        """After a forward pass with no backward pass, FSDP2's root holds gathered parameters."""
+        if fsdp := sys.modules.get("torch.distributed.fsdp"):
+            for module in (each for root in self.modules for each in root.modules()):
+                if isinstance(module, fsdp.FSDPModule):
+                    module.reshard()
+
     def tree(self) -> dict[str, Any]:
         self.settle()
         states = (each.state_dict() for each in self.objects)
@@ -134,6 +143,11 @@ class State:
             now = self.digests_of_weights().items()
             self._changed_early.update(each for each, digest in now if digest != before.get(each))
 
+    @property
+    def passes_change_weights(self) -> bool:
+        """Which no rewind undoes."""
+        return bool(self._changed_early)
+
     def rewind(self) -> None:
         self.settle()
         for buffer, marked in zip(self.buffers(), self._marked_buffers, strict=False):
@@ -147,6 +161,8 @@ class State:
         gradients = [(each, each.grad) for each in self.parameters()]
         buffers = [(each, each.detach().clone()) for each in self.buffers()]
         unapplied = self.unapplied
+        for parameter, _ in gradients:
+            parameter.grad = None
         self.rewind()
         try:
             yield
@@ -238,7 +254,7 @@ class State:
         return Snapshot.of({**self.tree(), **more}, course.encode())
 
     def read(self, file: BinaryIO, is_final: bool = True) -> bool:
-        """Returns whether it holds a setup, which the script's next lines may undo."""
+        """Returns whether it holds a setup or gradients, which the script's next lines may undo."""
         if _is_first_format(file):
             like = [each.state_dict() for each in self.objects]
             self._load_objects(first_format.arranged(first_format.decode(file.read())[2], like))
@@ -248,13 +264,15 @@ class State:
         manifest = snapshot.read_manifest(file)
         snapshot.read_tensors(file, tensors := manifest.allocate(self.reusable()))
         tree = Snapshot(manifest, tensors).tree(like=self.tree())
-        setup = tree.pop(_SETUP)
+        setup, carried = tree.pop(_SETUP), tree[_CARRIED]
         if is_final:
             self.setup.restore(setup, may_shrink=False)
         self._load_tree(tree, is_at_top=True)
         if not is_final:
             self.setup.restore_early(setup)
-        return not is_final and any([setup["requires_grad"], *setup.get("counts", {}).values()])
+        return not is_final and any(
+            [carried, setup["requires_grad"], *setup.get("counts", {}).values()]
+        )
 
     def _load_tree(self, tree: dict[str, Any], is_at_top: bool) -> None:
         loose, carried = tree.pop(_LOOSE), tree.pop(_CARRIED)
@@ -273,8 +291,10 @@ class State:
         for each, state in zip(self.objects, states, strict=True):
             if isinstance(each, torch.nn.Module):
                 _reshape_buffers(each, state)
+            groups = vars(each).get("param_groups", []) if isinstance(each, Optimizer) else []
             each.load_state_dict(state)
             if isinstance(each, Optimizer):
+                _keep_groups(each, groups)
                 _undo_casts(each, state)
 
     def _carried(self) -> dict[int, torch.Tensor]:
@@ -284,7 +304,13 @@ class State:
     def _carry(self, gradients: dict[int, torch.Tensor]) -> None:
         parameters = self.parameters()
         for index, parameter in enumerate(parameters):
-            parameter.grad = gradients.get(index)
+            held, wanted = parameter.grad, gradients.get(index)
+            if held is None or held._base is None:
+                parameter.grad = wanted
+            elif wanted is None:  # the script reaches it through the buffer that it is a view of
+                held.zero_()
+            else:
+                held.copy_(wanted)
         self.unapplied = {parameters[index] for index in gradients}
 
     def _in_modules(self) -> Iterator[torch.Tensor]:
@@ -302,7 +328,7 @@ class State:
 def read_course(file: BinaryIO, step: int) -> Course:
     if _is_first_format(file):
         batches, skipped, _ = first_format.decode(file.read())
-        return Course(step, batches, skipped, total=step, ended=True)
+        return Course(step, batches, skipped, calls=(Call(step),), total=step, ended=True)
     return Course.decode(snapshot.read_manifest(file).header)
 
 
@@ -328,6 +354,15 @@ def _reshape_buffers(root: torch.nn.Module, saved: Any) -> None:
             value = saved.get(f"{prefix}.{name}" if prefix else name)
             if skeleton.is_dense(value) and (buffer is None or buffer.shape != value.shape):
                 module._buffers[name] = torch.empty_like(value)
+
+
+def _keep_groups(optimizer: Optimizer, held: list[dict[str, Any]]) -> None:
+    """`load_state_dict` makes new ones, and the script may set its rates through the old."""
+    if held and len(held) == len(optimizer.param_groups):
+        for old, loaded in zip(held, list(map(dict, optimizer.param_groups)), strict=True):
+            old.clear()
+            old.update(loaded)
+        optimizer.param_groups = held
 
 
 def _undo_casts(optimizer: Optimizer, saved: Any) -> None:

@@ -16,10 +16,11 @@ class Step:
         number: int,
         batches: dict[int, int],
         replica: int,
+        begin: Callable[[], None],
         reduce: Callable[["Step"], None],
         conclude: Callable[["Step", BaseException | None], None],
     ) -> None:
-        self._reduce, self._conclude = reduce, conclude
+        self._begin, self._reduce, self._conclude = begin, reduce, conclude
         self.number = number  # steps applied before it
         self.batches = batches  # each member's. Until `reduce` returns, those that were dealt
         self._batch, self.batch_was_asked_for = batches[replica], False
@@ -44,6 +45,7 @@ class Step:
             raise Interrupted
 
     def __enter__(self) -> "Step":
+        self._begin()
         return self
 
     def __exit__(

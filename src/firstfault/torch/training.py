@@ -7,8 +7,9 @@ checkpoint is complete. A process that exits in any other state has failed, what
 import atexit
 import math
 import os
+import sys
 from collections.abc import Callable, Iterable, Iterator, Sized
-from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, BinaryIO, Literal, TypeVar
@@ -21,9 +22,13 @@ from firstfault.config.cluster import load_config
 from firstfault.job.spec import Job
 from firstfault.rank.watch.publisher import publisher
 from firstfault.torch import exits, files, guards
+from firstfault.torch.averaging import Place
+from firstfault.torch.calls import Call
 from firstfault.torch.checkpoints import Checkpoints
 from firstfault.torch.commit import CommitPoint
+from firstfault.torch.interlude import Interlude
 from firstfault.torch.loop import Loop
+from firstfault.torch.phases import Choice, Phases
 from firstfault.torch.refusal import RefusalError, refusal_behind
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.sampler import Sampler
@@ -34,7 +39,6 @@ from firstfault.torch.world import World
 
 MAX_STEPS = 1 << 62
 START_UP_S = 300.0  # for building the model
-AFTERWARDS_S = 86_400.0  # for whatever the script does after a loop
 
 T = TypeVar("T")
 
@@ -50,8 +54,7 @@ def join(
 ) -> "Training":
     """Takes the place of `init_process_group`. Every host must be able to reach `checkpoints`."""
     runtime = Runtime(publisher(), load_config(Path(os.environ[CONFIG_VARIABLE])), checkpoint_steps)
-    pause = ExitStack()
-    pause.enter_context(runtime.tracker.long_section(START_UP_S))
+    pause = Interlude(runtime, START_UP_S)
     try:
         _check(runtime.job, checkpoint_steps, keep_checkpoints, reduce_over)
         folder = Checkpoints(Path(checkpoints).absolute(), keep_checkpoints, runtime)
@@ -89,11 +92,15 @@ class Steps:
         self._started: Iterator[Step] | None = None
 
     def __iter__(self) -> Iterator[Step]:
-        return self._started or self._run()
+        return self if self._started else Steps(self._run)
 
     def __next__(self) -> Step:
-        self._started = iter(self)
-        return next(self._started)
+        self._started = self._started or self._run()
+        try:
+            return next(self._started)
+        except StopIteration:
+            self._started = None  # the job may be in a later `for` over this same iterator
+            raise
 
 
 class Training:
@@ -105,14 +112,10 @@ class Training:
         world: World,
         checkpoints: Checkpoints,
         checkpoint_steps: int,
-        pause: ExitStack,
+        pause: Interlude,
     ) -> None:
         self._runtime, self._checkpoints, self._pause = runtime, checkpoints, pause
-        self.rank, self.replica, self.replicas = (
-            runtime.sender.rank,
-            runtime.replica,
-            runtime.job.dp,
-        )
+        self.rank, self.replica = runtime.sender.rank, runtime.replica
         self.stage = runtime.topology.stage(self.rank)
         self.generation = runtime.sender.generation  # 0 unless this process replaced another
         self.tensor_group, self.pipeline_group = world.tensor_group, world.pipeline_group
@@ -120,13 +123,21 @@ class Training:
         self._start: Start | None = Start(runtime, self._point, checkpoints, world)
         self._is_tracking = False
         self._loop: Loop | None = None  # that the script is in, or that it left in no certain way
-        self._total = self._phase = 0
+        self._left: Loop | None = None  # the last one, until the next begins
+        self._total = self._number = 0  # of the latest loop
+        self._phases, self._own_moved_early = Phases(), False
         self._exits, self._replay = exits.Exits(), files.Replay(runtime.say)
         self._exports = files.Exports(checkpoints)
         self._refusal: RefusalError | None = None  # it stands, even if the script has caught it
         self._is_cut_short = False  # by an operator's stop, so that only a rerun may export
         self._unsaved = ""  # why the last loop ended with no checkpoint
         atexit.register(self._exit, os.getpid())
+
+    @property
+    def replicas(self) -> int:
+        if self._start:
+            self._start.knows_replicas = True
+        return self._runtime.job.dp
 
     @property
     def step(self) -> int:
@@ -141,12 +152,7 @@ class Training:
     @property
     def leads(self) -> bool:
         """Whether this is the one replica that is to log or export now."""
-        runtime, course = self._runtime, self._point.course
-        if not self._is_in_step:
-            return False
-        if course.ended and not self._start:
-            return runtime.driver.writes_checkpoints
-        return course.lead == self.replica
+        return self._is_in_step and self._lead == self.replica
 
     def track(self, *shared: Stateful, own: Iterable[Any] = ()) -> None:
         """Names all that training changes: what is the same on all twins, and what is not."""
@@ -163,22 +169,14 @@ class Training:
 
     def steps(self, total: int, manual: bool = False) -> Steps:
         """Attempts, until `total` steps are applied or an operator stops the job."""
-        return Steps(partial(self._steps, math.ceil(min(total, MAX_STEPS)), manual))
+        call = Call.at(sys._getframe(1), math.ceil(min(total, MAX_STEPS)), self._phases.begun)
+        return Steps(partial(self._steps, call, manual))
 
     def phases(self, phases: Iterable[T]) -> Iterator[T]:
-        """Leaves out those that had ended when this process began."""
+        """Leaves out those that had ended when this process began, or that the job never began."""
         if self._is_tracking:
             self._point.state.setup.note_first()
-        for phase in phases:
-            if self._point.is_stopped:
-                self._is_cut_short = not self._unsaved
-                return
-            self._phase += 1
-            try:
-                if not (self._start and self._phase < self._point.course.phase):
-                    yield phase
-            finally:
-                self._phase += 1
+        yield from self._phases.through(phases, self._choose_phase)
 
     def sampler(
         self,
@@ -203,12 +201,14 @@ class Training:
     def write(self, path: str | os.PathLike[str], write: Callable[[BinaryIO], object]) -> bool:
         """Writes a file in the replica that leads, unless a later one has been written."""
         course, place = self._point.course, Path(path).absolute()
+        if self._start and self._start.repeats_lines:
+            return False
         if self.leads:
             return self._exports.write(place, course.step, write)
         if self._is_cut_short and course.lead == self.replica:
             self._runtime.say(f"{path} is not written, since the job was stopped before that line")
         elif self._is_in_step and self._is_deputy:
-            self._exports.stand_in(course.lead, place, course.step, write)
+            self._exports.stand_in(self._lead, place, course.step, write)
         return False
 
     def digest(self) -> str:
@@ -221,58 +221,109 @@ class Training:
         """Declares that this rank may stand still for so long without being stalled."""
         return watch.long_section(seconds)
 
-    def _steps(self, total: int, manual: bool) -> Iterator[Step]:
+    def _choose_phase(self) -> Choice:
+        start = self._start
+        if self._point.is_stopped:
+            self._is_cut_short = not self._unsaved
+            return "end"
+        if start is None:
+            self._own_moved_early |= not self._loop and self._point.state.own.has_moved()
+            return "run"
+        if (choice := start.choose_phase(self._phases)) != "run":
+            if self._is_tracking:
+                start.pass_by()
+            if not start.may_be_past_latest:
+                self._replay.begin()
+        return choice
+
+    def _steps(self, call: Call, manual: bool) -> Iterator[Step]:
         with self._refusing():
-            loop = self._enter(total, manual)
+            loop = self._enter(call, manual)
         try:
-            while loop and (step := self._next_step(loop, total)):
+            while loop and (step := self._next_step(loop)):
+                self._exits.follow_for(partial(self._leave_on_purpose, loop))
                 yield step
+                self._exits.forget_for()
+                if loop is not self._loop:  # the script has come back to it after a `break`
+                    with self._refusing():
+                        loop = self._enter(call, manual)
         except GeneratorExit:
             # Otherwise the script's exit, or its next call of `steps`, shows what it meant.
-            if loop is self._loop and self._exits.is_leaving_on_purpose():
-                # Nothing could catch a refusal here, so it waits for the exit.
-                with suppress(RefusalError):
-                    self._leave()
+            if loop and loop is self._loop:
+                self._exits.forget_for()
+                if self._exits.is_leaving_on_purpose():
+                    self._leave_on_purpose(loop)
             raise
         self._leave()
+        if loop and self._point.course.ended and self._point.course.ending == "exit":
+            raise SystemExit(0)  # as the script did in this loop, before this process came to it
 
-    def _enter(self, total: int, manual: bool) -> Loop | None:
+    def _leave_on_purpose(self, loop: Loop) -> None:
+        if loop is self._loop:
+            loop.ending = "exit" if self._exits.is_exiting_well else "break"
+            with suppress(RefusalError):  # nothing could catch it here, so it waits for the exit
+                self._leave()
+
+    def _enter(self, call: Call, manual: bool) -> Loop | None:
         point, start = self._point, self._start
         self._check_is_tracking()
         if self._refusal:
             raise self._refusal
         point.state.setup.note_first()
-        if self._loop and total == self._total:
+        point.state.setup.note_flags(point.state.parameters())
+        if self._loop and call.total == self._total:
             return self._loop
         self._leave()
-        if point.is_stopped or (start and start.is_past(total)):
+        placed = None if point.is_stopped else start.place(call) if start else call
+        if placed is None:
+            if start:
+                start.pass_by()
             self._replay.begin()
             return None
         self._replay.end()
         point.state.setup.find_schedulers()
-        has_ended = bool(start and start.has_ended(total))
+        ending = start.ending() if start else None
         if start:
-            start.begin(total, self._phase)
-            self._start = None
-        elif point.holds_state:
-            point.course.enter(total, self._phase)
-            point.show()
-        self._pause.close()
+            start.begin(placed, self._phases)
+            self._start, self._number = None, point.course.loop
+        else:
+            self._go_on_to(placed)
+        self._pause.end()
+        place = Place(self._number, self._phases.begun)
         loop = self._loop = Loop(
-            self._runtime, point, self._checkpoints, self._exports, self._exits, manual
+            self._runtime, point, self._checkpoints, self._exports, self._exits, place, manual
         )
-        self._total, loop.is_over, point.save = total, has_ended, loop.save
+        self._total, point.save = placed.total, loop.save
+        loop.ending, loop.is_over = ending, ending is not None
+        point.is_stopped = ending == "stop"
         loop.guards.begin()
         self._exits.open_loop()
         return loop
 
-    def _next_step(self, loop: Loop, total: int) -> Step | None:
+    def _go_on_to(self, call: Call) -> None:
+        point, course, own = self._point, self._point.course, self._point.state.own
+        left, self._left = self._left, None
+        if left:
+            left.check_after()
+        self._number += 1
+        own.begin(was_moved=own.has_moved() or course.own_lags(self.replica))
+        if point.holds_state and course.loop < self._number:
+            course.enter(call, self._phases)
+            if own.has_moved():
+                course.own_moved, course.own_moved_early = course.loop, self._own_moved_early
+            point.show()
+        self._own_moved_early = False
+
+    def _next_step(self, loop: Loop) -> Step | None:
         self._exits.is_exiting_well = False
         with self._refusing():
             if refusal := self._refusal or loop.refusal:
                 raise refusal
-            step = loop.next_step(total)
-        (self._replay.end if self._point.holds_state else self._replay.begin)()  # for a warm-up
+            step = loop.next_step(self._total)
+        if self._point.holds_state:
+            self._replay.end()
+        else:
+            self._replay.begin(is_warming_up=True)
         return step
 
     def _leave(self) -> None:
@@ -289,16 +340,13 @@ class Training:
             finally:
                 loop.guards.end()
         self._replay.end()
-        self._unsaved = ""
+        self._unsaved, self._left = "", loop
         if not loop.is_saved():
             why = self._checkpoints.trouble or f"step {self.step} was not saved by every writer"
             self._unsaved = f"the job has no final checkpoint; mend its folder and rerun it ({why})"
         elif self._point.is_stopped:
             self._is_cut_short = self.step < self._total
-        self._pause.enter_context(self._runtime.tracker.long_section(AFTERWARDS_S))
-        self._runtime.position.move(
-            state="running" if self._unsaved else "finished", between_steps=True
-        )
+        self._pause = Interlude.after(self._number, self._runtime, is_saved=not self._unsaved)
 
     @property
     def _is_in_step(self) -> bool:
@@ -308,9 +356,18 @@ class Training:
         return holds_state and not (self._replay.is_on or self._is_cut_short)
 
     @property
+    def _lead(self) -> int:
+        """Between loops no step can name another, so it is whichever now writes checkpoints."""
+        course, writer = self._point.course, self._runtime.driver.writer
+        return writer if course.ended and not self._start and writer is not None else course.lead
+
+    @property
     def _is_deputy(self) -> bool:
-        present = {self.replica, *filter(self._runtime.driver.view.trains, range(self.replicas))}
-        return self._point.course.deputy(present) == self.replica
+        runtime, lead = self._runtime, self._lead
+        present = {self.replica, *runtime.driver.view.members(runtime.job)} - {lead}
+        places = runtime.topology.places_of(lead)
+        near = {each for place in places for each in runtime.topology.replicas_at(place)}
+        return self._point.course.deputy(present, near) == self.replica
 
     def _check_is_tracking(self) -> None:
         if not self._is_tracking:
@@ -328,6 +385,7 @@ class Training:
         if os.getpid() != pid:  # a child that the script forked
             return
         try:
+            self._exits.forget_for()
             with suppress(RefusalError), self._refusing():
                 if not (self._refusal or exits.uncaught()):
                     self._finish()
@@ -336,6 +394,7 @@ class Training:
                 self._runtime.position.publish(refusal=str(refusal))
             self._exports.settle(self._runtime.driver.latest.trains)
         finally:
+            self._pause.stop_watching()
             self._checkpoints.close()
             self._runtime.stop()
 
@@ -344,7 +403,11 @@ class Training:
         runtime, point = self._runtime, self._point
         if self._loop and not self._exits.has_ended_well():
             return runtime.say("the script exited in its loop, and not with status 0 for certain")
+        if self._loop and self._exits.is_exiting_well:
+            self._loop.ending = "exit"
         self._leave()
+        if self._start and self._exits.has_ended_well():
+            self._start.check_nothing_is_left()
         if self._unsaved:
             # Only now, once all are here, since it ends them all: one may be saving the model.
             point.leave()

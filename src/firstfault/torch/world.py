@@ -59,6 +59,12 @@ class World:
             self._store.set(f"firstfault/{name}", value)
         return bytes(self._store.get(f"firstfault/{name}"))
 
+    def all_say(self, name: str, is_so: bool) -> bool:
+        """Each name is for one use."""
+        self._store.set(f"firstfault/{name}/{self._runtime.shard}", str(int(is_so)))
+        keys = (f"firstfault/{name}/{shard}" for shard in range(len(self._ranks)))
+        return all(int(self._store.get(key)) for key in keys)
+
     def _form(self) -> None:
         runtime, size = self._runtime, len(self._ranks)
         self._store = self._meet() if size > 1 else dist.HashStore()

@@ -10,7 +10,9 @@ from lab import main, until
 
 def scenario(s, control):
     s.build(dp=2, pp=1, spares=1, step=0.3, script={"every": 60}).up()
-    s.order("h0", "die", n=63 if control else 60)
+    # A thread writes the checkpoint, so the writer first waits for that, and still dies before a vote.
+    s.order("h0", "await", n=60, path=str(s.root / "ckpt/lineage-0/step-60/shard-0"))
+    s.order("rank0", "die", n=63 if control else 60)
     s.need(until(s.plans, 60), "the replica was not replaced")
     time.sleep(6)
     saved = [int(p.parent.name[5:]) for p in s.root.glob("ckpt/lineage-*/step-*/shard-0")]

@@ -124,6 +124,11 @@ class Driver:
         return self._stepping.writes_checkpoints
 
     @property
+    def writer(self) -> int | None:
+        """The replica that does, unless a regroup has yet to settle that."""
+        return min(self._stepping.working, default=None)
+
+    @property
     def is_overtaken(self) -> bool:
         """Whether the job has left the loop that the script is in, or is about to enter."""
         return self._script.is_overtaken
@@ -152,9 +157,9 @@ class Driver:
         self._script.wait_in("offer")
         return self._advance()
 
-    def applied(self) -> list[Effect]:
+    def applied(self, save: bool = False) -> list[Effect]:
         self._script.applied()
-        if self.writes_checkpoints and self.step % self._checkpoint_steps == 0:
+        if self.writes_checkpoints and (save or self.step % self._checkpoint_steps == 0):
             self._exchange.effects += self._script.saves.ask(self.step)
         return self._advance()
 

@@ -1,0 +1,162 @@
+"""Scripts of several loops, as whole jobs: a new process comes to the place where its job is."""
+
+import json
+from textwrap import dedent
+
+import pytest
+
+from tests.run.conftest import needs_torch, run, script  # noqa: F401
+
+pytestmark = [pytest.mark.job, needs_torch]
+
+TOP = """
+import json, os, signal, sys, time, torch, firstfault.torch
+os.chdir(os.path.dirname(__file__))
+job = firstfault.torch.join("checkpoints", checkpoint_steps=10)
+model = torch.nn.Linear(2, 1)
+optimizer = torch.optim.SGD(model.parameters(), 0.01)
+
+def note(**facts):
+    with open("notes", "a") as file:
+        file.write(json.dumps({"replica": job.replica, "step": job.step, **facts}) + "\\n")
+
+def die_once():
+    if not os.path.exists(f"died-{job.replica}"):
+        open(f"died-{job.replica}", "w").close()
+        os.kill(os.getpid(), signal.SIGKILL)
+
+def train(step, **facts):
+    model(torch.ones(2)).sum().backward()
+    step.reduce()
+    note(**facts, members=len(step.members)) if job.leads or facts.get("always") else None
+    time.sleep(0.3 * (len(step.members) < job.replicas))
+"""
+
+
+@pytest.fixture
+def job(run, tmp_path):  # noqa: F811
+    def start(text, *arguments, hosts=2, flags=()):
+        path = script(tmp_path, TOP + dedent(text))
+        (tmp_path / "notes").write_text("")
+        done = run("--elastic", f"--local-hosts={hosts}", "--spares=1", *flags, path, *arguments)
+        done.status = done.wait()
+        done.notes = [json.loads(line) for line in (tmp_path / "notes").read_text().splitlines()]
+        return done
+
+    return start
+
+
+def test_a_replacement_waits_to_see_which_loop_comes_next(job):
+    done = job("""
+        counts = firstfault.torch.Counts(epochs=0)
+        job.track(model, optimizer, counts)
+        for epoch in job.phases(range(1, 9)):
+            for step in job.steps(5 * epoch):
+                with step:
+                    train(step, task="first", always=True)
+            counts.epochs += 1
+            if counts.epochs == 2:
+                time.sleep(0.5)
+                die_once() if job.replica == 1 else time.sleep(10)
+                break
+        for step in job.steps(20):
+            with step:
+                train(step, task="second", always=True)
+        note(task="end")
+    """)
+    late = [note for note in done.notes if note["step"] >= 10]
+    assert done.status == 0 and {note["task"] for note in late} == {"second", "end"}
+    assert sorted(note["replica"] for note in late if note["task"] == "end") == [0, 1]
+    assert len(done.told("Verdict")) == 1
+
+
+def test_a_restart_does_not_export_an_earlier_stage_again_with_later_weights(job, tmp_path):
+    done = job(
+        """
+        job.track(model, optimizer)
+        export = lambda name: job.write(name, lambda file: file.write(b"%d" % job.step))
+        export("first")
+        for epoch in job.phases([1, 2]):
+            for step in job.steps(4 * epoch):
+                with step:
+                    train(step)
+        export("second")
+        for step in job.steps(20):
+            with step:
+                if step.number == 15 and not job.generation:
+                    time.sleep(3)
+                    die_once()
+                train(step)
+        export("last")
+        """,
+        hosts=1,
+    )
+    held = [(tmp_path / name).read_text() for name in ("first", "second", "last")]
+    assert (done.status, held) == (0, ["0", "8", "20"]) and "step-10" in done.output
+
+
+def test_a_loader_that_the_end_of_a_phase_moves_on_is_moved_in_a_replacement_too(job):
+    done = job("""
+        place = firstfault.torch.Counts(file=1, at=0)
+        job.track(model, optimizer, own=[place])
+        for epoch in job.phases([1, 2, 3]):
+            for step in job.steps([3, 6, 60][epoch - 1]):
+                with step:
+                    place.at += 1
+                    if (step.number, job.replica) == (6, 1):
+                        die_once()
+                    model(torch.ones(2)).sum().backward()
+                if step.committed:
+                    note(epoch=epoch, file=place.file, at=place.at)
+                    time.sleep(0.4 * (len(step.members) < 2))
+            place.file, place.at = place.file + 1, 0
+    """)
+    read = [(n["file"], n["at"]) for n in done.notes if (n["replica"], n["epoch"]) == (1, 3)]
+    assert done.status == 0 and read and read == [(3, at + 1) for at in range(len(read))]
+
+
+def test_a_checkpoint_keeps_the_mean_of_what_was_shared_just_after_its_step(job):
+    done = job("""
+        job.track(model, optimizer)
+        for step in job.steps(18):
+            with step:
+                if step.number == 15 and not job.generation:
+                    time.sleep(3)
+                    die_once()
+                model(torch.ones(2)).sum().backward()
+            if step.committed and job.step == 10:
+                job.share(score=job.replica + 1)
+            if step.committed and step.shared:
+                note(again=job.generation > 0, **step.shared)
+    """)
+    seen = {(note["again"], note["step"], note["score"]) for note in done.notes}
+    assert (done.status, seen) == (0, {(False, 11, 1.5), (True, 11, 1.5)})
+
+
+def test_a_restart_that_never_comes_to_the_jobs_loop_is_refused(job):
+    done = job(
+        """
+        job.track(model, optimizer)
+        for total in (3, 20)[: 1 if job.generation else 2]:
+            for step in job.steps(total):
+                with step:
+                    if step.number == 15:
+                        time.sleep(3)
+                        die_once()
+                    train(step)
+        """,
+        hosts=1,
+    )
+    assert done.status == 1 and "ended without coming to the loop" in done.output
+
+
+def test_replicas_in_different_phases_never_average(job):
+    done = job("""
+        job.track(model, optimizer)
+        for epoch in job.phases([1, 2]):
+            if epoch == 1 + job.replica:
+                for step in job.steps(5):
+                    with step:
+                        train(step)
+    """)
+    assert (done.status, done.notes) == (1, []) and "different loops or phases" in done.output
