@@ -21,7 +21,7 @@ from firstfault.config.cluster import load_config
 from firstfault.job.view import View
 from firstfault.rank import run_folder
 from firstfault.wire.messages import Ask
-from tests.agent.driver import orders
+from tests.agent.driver import XID_79, orders
 from tests.agent.test_host import cluster_in
 from tests.wire.waiting import until
 
@@ -88,6 +88,28 @@ def test_a_code_file_that_is_replaced_is_read_again(tmp_path):
             await cluster.start("h0")
             code.write_text("22")
             await until(lambda: cluster.beats["h0"].code == hashlib.sha256(b"22").hexdigest())
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("rotated", [False, True])
+def test_an_idle_host_reads_what_was_logged_while_it_had_no_agent(tmp_path, rotated):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            (log := tmp_path / "h0/kern.log").parent.mkdir()
+            log.touch()
+            (await cluster.start("h0")).close()
+            kept = spool.Spool(tmp_path / "h0/state")
+            kept.add(replace(kept.bookmarks, at_s=kept.bookmarks.at_s - 3600 * (not rotated)))
+            kept.close()
+            log.write_text(f"{XID_79}\n")
+            if rotated:
+                log.rename(f"{log}.1")
+                log.write_text("and then this\n")
+            await cluster.start("h0")
+            await until(
+                lambda: cluster.found("Xid") and (not rotated or cluster.found("then this"))
+            )
 
     uvloop.run(scenario())
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from firstfault.config.hooks import HooksTable
 from firstfault.coordinator.api.history import History
 from firstfault.coordinator.api.hooks import _Failed, owed
+from firstfault.coordinator.api.service import Service
 from firstfault.recovery import records
 from tests.operator.staged import HOSTILE, serving, until
 
@@ -108,6 +109,19 @@ def test_a_webhook_that_is_still_owed_names_its_own_job(ledger):
         history.apply(value)
     (hook,) = owed(history, HooksTable(webhook="http://127.0.0.1/"), time.time_ns())
     assert hook.payload["job"] == begin.job.name
+
+
+def test_no_hook_runs_on_a_state_that_no_majority_confirms(tmp_path, ledger, webhook, monkeypatch):
+    asked, confirm = [], Service.confirm
+
+    async def behind(service):
+        asked.append(len(webhook.bodies))
+        return len(asked) > 3 and await confirm(service)
+
+    monkeypatch.setattr(Service, "confirm", behind)
+    with serving(tmp_path, ledger, hooks={"webhook": webhook.url}):
+        until(lambda: webhook.bodies)
+    assert asked[:4] == [0] * 4
 
 
 def test_a_drain_gets_arguments_and_json(tmp_path, ledger):

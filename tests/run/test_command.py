@@ -153,6 +153,8 @@ def test_a_rendezvous_port_that_is_taken_is_named_at_once(run, tmp_path):
     [
         (["--nnodes=1:4"], "fixed size"),
         (["--nproc-per-node=0"], "positive number"),
+        (["--nproc=0"], "positive number"),
+        (["--nnode", "2"], "give each command its --node-rank"),
         (["--nnodes=2"], "--node-rank"),
         (["--nnodes=2", "--node-rank=2"], "below --nnodes"),
         (["--nnodes=2", "--node-rank=0", "--master-addr=h0.invalid"], "need credentials"),

@@ -59,9 +59,10 @@ class FileFollower:
         self._partial = b""
         self._epoch = cursor.epoch if cursor else None
         self._end = cursor.end if cursor else None
-        self._rotating = False
+        old = _rotated(path, cursor)
+        self._rotating = old is not None
         self._busy = True  # a read is coming soon, whatever the notices say
-        if (size := self._open()) is not None:
+        if (size := self._open(old or path)) is not None:
             if cursor is None:
                 self._offset = size
             elif cursor.inode == self._inode and cursor.offset <= size:
@@ -198,14 +199,14 @@ class FileFollower:
                 return False  # until the writer has moved over, it may still add to the old file
             self._finish_line()
             self._release()
-            return self._open() is not None
+            return self._open(self._path) is not None
         except OSError:
             return False
 
-    def _open(self) -> int | None:
+    def _open(self, path: Path) -> int | None:
         """The file's size, if there is one."""
         try:
-            self._descriptor = os.open(self._path, os.O_RDONLY | os.O_NONBLOCK)
+            self._descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
         except FileNotFoundError:
             return None
         found = os.fstat(self._descriptor)
@@ -213,7 +214,7 @@ class FileFollower:
         with suppress(OSError):  # a trimmed file begins with a hole
             self._offset = os.lseek(self._descriptor, 0, os.SEEK_DATA)
         self._trimmed = 0
-        self._unwatch = Notifier.watch(self._path, self._notice)
+        self._unwatch = Notifier.watch(path, self._notice)
         return found.st_size
 
     def _release(self) -> None:
@@ -239,6 +240,17 @@ class FileFollower:
                     start, self._epoch = index + 1, int(marker[1])
         if len(lines) > start:
             self._sink(lines[start:], self._epoch)
+
+
+def _rotated(path: Path, cursor: Cursor | None) -> Path | None:
+    """Where the file that the cursor is in has gone, such as to kern.log.1."""
+    with suppress(OSError):
+        if cursor and cursor.inode and not (path.exists() and path.stat().st_ino == cursor.inode):
+            numbered = re.compile(rf"{re.escape(path.name)}[-.0-9]+")
+            for other in path.parent.iterdir():
+                if numbered.fullmatch(other.name) and other.stat().st_ino == cursor.inode:
+                    return other
+    return None
 
 
 class KernelFollower:

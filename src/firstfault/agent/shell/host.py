@@ -46,7 +46,6 @@ from firstfault.wire.network import Network
 from firstfault.wire.peers import Peer
 
 BOOKMARK_S = 1.0  # this much reading, or one bulk turn's, is repeated after a crash
-MAX_BOOKMARK_AGE_S = 300.0  # an idle host's older records are from before any job of ours
 ACK_POLL_S = 0.02
 # What follows the number in a `skipped` event.
 OVERWRITTEN = "kernel records were overwritten before they were read"
@@ -238,7 +237,7 @@ class HostAgent:
         if marks and marks.boot != boot_id():
             memory.ports_down_at_s.clear()
             return {}
-        if marks and (memory.started or time.monotonic() - marks.at_s < MAX_BOOKMARK_AGE_S):
+        if marks:
             self._cursors = marks.cursors
         found = {}
         for started in memory.started:
@@ -375,7 +374,7 @@ class HostAgent:
             path: log.cursor for path, log in self._logs.items()
         } | self._rank_processes.cursors()
         stretches, marks = self._rank_processes.stretches(), self._spool.bookmarks
-        fresh = marks and 0 <= now_s - marks.at_s < MAX_BOOKMARK_AGE_S / 2
+        fresh = marks and marks.boot == boot_id()
         where = (cursors, self._core.skipped, stretches)
         if marks and fresh and (marks.cursors, marks.skipped, marks.stretches) == where:
             self.apply(self._core.tick)

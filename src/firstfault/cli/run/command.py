@@ -27,7 +27,7 @@ from firstfault.cli.run import local
 from firstfault.cli.run.host import LocalHost
 from firstfault.cli.run.meeting import Head, Invitation, Member, meet
 from firstfault.cli.run.session import FAILED, Session, Terms
-from firstfault.cli.run.torchrun import Flags, substitute, torchrun_options
+from firstfault.cli.run.torchrun import Flags, substitute, torchrun_options, unabbreviated
 from firstfault.config import CONFIG_VARIABLE
 from firstfault.config.cluster import Config, load_config
 from firstfault.config.loading import validate
@@ -59,7 +59,13 @@ class Options:
 _seconds = click.FloatRange(0, NO_TIMER_S, min_open=True)
 
 
-@click.command(context_settings={"allow_interspersed_args": False, "show_default": True})
+@click.command(
+    context_settings={
+        "allow_interspersed_args": False,
+        "show_default": True,
+        "token_normalize_func": unabbreviated,
+    }
+)
 @torchrun_options
 @click.option("--config", type=click.Path(path_type=Path), help="Join this cluster as one host.")
 @click.option("--host", help="With --config: this host's name.  [default: the machine's]")

@@ -24,6 +24,7 @@ _WITHOUT_EFFECT = (
     ("duplicate-stdout-filters",), ("duplicate-stderr-filters",), ("log-line-prefix-template",),
 )  # fmt: skip
 
+_names: set[str] = set()  # of torchrun's flags, as they are declared
 _Command = TypeVar("_Command", bound=Callable[..., Any])
 
 
@@ -133,7 +134,18 @@ def _signals(_: click.Context, __: click.Parameter, text: str) -> tuple[signal.S
     return tuple(signal.Signals[name] for name in names)
 
 
+def unabbreviated(flag: str) -> str:
+    """torchrun takes the start of a flag's name for it, such as --nproc, unless two start so."""
+    found = [name for name in _names if name.startswith(flag.replace("_", "-"))]
+    return (
+        found[0]
+        if len(found) == 1 and len(flag) > 1 and found[0] != flag.replace("_", "-")
+        else flag
+    )
+
+
 def _option(name: str, *short: str, **settings: Any) -> Callable[[_Command], _Command]:
+    _names.add(name)
     key = name.replace("-", "_")
     spellings = dict.fromkeys([f"--{name}", f"--{key}", *short])
     return click.option(*spellings, key, envvar=f"PET_{key.upper()}", **settings)

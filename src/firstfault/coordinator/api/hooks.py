@@ -144,7 +144,7 @@ class Hooks:
         return {hook.id: hook for hook in hooks}
 
     async def _settle(self, hook: Owed) -> None:
-        await self._wait_for_turn()
+        await self._wait_for_turn(hook)
         outcome = f"capped {hook.id}" if hook.capped else await self._deliver(hook)
         while True:
             with suppress(NoQuorum, Refused):
@@ -153,12 +153,16 @@ class Hooks:
                 return
             await asyncio.sleep(POLL_S)
 
-    async def _wait_for_turn(self) -> None:
-        """Only the coordinator that would propose next delivers, so repeats are rare."""
+    async def _wait_for_turn(self, hook: Owed) -> None:
+        """Only the coordinator that would propose next delivers, so repeats are rare.
+
+        One that was paused may be behind, so a majority must confirm that the hook is still owed.
+        """
         while True:
             with suppress(NoQuorum):
                 fresh, quorum = await self._service.look(), self._service.reports.quorum
-                if fresh and quorum and quorum.proposer == quorum.name:
+                is_next = fresh and quorum and quorum.proposer == quorum.name
+                if is_next and await self._service.confirm() and hook.id in self._due():
                     return
             await asyncio.sleep(POLL_S)
 
@@ -166,10 +170,11 @@ class Hooks:
         cause, asked_s = "", 0.0
         for delay_s in (0.0, *RETRY_AFTER_S):
             await asyncio.sleep(max(delay_s, asked_s))
-            await self._wait_for_turn()
             try:
-                async with self._slots[hook.kind], asyncio.timeout(self._table.timeout_s):
-                    await (self._post(hook) if hook.kind == "webhook" else self._drain(hook))
+                async with self._slots[hook.kind]:
+                    await self._wait_for_turn(hook)
+                    async with asyncio.timeout(self._table.timeout_s):
+                        await (self._post(hook) if hook.kind == "webhook" else self._drain(hook))
                 return f"delivered {hook.id}"
             except Exception as error:  # whatever it is, the API must go on
                 # An HTTP error's own text may quote the URL, which is a secret.
