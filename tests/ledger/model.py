@@ -396,7 +396,14 @@ CHANGING = {
         3, {}, {"c1": ("empty",)}, batch=True, first=2, lists=(THREE,)
     ),
     "a batch, an excused member that is retired, and a lost disk": World(
-        3, {}, {"c1": ("empty",)}, excuses={"c0": "c2"}, away="c2", batch=True, lists=(THREE[:2],)
+        4,
+        {},
+        {"c1": ("empty",)},
+        excuses={"c0": "c3"},
+        away="c3",
+        batch=True,
+        mute=("c3",),
+        lists=(THREE,),
     ),
     "a batch, a retired member and an old disk": World(
         4, {}, {"c1": ("old",)}, batch=True, mute=("c0",), lists=(THREE,)

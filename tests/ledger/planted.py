@@ -3,6 +3,7 @@
 from firstfault.effects import Send
 from firstfault.ledger import messages
 from firstfault.ledger.member import Member
+from firstfault.wire.lives import EXCUSAL
 
 
 class TrustsItsDisk(Member):
@@ -45,6 +46,14 @@ class CoversAfterItsReturn(Member):
 
     def are_enough(self, covers: list[int]) -> bool:
         return len(covers) + any(covers) >= self.members.majority
+
+
+class CoversForOneThatIsGone(Member):
+    """As last released: an excusal outlives its member's place on the list."""
+
+    def are_enough(self, covers: list[int]) -> bool:
+        is_gone = EXCUSAL in self.memory.lives and not self.excusal and self.members.number > 0
+        return super().are_enough(covers + covers[:1] * is_gone)
 
 
 class CountsEveryCover(Member):

@@ -4,16 +4,30 @@ import asyncio
 from contextlib import closing
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from fastapi import HTTPException
 
+from firstfault.config.cluster import load_config
 from firstfault.coordinator.api import models, schema
+from firstfault.coordinator.api.client import Client
 from firstfault.coordinator.api.history import History
 from firstfault.coordinator.api.status import status
-from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND
+from firstfault.coordinator.api.transport import Answer
+from firstfault.coordinator.call_server import CallServer
+from firstfault.coordinator.calls import Question, Submit
+from firstfault.coordinator.endpoint import Endpoint
+from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND, LedgerFiles
+from firstfault.coordinator.machine import Machine
+from firstfault.coordinator.server import Server
+from firstfault.ledger.chosen import ChosenValues, Trimming
 from firstfault.ledger.memory import Learned, encode
+from firstfault.ledger.messages import Write
 from firstfault.ledger.status import Standing, describe
+from firstfault.recovery import records
 from firstfault.store.logfile import LogFile
+from firstfault.wire.peers import Peer
+from tests.ledger.test_coordinator_core import Site
 from tests.operator.staged import run
 
 
@@ -52,6 +66,55 @@ def test_a_damaged_data_directory_is_read_with_a_warning(tmp_path, ledger, is_da
         path.write_bytes(path.read_bytes().replace(b"Healed", b"Healer"))
     done = run("incidents", "--data-dir", tmp_path)
     assert ("is damaged" in done.stderr, "h2" in done.stdout) == (is_damaged, not is_damaged)
+    assert done.exit_code == 4 * is_damaged
+
+
+def with_a_damaged_volume(folder, ledger):
+    chosen = ChosenValues(Trimming(volume_values=2))
+    for value in ledger.values:
+        chosen.append(value)
+    with closing((files := LedgerFiles(folder)).log):
+        files.write(Write((encode(Learned(2, ledger.values[2])),), chosen.full_volumes()))
+    files.log.close()
+    (path,) = (folder / "ledger").glob("*.log")
+    path.write_bytes(path.read_bytes()[:-1])
+
+
+def test_a_damaged_volume_is_told_of_outside_the_json(tmp_path, ledger):
+    with_a_damaged_volume(tmp_path, ledger)
+    done = run("history", "--json", "--data-dir", tmp_path)
+    assert (done.exit_code, done.stdout) == (4, "[]\n") and "is damaged" in done.stderr
+
+
+def test_a_lone_coordinator_does_not_decide_the_slots_of_a_hole_again(tmp_path, ledger):
+    (tmp_path / "one.toml").write_text('[[coordinator]]\nname = "c0"\ndata = "data"\n')
+    with_a_damaged_volume(tmp_path / "data", ledger)
+    with pytest.raises(ValueError, match="damaged after its first 0 records"):
+        Server(load_config(tmp_path / "one.toml"), "c0", Machine(), print)
+
+
+def test_a_member_that_the_file_lacks_may_call():
+    endpoint, refused = Endpoint(None, ("c1", "c3")), []
+    endpoint.link_to({}, ("c0", "c1", "c3"))
+    for name in ("c0", "c9"):
+        endpoint._opened(SimpleNamespace(peer=Peer("coordinator", name), refuse=refused.append))
+    assert len(refused) == 1 and "c9" in refused[0]
+
+
+@pytest.mark.parametrize("peers_unheard_s", [0.0, 60.0])
+def test_a_coordinator_that_alone_hears_no_host_leaves_an_eviction_to_the_others(peers_unheard_s):
+    async def ask():
+        server = CallServer(
+            site.cores["c0"], SimpleNamespace(now=lambda: site.now), list, tuple, said.append
+        )
+        server.on_question(Question(1, Submit(records.Evict(("h9",)), "r", "ana"), 0.0))
+
+    site, said = Site(), []
+    for name, core in site.cores.items():
+        core.ledger.hosts_unheard_s = 60.0 if name == "c0" else peers_unheard_s
+    site.run(1)
+    asyncio.run(ask())
+    assert (b"hears no host" in said[0]) == (not peers_unheard_s)
 
 
 def test_large_bodies_that_never_end_hold_bounded_memory_and_keep_no_small_one_out():
@@ -71,3 +134,20 @@ def test_large_bodies_that_never_end_hold_bounded_memory_and_keep_no_small_one_o
 
     refused = asyncio.run(scenario())
     assert [(type(each), each.status_code) for each in refused] == [(HTTPException, 503)] * 4
+
+
+def test_recover_goes_to_a_coordinator_that_asks_for_it(monkeypatch):
+    def exchange(endpoint, trust, target, headers, timeout_s, body=None):
+        up = ("c0",) if endpoint.host == "c0" else ("c1", "c2")
+        members = {
+            name: Standing(name, "catching_up" if name in up else "unreachable", 0, 0.0)
+            for name in ("c0", "c1", "c2")
+        }
+        quorum = describe(members[endpoint.host], tuple(members.values()), "")
+        posted.extend([endpoint.host] if body else ())
+        return Answer(endpoint, 200, msgspec.json.encode(status(History(), None, quorum, ())), True)
+
+    posted = []
+    monkeypatch.setattr("firstfault.coordinator.api.client.exchange", exchange)
+    Client(["c0", "c1", "c2"]).recover("ana")
+    assert posted in (["c1"], ["c2"])

@@ -76,7 +76,7 @@ def with_client(command: _Command, only_reads: bool = False) -> _Command:
             source = _archive(data_dir) if data_dir else live()
             if warning := getattr(source, "warning", ""):
                 click.echo(f"Warning: {inert(warning)}", err=True)
-            exit_code = command(source, **arguments)
+            exit_code = command(source, **arguments) or (EXIT_ATTENTION if warning else 0)
         except Unreachable as error:
             raise Failure(error, EXIT_UNREACHABLE) from error
         except (Rejected, ValueError) as error:

@@ -10,6 +10,7 @@ from firstfault.coordinator.core import CoordinatorCore, Effect
 from firstfault.coordinator.decider.core import Refused
 from firstfault.coordinator.machine import Machine
 from firstfault.ledger.core import CannotRecover
+from firstfault.recovery import records
 from firstfault.wire.frames import frame
 
 MAX_WAITING = 1024
@@ -20,6 +21,12 @@ class _Waiter(msgspec.Struct):
     question: calls.Question
     timer: asyncio.TimerHandle
     ticket: int = 0  # of a barrier
+
+
+def _needs_hosts(call: calls.Call) -> bool:
+    """Whether its record depends on which hosts and spares are heard."""
+    placing = records.Begin | records.Evict | records.FullRestart
+    return isinstance(call, calls.Submit) and isinstance(call.request, placing)
 
 
 class CallServer:
@@ -49,6 +56,8 @@ class CallServer:
                 self._answer(question, "done", None)
             elif not core.ledger.member.is_member and not isinstance(call, calls.Entries):
                 self._answer(question, "no_quorum", core.quorum(now).waiting_for)  # it never will
+            elif _needs_hosts(call) and core.quorum(now).is_deaf:
+                self._answer(question, "no_quorum", f"{core.name} hears no host; ask another.")
             elif len(self._waiting) >= MAX_WAITING:
                 self._answer(question, "no_quorum", f"{MAX_WAITING} calls are waiting already")
             elif isinstance(call, calls.Submit):

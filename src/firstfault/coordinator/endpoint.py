@@ -58,9 +58,9 @@ class Endpoint:
         self._accepts["coordinator"] = Allowed(types | posts, COORDINATOR_LIMITS)
         self._on_peer, self._on_post, self._peer_types = on_peer, on_post, types
 
-    def link_to(self, peers: Mapping[str, Address]) -> None:
-        """From now on, to these and no others."""
-        self._coordinators.update(peers)
+    def link_to(self, peers: Mapping[str, Address], members: Iterable[str]) -> None:
+        """From now on, to these and no others. A member whose address is unknown may still call."""
+        self._coordinators.update(members)
         for name, link in list(self._links.items()):
             if link.address != peers.get(name):
                 self._links.pop(name).close()

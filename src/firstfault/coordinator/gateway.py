@@ -103,7 +103,7 @@ class Gateway:
         self._store.set_peers(self._peers, members.number)
         located = (each for each in members.locate(self._in_file).items() if each[0] in self._peers)
         self._endpoint.link_to(
-            {p: Address(at.host, at.bulk_ports[self._shard]) for p, at in located}
+            {p: Address(at.host, at.bulk_ports[self._shard]) for p, at in located}, members.names
         )
 
     def _on_host(self, host: str, batch: Batch) -> None:

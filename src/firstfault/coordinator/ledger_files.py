@@ -54,10 +54,13 @@ class Volumes:
         while (path := self._path(end.slot)).exists():
             found = read_records(path, _VOLUME)
             if len(found) != 2 or (marks := _decode_marks(found[0]))[0] != end:
-                _log.warning("a volume of the ledger is damaged", file=str(path))
                 break
             end = marks[1]
         return end
+
+    def is_damaged_at(self, end: SlotMark) -> bool:
+        """Whether `end` stopped at a damaged volume."""
+        return self._path(end.slot).exists() and self.end() == end
 
     def read(self, slot: int) -> Volume:
         """From that slot to the end of its volume."""

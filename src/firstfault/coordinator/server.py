@@ -11,6 +11,7 @@ import socket
 from collections.abc import Callable, Sequence
 from functools import partial
 from importlib.metadata import version
+from pathlib import Path
 
 import structlog
 
@@ -29,6 +30,7 @@ from firstfault.coordinator.store_disk import StoreDisk
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch
 from firstfault.ledger.chosen import Trimming
+from firstfault.ledger.core import HEARS_HOSTS_S
 from firstfault.ledger.messages import Recall, Write
 from firstfault.store.messages import Enquiry, LoadPage, Store
 from firstfault.store.segments import URGENT_FOLDER, URGENT_SEGMENT_BYTES, Segments, bulk_folder
@@ -58,6 +60,8 @@ class Server:
             config.retention.keep_hours * 3600,
             machine.disk,
         )
+        if files.volumes.is_damaged_at(archived := files.volumes.end()):
+            _log.warning("a volume of the ledger is damaged", slot=archived.slot)
         self._core = CoordinatorCore(
             name,
             config.names,
@@ -68,10 +72,11 @@ class Server:
             urgent=segments.recover(),
             locations=config.locations,
             release=version("firstfault"),
-            trimming=Trimming(files.volumes.end()),
+            trimming=Trimming(archived),
             archived=files.volumes.values,
             snapshot=files.volumes.snapshot(DECIDER),
         )
+        _refuse_a_lone_gap(self._core, me.data)
         self._ledger_disk = LedgerDisk(files, self._core, machine, self._carry_out)
         self._store_disk = StoreDisk(segments, self._core.store, self._on_stored, self._on_loaded)
         network = Network(Peer("coordinator", name), config.credentials, machine.gate)
@@ -79,6 +84,7 @@ class Server:
         self._fronts = FrontLinks(
             len(me.urgent_ports), self._sift, self._on_host, self._on_taken, on_lost
         )
+        self._heard_a_host_s = machine.now().mono_s - HEARS_HOSTS_S
         self._alarm = Alarm(self._tick)
         self._grant = Grant(False, {}, self._core.members)
         self._reports = GatewayReports(map(bulk_folder, range(len(me.bulk_ports))))
@@ -103,7 +109,7 @@ class Server:
         await self._endpoint.open(sock)
         if not self._core.ledger.member.is_member:
             _log.warning(self._core.quorum(self._machine.now()).waiting_for)
-        self._watch_stores()
+        self._watch()
         self._tick()
         joins = map(self._join, self._gateways, gateways)
         await asyncio.gather(self._fronts.open(fronts), self._api.open(api), *joins)
@@ -113,14 +119,16 @@ class Server:
     def _link_to_peers(self) -> None:
         located = self._core.members.locate(self._config.locations).items()
         peers = {name: at.peer_address for name, at in located if name in self._core.peers}
-        self._endpoint.link_to(peers)
+        self._endpoint.link_to(peers, self._core.members.names)
 
     async def _join(self, gateway: Pipe, sock: socket.socket) -> None:
         await gateway.open(sock)
         gateway.send(frame(self._grant))
 
     def _sift(self, messages: list[tuple[str, FromHost]]) -> list[tuple[str, FromHost]]:
-        return self._core.decider.sift(messages, self._machine.now())
+        now = self._machine.now()
+        self._heard_a_host_s = now.mono_s if messages else self._heard_a_host_s
+        return self._core.decider.sift(messages, now)
 
     def _on_host(self, host: str, message: FromHost) -> None:
         # The hot path. A heartbeat answers no caller and changes no grant.
@@ -147,9 +155,10 @@ class Server:
         self._reports.hear(status, self._machine.now().mono_s)
         self._tell_core_of_stores()
 
-    def _watch_stores(self) -> None:
+    def _watch(self) -> None:
         self._tell_core_of_stores()
-        asyncio.get_running_loop().call_later(WATCH_GAP_S, self._watch_stores)
+        self._core.ledger.hosts_unheard_s = self._machine.now().mono_s - self._heard_a_host_s
+        asyncio.get_running_loop().call_later(WATCH_GAP_S, self._watch)
 
     def _tell_core_of_stores(self) -> None:
         core, (urgent, *bulk) = self._core, self._stores()
@@ -235,3 +244,14 @@ class Server:
             self._endpoint.send(to, frame(message))
         elif to:
             self._fronts.tell(to, message, can_wait=can_wait)
+
+
+def _refuse_a_lone_gap(core: CoordinatorCore, data: Path) -> None:
+    """No peer can fill it, so its slots would be decided a second time. Raises ValueError."""
+    memory = core.ledger.member.memory
+    is_unfinished = memory.vote(len(memory.chosen)).value is not None
+    if len(core.members.names) == 1 and memory.has_gap and not is_unfinished:
+        raise ValueError(
+            f"the ledger in {data} is damaged after its first {len(memory.chosen):,} records, and"
+            " there is no other coordinator. Restore it, or move it aside to begin a new ledger"
+        )

@@ -35,6 +35,7 @@ SLOWEST_BYTES_PER_S = 10e6  # a large value gets this long to arrive before it i
 REFETCH_S = 0.1
 REWRITE_S = 0.25
 STUCK_DISK_S = 5.0
+HEARS_HOSTS_S, DEAF_S = 2.0, 6.0  # since any was heard; apart, so that a common silence is neither
 
 
 class CannotRecover(ValueError):
@@ -98,6 +99,7 @@ class Ledger:
         self._ticket = 0
         self._reads: set[int] = set()
         self._disk_error = self.store_trouble = ""  # its shell sets the latter, for peers to show
+        self.hosts_unheard_s = HEARS_HOSTS_S  # and this
         self._strangers: Lives = {}  # these lives have another history
         self._write_began_s = self._rewrite_at_s = math.inf
 
@@ -359,6 +361,7 @@ class Ledger:
             member.caught_up, bool(member.attempt), self._trouble(now_s), member.waivers,
             member.covers, self._misses(now_s), member.name in member.settled, self._release,
             self._strangers, self.store_trouble, self._names_in_file,
+            self.hosts_unheard_s < HEARS_HOSTS_S,
         )  # fmt: skip
 
     def _hold_back(self, now: Now, wait_s: float) -> None:
@@ -418,7 +421,9 @@ class Ledger:
             can_catch_up=member.are_enough(covers),
             excused=excused(member.memory.lives, self._members),
         )  # fmt: skip
-        return replace(quorum, caught_up=member.caught_up)
+        hearing = (seen[name].ping.hears_hosts for name in names if self._is_up(name, now_s))
+        is_deaf = self.hosts_unheard_s >= DEAF_S and any(hearing)
+        return replace(quorum, caught_up=member.caught_up, is_deaf=is_deaf)
 
 
 def _standing(name: str, seen: _Sighting, now_s: float) -> Standing:

@@ -114,6 +114,7 @@ class PeerPing(_Body, frozen=True, tag="Ping"):
     strangers: Lives = {}  # that it has found to have another history, which they may not see
     store_trouble: str = ""  # why it stores no evidence in some lane
     in_file: tuple[str, ...] = ()  # the members, as its file had them at its start
+    hears_hosts: bool = False
 
 
 Body = (

@@ -37,6 +37,7 @@ class Quorum(Struct, frozen=True, kw_only=True):
     members: tuple[Standing, ...]
     excused: str = ""  # an absent member that the rest cover for, so that one of them can restart
     warning: str = ""  # why an operator is needed although decisions go on
+    is_deaf: bool = False  # a peer hears hosts and this member none, so it cannot judge the job
 
 
 def describe(

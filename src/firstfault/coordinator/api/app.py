@@ -69,7 +69,8 @@ def _confirmed_reads(service: Service, schemas: Schemas) -> APIRouter:
     """Every answer or refusal of these is confirmed by a majority, or else marked stale."""
 
     async def confirm(request: Request) -> None:
-        if not await service.confirm():
+        is_current, quorum = await service.confirm(), service.reports.quorum
+        if not is_current or (quorum and quorum.is_deaf):
             mark_stale(request.scope)
 
     router = APIRouter(dependencies=[Depends(confirm)])

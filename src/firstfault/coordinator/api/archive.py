@@ -36,7 +36,7 @@ class Archive(Reports):
                 self.history.apply(value)
         except (OSError, ValueError) as error:
             raise Rejected(f"cannot read {data_dir} as a data directory: {error}") from error
-        if log.damage == "corrupt" or memory.has_gap:
+        if log.damage == "corrupt" or memory.has_gap or self._volumes.is_damaged_at(end):
             self.warning = (
                 f"the ledger in {data_dir} is damaged, so this may lack whatever came after its"
                 f" first {len(self._chosen):,} records. Read another coordinator's directory."
