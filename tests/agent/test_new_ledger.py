@@ -1,9 +1,12 @@
 """What a decider makes of an agent whose folder has served another ledger."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from firstfault.agent.core.contract import Memory, Spool
+from firstfault.coordinator.decider.calm import Calm
 from firstfault.coordinator.decider.core import Decider
 from firstfault.effects import Now
 from firstfault.recovery import records
@@ -51,3 +54,12 @@ def test_a_restarted_agent_says_how_many_records_it_remembers():
     agent = Driver(memory=Memory(job=JOB, slot=9, ledger=OURS))
     agent.wait(1)
     assert (agent.beat.slot, agent.beat.begun, agent.beat.ledger) == (9, 0, OURS)
+
+
+def test_a_restarted_agent_that_remembers_the_latest_slot_is_still_seen_to_lack_its_orders():
+    roster = SimpleNamespace(
+        motion=SimpleNamespace(moving_at_s=0.0), timing=JOB.timing, hear_again=lambda *_: True
+    )
+    calm = Calm(roster, SimpleNamespace(hear_again=lambda *_: True))
+    told, restarted = (Heartbeat(1, 9, begun, 0, (), True, calm=1) for begun in (1, 0))
+    assert calm.sift([("h0", told)] * 5 + [("h1", restarted)], 9, 0.0)[2:] == [("h1", restarted)]

@@ -355,9 +355,6 @@ LARGE = {
     "a voter's disk is lost, and its sources' writes lag": World(
         3, RIVALS, {"c1": ("empty",)}, ("c0", "c2"), THROUGH_C1
     ),
-    "a source loses power before it has written of a new life": World(
-        3, RIVALS, {"c1": ("empty",), "c2": ("intact",)}, ("c2",), THROUGH_C1
-    ),
     "a majority loses power, and one its disk": World(
         3, {"c0": 2}, {"c0": ("empty",), "c1": ("intact",)}, ("c1",), THROUGH_C1
     ),

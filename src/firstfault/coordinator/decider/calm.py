@@ -27,14 +27,19 @@ class Calm:
     def sift(
         self, messages: list[tuple[str, _Message]], orders_slot: int, now_s: float
     ) -> list[tuple[str, _Message]]:
-        """Returns those that it has not taken. A host that lacks `orders_slot` must be told."""
+        """Returns those that it has not taken. A host must be told of a job and `orders_slot`."""
         roster, allowance, rest = self._roster, SAMPLED, []
         if now_s - roster.motion.moving_at_s > roster.timing.heartbeat_s / 4:
             return messages
         hear_again, still_heard = roster.hear_again, self._sit_outs.hear_again
         for each in messages:
             host, beat = each
-            if not (isinstance(beat, Heartbeat) and beat.calm and beat.slot >= orders_slot):
+            if not (
+                isinstance(beat, Heartbeat)
+                and beat.calm
+                and beat.begun
+                and beat.slot >= orders_slot
+            ):
                 rest.append(each)
             elif allowance:
                 allowance -= 1
