@@ -87,3 +87,13 @@ def test_heartbeats_tell_of_code_that_has_changed():
     driver.do("on_code", "new")
     driver.wait(1)
     assert driver.beat.code == "new"
+
+
+def test_a_links_error_does_not_hide_the_death_of_the_hosts_own_gpu():
+    link = "NVRM: Xid (PCI:0000:3b:00): 74, NVLink: fatal error detected on link 3"
+    driver = Driver.training()
+    driver.do("on_lines", [link, link])
+    driver.wait(1)
+    assert not driver.beat.broken
+    driver.do("on_lines", [XID_79])
+    assert [event.kind for event in driver.faults()] == ["nvlink_error", "gpu_off_bus"]

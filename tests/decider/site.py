@@ -21,6 +21,7 @@ class Site(Script):
         self._decider.active = True
         self.state = self._state = self._decider.state
         self._hosts = [host for host in (*self.job.hosts, *pool) if host not in unheard]
+        self.steps = {}  # of replicas that are out of the view
         self.sick, self.dead = set(), set()  # hosts that fail their check; whose rank has ended
 
     @classmethod
@@ -92,6 +93,7 @@ class Site(Script):
             replace(duty, phase="down") if (host, duty.generation) in self.dead else duty
             for duty in (beat.duties if self.state.running else ())
         )
+        duties = tuple(replace(d, step=self.steps.get(d.replica, d.step)) for d in duties)
         if host in self.sick:
             return replace(beat, duties=(), healthy=False, broken=True)
         return replace(beat, duties=duties)

@@ -196,3 +196,15 @@ def test_resume_allows_one_eviction_from_a_job_that_is_allowed_no_restart():
     assert "h1" not in site.state.places
     with pytest.raises(Refused):
         site.ask(records.Evict(("h2",)))
+
+
+def test_many_spent_faults_of_a_host_do_not_keep_its_latest_out():
+    site = Site.training()
+    site.post("h0")
+    site.wait(1)
+    site.operator("release", "h0")
+    for _ in range(70):  # as a coordinator reads them again at its start
+        site.post("h0", slot=1)
+    site.post("h0")
+    site.wait(1)
+    assert len(site.state.incidents) == 2

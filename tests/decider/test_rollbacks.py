@@ -1,5 +1,6 @@
 """No replica that trains on sound state is discarded for another's trouble."""
 
+from firstfault.recovery import records
 from tests.decider.site import Site
 
 
@@ -64,3 +65,41 @@ def test_a_rank_that_trained_while_another_replica_was_parked_repeats_no_failure
     site.die(site.state.view.holder(site.job, 0))
     site.wait(3)
     assert [each.repeats for each in site.state.incidents[-1].failures()] == [0]
+
+
+def test_evicting_the_last_holder_waits_for_a_replica_that_is_about_to_rejoin():
+    site = Site.training(spares=6)
+    site.break_gpu("h0", "h2")
+    site.operator("evict", "h5")
+    assert "h5" in site.state.aside and len(site.state.plans) == 1
+    site.load(0, 1)
+    assert plans(site) == [("partial", (0, 1)), ("partial", (2,))]
+
+
+def test_evicting_the_last_holder_does_not_wait_for_ever():
+    site = Site.training(spares=6)
+    site.break_gpu("h0", "h2")
+    site.operator("evict", "h5")
+    site.wait(8)
+    assert plans(site)[-1] == ("full", (0, 1, 2)) and "h5" not in site.state.places
+
+
+def test_a_job_whose_ranks_all_end_as_victims_has_an_incident_and_is_held():
+    site = Site.training(elastic=False, max_full_restarts=0)
+    site.dead.update((host, 0) for host in site.job.hosts)
+    site.wait(7)
+    (incident,) = site.state.held()
+    assert site.state.running and incident.verdict.outcome == "unattributed"
+    site.operator("resume")
+    assert plans(site) == [("full", (0, 1, 2))]
+
+
+def test_a_replica_that_sits_out_is_asked_to_save_when_the_last_trainer_raises():
+    site = Site.training(pp=3)
+    site.wait(20)
+    site.choose(records.SitOut((0,), "it is late"))
+    site._decider._drafter.upkeep.next_record = lambda *_: None  # it has yet to be admitted
+    site.steps[0] = 25
+    site.die("h3", "exception", "KeyError")
+    site.wait(62)
+    assert "replica 0 holds step 25" in site.state.incidents[0].held

@@ -29,3 +29,9 @@ def test_a_restart_waits_for_a_save_no_longer_than_the_work_at_stake(monkeypatch
     monkeypatch.setattr("firstfault.rank.driver.rescue.Rescue.advance", lambda _: None)
     job = play(OUT, fault("gpu_fatal", "h2", at_s=87), job=TWO, duration_s=260)
     assert job.outcome.plans[0].at_s == pytest.approx(87 + 6 * 10, abs=2)
+
+
+def test_a_replica_that_evaluates_saves_its_state_when_the_last_trainer_is_lost():
+    pause = [{"kind": "evaluation", "every_steps": 6, "for_s": 45.0, "replica": 0}]
+    job = play(fault("gpu_fatal", "h2", at_s=88), pause=pause, job=TWO, duration_s=260)
+    assert job.state.plans[0].restore == Checkpoint(0, 6)

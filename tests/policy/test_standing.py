@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from firstfault.recovery import records
+from firstfault.effects import Now
 from firstfault.recovery.fatal_records import FatalRecords
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.supply import Supply
@@ -19,8 +20,8 @@ def kinds(cluster, host):
 
 def logs_a_fatal_record(cluster, host, *, noted=False):
     fatal = FatalRecords(cluster.state)
-    fatal.add(hardware_event(host, cluster.state.slot, noted=noted))
-    cluster.apply(fatal.next_record(cluster.wall_ns) or fatal.next_note())
+    fatal.add(hardware_event(host, cluster.state.slot, noted=noted), 0.0)
+    cluster.apply(fatal.next_record(Now(0.0, cluster.wall_ns)) or fatal.next_note(0.0))
     return fatal
 
 
@@ -98,9 +99,9 @@ def test_a_noted_host_keeps_its_place_is_moved_when_it_can_be_and_is_drained_aft
     cluster.apply(records.AddSpares(("new",)))
     cluster.apply(records.Replan(unhurried(cluster).for_operator("")))
     assert ("new" in cluster.state.places, cluster.state.pool()) == (True, [])
-    assert (fatal.next_record(0), cluster.state.aside) == (None, {})
+    assert (fatal.next_record(Now(0.0, 0)), cluster.state.aside) == (None, {})
     cluster.apply(records.End("finished"))
-    cluster.apply(fatal.next_record(0))
+    cluster.apply(fatal.next_record(Now(0.0, 0)))
     assert cluster.state.aside["h2"].standing == "quarantined"
 
 

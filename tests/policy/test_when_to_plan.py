@@ -181,11 +181,11 @@ def test_a_host_that_is_back_from_an_outage_is_judged_by_its_own_reports_again()
     assert job.outcome.plans[0].at_s < 25 + 70 + 5 and job.aside["h3"] == "quarantined"
 
 
-def test_a_dead_host_that_another_faults_plan_moves_out_is_named_by_that_plan():
+def test_a_dead_host_that_another_faults_plan_moves_out_is_named_by_that_plan_and_a_verdict():
     job = play(
         fault("host_crash", "h4", at_s=25), fault("gpu_fatal", "h5", at_s=35), duration_s=120
     )
-    assert job.answers == [("attributed", "h5")]
+    assert job.answers == [("attributed", "h5"), ("attributed", "h4")]
     assert job.state.plans[0].reason.endswith("also replaced, for not being heard: h4")
 
 
@@ -193,6 +193,12 @@ def test_a_dead_path_between_the_only_two_replicas_costs_no_rollback():
     job = play(fault("path_blackhole", "h0", "h2", at_s=25), job={"dp": 2}, duration_s=180)
     assert (job.answers, job.plans) == ([("ambiguous", "h0", "h2")], [("partial", 1)])
     assert (job.aside, job.outcome.final.replicas) == ({"h2": "suspect"}, 2)
+
+
+def test_a_dead_path_costs_no_rollback_where_its_verdict_comes_at_the_time_out():
+    path, timing = fault("path_blackhole", "h0", "h2", at_s=25), {"collective_timeout_s": 50.0}
+    job = play(path, job={"dp": 2}, timing=timing, duration_s=180)
+    assert (job.plans, job.aside) == ([("partial", 1)], {"h2": "suspect"})
 
 
 def test_the_end_that_was_kept_goes_if_its_next_path_is_dead_too():

@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 
 from firstfault.attribution.verdict import Failure, Finding, Verdict
+from firstfault.effects import Now
 from firstfault.evidence.events import Event, Fault
 from firstfault.evidence.positions import NotedRecord, Snapshot
 from firstfault.job.spec import Policy
@@ -99,7 +100,8 @@ class Site(RuleBasedStateMachine):
             self.apply(records.Ruling(verdict, b"", held="it waits"))
 
     def record_fatal_records(self):
-        while record := self.fatal.next_record(self.cluster.wall_ns) or self.fatal.next_note():
+        now = Now(0.0, self.cluster.wall_ns)
+        while record := self.fatal.next_record(now) or self.fatal.next_note(0.0):
             self.apply(record)
 
     @precondition(lambda self: self.state.running)
@@ -112,7 +114,7 @@ class Site(RuleBasedStateMachine):
         for host, (trouble, signature) in named.items():
             if trouble == "broken":
                 self.banned.add(host)
-                self.fatal.add(hardware_event(host, self.state.slot))
+                self.fatal.add(hardware_event(host, self.state.slot), 0.0)
             if not self.state.standings.is_condemned(host):
                 findings.append(finding(host, trouble, signature))
         self.record_fatal_records()
@@ -122,7 +124,7 @@ class Site(RuleBasedStateMachine):
     @rule(host=hosts)
     def a_record_is_noted(self, host):
         self.banned.add(host)
-        self.fatal.add(hardware_event(host, self.state.slot, noted=True))
+        self.fatal.add(hardware_event(host, self.state.slot, noted=True), 0.0)
         self.record_fatal_records()
 
     @precondition(lambda self: self.state.running and self.state.incidents)

@@ -39,3 +39,12 @@ def test_it_gets_three_retries_with_nobody_blamed_and_as_many_after_resume(suspe
         assert (job.state.stopped, job.state.strikes) == ({0}, {"h0": 1})
         job.apply(records.Resume())
         job.apply(records.Replan(job.planner({}).for_refill()))
+
+
+def test_a_replica_that_heals_between_its_exits_is_never_stopped():
+    job = Pair(timing=Timing(collective_timeout_s=600))
+    upkeep = Upkeep(job.state, job.roster, None)
+    for _ in range(5):
+        job.apply(records.SitOut((0,), "a process has ended"))
+        assert not retry_after(job, upkeep, (), 55).stopped
+        job.heal()

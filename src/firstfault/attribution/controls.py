@@ -129,11 +129,11 @@ class Controls:
         return self.may_move(members)
 
     def may_await_data(self, at: Position) -> bool:
-        """Whether it heads an unchanged script's pipeline, and nothing shows that data has come.
+        """Whether it heads a pipeline, and nothing shows that data has come.
 
         Only a first stage reads data, so the proof is another, or a later stage, that got further.
         """
-        if self._facts.job.elastic or at.state != "running" or not _is_first_stage(at):
+        if at.state != "running" or not _is_first_stage(at):
             return False
         members = self._seen(rank for group in self._groups(at) for rank in group)
         if any(_is_first_stage(each) and _completed(each) > _completed(at) for each in members):

@@ -22,12 +22,12 @@ from firstfault.attribution.controls import LATEST_S, progress
 from firstfault.attribution.facts import position_in
 from firstfault.attribution.recurrence import failure_of
 from firstfault.attribution.verdict import Link, Proof, Trouble
-from firstfault.evidence.events import Event
+from firstfault.evidence.events import LINK_ERROR, Event
 from firstfault.evidence.positions import Position
 
 MOMENT_S = 0.25  # for the records of deaths that came together; a settle time if no twin is ahead
 MAX_RECORDS_SHOWN = 3
-NVLINK = "nvlink_error"
+LINK_MOMENT_S = 1.0  # for the record of the GPU at a failed link's other end
 MIN_KILLED_ALIKE_HOSTS = 3  # two hosts do run out of memory, or get killed, together
 
 _TROUBLE: dict[str, Trouble] = {
@@ -52,8 +52,13 @@ _ENDED = {
 
 def fatal_records(case: Case) -> None:
     trusted = [event for event in case.open_faults if event.is_fatal_record]
+    trusted.sort(key=lambda event: event.is_link_record)
     for event in (*trusted, *_caused_by(case, "lost")):
-        if event.host not in case.blamed:
+        if event.host in case.blamed:
+            continue
+        if event.is_link_record and case.facts.bundle.ended_s.get(event.host, inf) < LINK_MOMENT_S:
+            case.suspect([event.host], "a link of its GPU has failed, perhaps at the other end")
+        else:
             case.claim(record_claim(case, "fatal_record", event, []))
 
 
@@ -84,7 +89,7 @@ def _linked(case: Case, events: Sequence[Event]) -> list[list[Event]]:
     groups: dict[int, list[Event]] = {}
     for event in events:
         replica = case.facts.topology.replica(_ranks(case, event)[0])
-        groups.setdefault(-1 if event.kind == NVLINK else replica, []).append(event)
+        groups.setdefault(-1 if event.kind == LINK_ERROR else replica, []).append(event)
     return [each for each in groups.values() if len({event.host for event in each}) > 1]
 
 

@@ -10,6 +10,22 @@ PATIENCE_TIMEOUTS = 3  # how long the job may be stuck before it is given up on 
 MAX_WAIT_S = 55.0  # but operators hear of it within a minute
 
 
+def failed_job(case: Case) -> None:
+    """Ranks can all end as victims, as when a connection is reset."""
+    if (failure := case.facts.bundle.failure) and not case.claims:
+        case.claim(
+            Claim(
+                rule="no_root",
+                outcome="unattributed",
+                summary=f"{failure}, and the evidence points at no host",
+                trouble="raised",
+                proof=NOBODY,
+                links=[Link("record", e.host, e.text, (e.id,)) for e in case.facts.symptoms[:2]],
+                check="No rank shows a fault of its own. Check their errors, and the network.",
+            )
+        )
+
+
 def no_root(case: Case) -> None:
     facts, timing = case.facts, case.facts.timing
     if case.claims or case.open_faults:  # a death has its own verdict within the minute

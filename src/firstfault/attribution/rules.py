@@ -10,6 +10,7 @@ from firstfault.attribution import (
     disagreements,
     elimination,
     laggards,
+    leavers,
     postmortem,
     records,
     recurrence,
@@ -61,7 +62,8 @@ def examine(bundle: Bundle) -> Case:
             f"and this release has version {RULES_VERSION}"
         )
     case = Case(bundle)
-    for rule in postmortem.RULES if bundle.final else (*FIRST_HAND, _eliminate, rootless.no_root):
+    last = (rootless.failed_job, rootless.no_root, leavers.silent_leavers)
+    for rule in postmortem.RULES if bundle.final else (*FIRST_HAND, _eliminate, *last):
         rule(case)
     return case
 

@@ -41,7 +41,7 @@ class Evidence:
     def __init__(self, bundle: Bundle) -> None:
         self.bundle, self.job, self.view = bundle, bundle.job, bundle.views[-1]
         self.events = {event.id: event for event in bundle.events}
-        self.silences = {silence.host: silence for silence in bundle.silences}
+        self.silences = {silence.host: silence for silence in (*bundle.leavers, *bundle.silences)}
         reports = sorted(
             (event for event in self.events.values() if event.snapshot),
             key=lambda event: (event.hlc, event.incarnation, event.order),

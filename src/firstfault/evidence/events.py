@@ -15,6 +15,7 @@ Lane = Literal["urgent", "bulk"]
 Role = Literal["hardware", "software", "link", "symptom", "benign", "report", "metric"]
 SYMPTOM_ROLES: tuple[Role, ...] = ("link", "symptom")  # trouble that may have begun elsewhere
 ERROR_ROLES: tuple[Role, ...] = ("hardware", "software", *SYMPTOM_ROLES)
+LINK_ERROR = "nvlink_error"
 LAST_POSITIONS = "last"  # the kind of the report that an agent makes as it stops ranks
 
 Cause = Literal[
@@ -55,6 +56,11 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
     @property
     def id(self) -> str:
         return f"{self.host}/{self.incarnation:x}/{self.lane[0]}{self.seq}"
+
+    @property
+    def is_link_record(self) -> bool:
+        """Every GPU that is linked to a dead one logs these too, on whichever host."""
+        return self.is_fatal_record and self.kind == LINK_ERROR
 
     @property
     def is_fatal_record(self) -> bool:

@@ -16,6 +16,7 @@ incidents, holds, rescue        a verdict, and when it gets its plan
 planner, placement, supply      which replicas restart, and on which hosts
 healing, unstarted, retries     ranks that fail to heal or to start; when another try cannot help
 closings, sanctions, returns    how a verdict closes, and what that means for its hosts
+evictions                       those that wait, so as to roll nothing back
 sit_out                         going on without a replica, and taking it back
 laggards, speeds                hosts that stay slow, or keep dropping out
 upkeep, requests, ending        admissions and refills; operators' requests; the job's end

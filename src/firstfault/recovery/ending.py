@@ -5,7 +5,7 @@ its scripts has, and the rest cannot make up for that. For an unchanged script t
 An elastic job replaces a replica that fails, unless no step is trained after it.
 
 A failed life is restarted if that is allowed. As a rule a verdict comes first, and its plan does
-so. But ending is decided from exits alone, so that a job never idles for want of a verdict.
+so. But ending is decided from exits alone, so that a job never idles for want of evidence.
 """
 
 from collections import Counter
@@ -47,6 +47,7 @@ class JobEnd:
         self._has_exits = False
         self._unreplaced: dict[int, tuple[str, int]] = {}  # replica -> where, at which step
         self._failed_at_s: float | None = None
+        self.failure = ""  # why `last_resort` last took the life to have failed
 
     def hear(self, host: str, beat: Heartbeat) -> None:
         """For a heartbeat in which a phase has changed."""
@@ -95,7 +96,7 @@ class JobEnd:
         inquiring &= not (state.job.elastic and self._has_exits)
         if now_s - self._failed_at_s < (INQUIRY_WAIT_S if inquiring else VERDICT_WAIT_S):
             return None
-        plan = planner().for_failed_life(reason)
+        self.failure, plan = reason, planner().for_failed_life(reason)
         if isinstance(plan, Hold):
             return End("failed", self._roster.checkpoint, failure=plan.reason)
         return Replan(plan)

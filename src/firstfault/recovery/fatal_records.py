@@ -6,17 +6,25 @@
 | Is of a host that is out already | One more reason, which confirms a verdict that replaced it |
 | Is of a host that the job does not list, or no job runs | A quarantine, so that it is drained |
 | Is the same, but under observe-only | A reason that keeps its host out, and drains nothing |
+| Is of a link, and came as another host's GPU died | An *echo*, which counts for nothing |
 
 Every other fatal record gets a verdict, whose closing sets the host aside.
 """
 
-from firstfault.evidence.events import Event
+from collections import deque
+from math import inf
+
+from firstfault.attribution.records import LINK_MOMENT_S
+from firstfault.effects import Now
+from firstfault.evidence.events import LINK_ERROR, Event
 from firstfault.evidence.positions import NotedRecord
 from firstfault.recovery import records
 from firstfault.recovery.sanctions import Sanctions, confirmation
 from firstfault.recovery.state import JobState
 
 MAX_QUOTED_CHARS = 300
+ECHO_NS = 2 * 10**9  # by two hosts' clocks. If they are further apart, both hosts are convicted
+MAX_ROOTS = 64
 
 
 class FatalRecords:
@@ -25,14 +33,25 @@ class FatalRecords:
         # Each host's latest event of either kind, until the ledger has it or a release voids it.
         self._convicting: dict[str, Event] = {}
         self._noting: dict[str, Event] = {}
+        self._of_links: dict[str, Event] = {}
+        self._roots: deque[Event] = deque(maxlen=MAX_ROOTS)  # the latest that are of no link
+        self._linked_at_s = -inf  # when a link's error was last news
 
-    def add(self, event: Event) -> None:
-        if event.is_fatal_record:
+    def add(self, event: Event, now_s: float) -> None:
+        if event.is_link_record:
+            _keep_latest(self._of_links, event)
+            self._linked_at_s = now_s
+            if (noted := self._noting.get(event.host)) and _notes_a_link(noted):
+                del self._noting[event.host]
+        elif event.is_fatal_record:
             _keep_latest(self._convicting, event)
+            self._roots.append(event)
         elif event.snapshot and event.snapshot.noted:
+            if _notes_a_link(event) and event.host not in self._noting:
+                self._linked_at_s = now_s
             _keep_latest(self._noting, event)
 
-    def next_record(self, wall_ns: int) -> records.SetAside | None:
+    def next_record(self, now: Now) -> records.SetAside | None:
         """It goes before any verdict, which might clear the host's other reasons and place it."""
         state, standings = self._state, self._state.standings
         self._convicting = {h: e for h, e in self._convicting.items() if self._is_news(e)}
@@ -41,9 +60,13 @@ class FatalRecords:
             for host, event in self._noting.items()
             if self._is_news(event) and host not in standings.noted
         }
+        self._of_links = {h: e for h, e in self._of_links.items() if self._is_news(e)}
+        if echoes := self._echoes():
+            return records.SetAside(echoes=echoes)
+        of_links = self._of_links if self._links_have_settled(now.mono_s) else {}
         fatal = {
             host: _words(host, event)
-            for host, event in self._convicting.items()
+            for host, event in (of_links | self._convicting).items()
             if event.slot <= state.slot and self._gets_no_verdict(host)
         }
         if state.job.policy.observe_only:
@@ -57,18 +80,31 @@ class FatalRecords:
             confirmation(state, host, "its host has since logged a fatal record") for host in fatal
         )
         return records.SetAside(
-            Sanctions(state, wall_ns).for_records(fatal),
+            Sanctions(state, now.wall_ns).for_records(fatal),
             closings=tuple({each.incident: each for each in closings if each}.values()),
         )
 
-    def next_note(self) -> records.SetAside | None:
+    def next_note(self, now_s: float) -> records.SetAside | None:
         """Call it after `next_record`. No verdict waits for this."""
         noted = {
             host: _words(host, event.snapshot.noted)
             for host, event in self._noting.items()
             if event.slot <= self._state.slot and event.snapshot and event.snapshot.noted
+            if self._links_have_settled(now_s) or not _notes_a_link(event)
         }
         return records.SetAside(noted=noted) if noted else None
+
+    def _echoes(self) -> dict[str, str]:
+        return {
+            host: root.host
+            for host, event in self._of_links.items()
+            if event.slot <= self._state.slot and host not in self._convicting
+            for root in self._roots
+            if root.host != host and abs(root.wall_ns - event.wall_ns) <= ECHO_NS
+        }
+
+    def _links_have_settled(self, now_s: float) -> bool:
+        return now_s - self._linked_at_s >= LINK_MOMENT_S
 
     def _gets_no_verdict(self, host: str) -> bool:
         state = self._state
@@ -78,8 +114,12 @@ class FatalRecords:
         state, host = self._state, event.host
         if event.slot > state.slot:
             return True  # its host knows of records that have yet to get here
-        released = event.slot < state.released.get(host, 0)
-        return not released and not state.standings.has(host, "record")
+        return not state.is_void(event) and not state.standings.has(host, "record")
+
+
+def _notes_a_link(event: Event) -> bool:
+    noted = event.snapshot.noted if event.snapshot else None
+    return noted is not None and noted.kind == LINK_ERROR
 
 
 def _keep_latest(events: dict[str, Event], event: Event) -> None:

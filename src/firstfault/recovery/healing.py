@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from firstfault.recovery.ending import INQUIRY_WAIT_S, VERDICT_WAIT_S, phases_of
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import Plan
-from firstfault.recovery.retries import MAX_HEALING_RETRIES, Hold, healing_retries
+from firstfault.recovery.retries import MAX_HEALING_RETRIES, Hold
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supply import Supply
@@ -61,6 +61,8 @@ class StalledHealing:
         healing_s = now_s - attempt.began_s
         may_get_a_verdict = self._may_get_a_verdict(replica, healing_s, suspected)
         wait_s = INQUIRY_WAIT_S if may_get_a_verdict else VERDICT_WAIT_S
+        if not any(host in suspected for host in self._phases(replica)):  # nor will be, by then
+            wait_s = min(wait_s, self._state.job.timing.stall_limit_s + VERDICT_WAIT_S)
         if attempt.exited_s is not None and now_s - attempt.exited_s >= wait_s:
             down = self._movable(self._hosts_down(replica))
             return Planner(self._state, supply, {}).for_dead_healing(replica, down)
@@ -89,7 +91,7 @@ class StalledHealing:
     def _stuck_hosts(self, replica: int, healing_s: float, now_s: float) -> list[str]:
         """Hosts that keep a replica from healing without any fault that the rules can see."""
         state, deadline_s = self._state, self._deadline_s
-        if healing_s < deadline_s or healing_retries(state, replica) >= MAX_HEALING_RETRIES:
+        if healing_s < deadline_s or state.healing_retries[replica] >= MAX_HEALING_RETRIES:
             return []
         late = self._movable(h for h, phase in self._phases(replica).items() if phase != "ready")
         lost = [host for host in late if self._roster.silent_s(host, now_s) >= deadline_s]

@@ -65,7 +65,7 @@ class Holds:
     def outstanding(self, incident: Incident, now_s: float) -> Verdict:
         """Its verdict, less the roots that have resumed, or that the job had better keep."""
         verdict, state = incident.verdict, self._state
-        if part := _end_that_is_out(incident, state):
+        if part := end_that_is_out(verdict, state):
             return part
         watch = self._watches.get(incident.number, _Watch(now_s))
         away = {host for each in verdict.findings if is_away(each) for host in each.hosts}
@@ -279,12 +279,12 @@ def _suspected(case: Case | None) -> set[str]:
     return {root for hosts, _ in (case.open_ends() if case else ()) for root in hosts or [""]}
 
 
-def _end_that_is_out(incident: Incident, state: JobState) -> Verdict | None:
+def end_that_is_out(verdict: Verdict, state: JobState) -> Verdict | None:
     """Replacing either end of a dead path may mend it, so the last holder of the state is kept.
 
     That is tried once. If its path to the replacement is dead too, both ends go.
     """
-    (finding, *others), hosts = incident.verdict.findings, incident.verdict.hosts
+    (finding, *others), hosts = verdict.findings, verdict.hosts
     absent = state.sitting.keys() | state.view.healing
     out = tuple(host for host in hosts if set() < state.replicas_on([host]) <= absent)
     if others or finding.trouble != "cut" or len(out) != 1 or len(hosts) != 2:
@@ -296,7 +296,7 @@ def _end_that_is_out(incident: Incident, state: JobState) -> Verdict | None:
     if plan and any(kept in state.incidents[n - 1].verdict.hosts for n in plan.incidents):
         return None
     summary = f"{finding.summary}, and the job trains on with {kept}"
-    return part_of(incident.verdict, [replace(finding, hosts=out, summary=summary)])
+    return part_of(verdict, [replace(finding, hosts=out, summary=summary)])
 
 
 def _without(verdict: Verdict, back: set[str], state: JobState) -> Verdict:

@@ -13,7 +13,7 @@ from firstfault.effects import Now
 from firstfault.evidence.events import Event
 from firstfault.recovery import records
 from firstfault.recovery.closings import narrowed
-from firstfault.recovery.holds import Holds
+from firstfault.recovery.holds import Holds, end_that_is_out
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import Closing, Plan, Record
 from firstfault.recovery.rescue import Rescues
@@ -156,12 +156,13 @@ class Incidents:
 
     def _rescue(self, agenda: _Agenda, now: Now, *new: Verdict) -> records.Rescue | None:
         verdicts = [*(each.verdict for each in self._state.held()), *new]
-        return self._rescues.wanted(verdicts, agenda.supply.checkpoint, now.mono_s)
+        return self._rescues.wanted(verdicts, agenda.supply, now.mono_s)
 
     def _agenda(self, new: dict[int, Verdict], case: Case | None, now: Now) -> _Agenda:
         state, holds, now_s = self._state, self._holds, now.mono_s
         held = (each for each in state.held() if each.number not in narrowed(state, new.values()))
-        verdicts = {each.number: holds.outstanding(each, now_s) for each in held} | new
+        verdicts = {each.number: holds.outstanding(each, now_s) for each in held}
+        verdicts |= {number: end_that_is_out(each, state) or each for number, each in new.items()}
         hopeless = {n for n, each in verdicts.items() if holds.is_hopeless(n, each, case, now_s)}
         timed_out = {n for n in hopeless if holds.has_timed_out(n, verdicts[n], case, now_s)}
         supply = self._supply(case, now)

@@ -20,7 +20,6 @@ from firstfault.recovery.retries import (
     Hold,
     RestartCap,
     futile,
-    healing_retries,
 )
 from firstfault.recovery.sanctions import Sanctions
 from firstfault.recovery.standing import cleared_by
@@ -96,7 +95,7 @@ class Planner:
     def for_dead_healing(self, replica: int, hosts: Collection[str]) -> Plan | Hold | None:
         """For each further try, its `hosts` give way to spares if there are any."""
         reason = f"a rank of replica {replica} exited while healing, with no fault to be found"
-        if healing_retries(self._state, replica) >= MAX_HEALING_RETRIES:
+        if self._state.healing_retries[replica] >= MAX_HEALING_RETRIES:
             return self._restart("stalled_healing", reason, given_up={replica})
         self._roots.update(hosts)
         return self._restart("stalled_healing", reason, dead={replica})

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from firstfault.job.hostlist import MAX_HOSTS, brief
 from firstfault.recovery import records
+from firstfault.recovery.evictions import is_worth_a_wait
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import Record, Request
 from firstfault.recovery.retries import Hold
@@ -58,7 +59,8 @@ def resolve(
                 return records.Evict(request.hosts, request.reason)
             reason = request.reason or "an operator asked"
             plan = _acting(state, planner, not state.paused).for_eviction(request.hosts, reason)
-            plan = None if state.places.keys().isdisjoint(request.hosts) else plan
+            holders = [host for host in request.hosts if host in state.places]
+            plan = None if not holders or is_worth_a_wait(state, plan, holders) else plan
             return records.Evict(request.hosts, reason, _unless_held(plan))
         case records.FullRestart():
             plan = _acting(state, planner, True).for_operator(request.reason)

@@ -8,10 +8,10 @@ never longer than the work that it could save, nor than the job's time-out.
 from collections.abc import Collection
 
 from firstfault.attribution.verdict import Verdict
-from firstfault.job.view import Checkpoint
 from firstfault.recovery import records
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.state import JobState
+from firstfault.recovery.supply import Supply
 
 
 class Rescues:
@@ -20,12 +20,12 @@ class Rescues:
         self._since_s: dict[tuple[int, int], float] = {}  # by lineage and the step to be saved
 
     def wanted(
-        self, verdicts: Collection[Verdict], checkpoint: Checkpoint | None, now_s: float
+        self, verdicts: Collection[Verdict], supply: Supply, now_s: float
     ) -> records.Rescue | None:
         """The save that a plan for these verdicts should wait for, if there is one."""
         state, timing = self._state, self._roster.timing
         named = state.replicas_on(host for verdict in verdicts for host in verdict.hosts)
-        lost = state.topology.closure(named)
+        lost, checkpoint = state.topology.closure(named.union(supply.dead)), supply.checkpoint
         if not lost.issuperset(state.holders_of_state()):
             return None
         held = (
@@ -52,5 +52,9 @@ class Rescues:
             if not duty or roster.silent_s(host, now_s) > roster.patience_s:
                 return 0
             can_save = duty.phase == "ready" or all(late.doing == "across" for late in duty.late)
-            steps.add(duty.step if can_save and duty.phase in ("loading", "ready") else 0)
+            can_save &= duty.phase in ("loading", "ready")
+            # One that evaluates saves as soon as its script comes back to the loop.
+            runs = duty.phase in ("loading", "training")
+            runs &= all(late.doing != "suspended" for late in duty.late)
+            steps.add(duty.step if can_save or (runs and duty.between_steps) else 0)
         return steps.pop() if len(steps) == 1 else 0

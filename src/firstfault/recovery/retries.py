@@ -111,9 +111,3 @@ def futile(state: JobState, findings: Iterable[Finding]) -> list[Finding]:
         and failure.repeats >= MAX_REPEATS
         and failure.view > state.resumed_in_view
     ]
-
-
-def healing_retries(state: JobState, replica: int) -> int:
-    """How many of its latest restarts, in a row, were only because it had not healed."""
-    own = (plan for plan in reversed(state.plans) if replica in plan.replicas)
-    return len(list(takewhile(lambda plan: plan.trigger == "stalled_healing", own)))

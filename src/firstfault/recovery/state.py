@@ -1,5 +1,6 @@
 """The job's state: a fold over the ledger's records, the same on every coordinator."""
 
+from collections import Counter
 from collections.abc import Iterable
 from typing import Literal
 
@@ -7,6 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from firstfault.attribution.verdict import Failure, Verdict
+from firstfault.evidence.events import Event
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import Checkpoint, View
@@ -73,11 +75,13 @@ class JobState:
         self.removed: frozenset[str] = frozenset()  # from the pool, so they cannot offer themselves
         self.standings = Standings()
         self.released: dict[str, int] = {}
+        self.echoed: dict[str, int] = {}  # host -> `slot` when its links' errors were explained
         self.unproven: set[int] = set()  # replicas that have not trained since they last joined
         self.untrained: set[int] = set()  # those of them that never have, in their generation
         self.sitting: dict[int, records.SitOut] = {}  # replicas that sit out, and why
         self.since: dict[int, int] = {}  # replica -> the view in which it last left or joined
         self.stopped: set[int] = set()  # parked replicas that wait for `resume`
+        self.healing_retries: Counter[int] = Counter()  # in a row, by replica
         self.planned = 0  # `slot` at the latest plan, or at the job's start
         self.resumed = 0  # `slot` at the latest `resume`
         self.retried = 0  # likewise, of one that ended no pause, and so asks for another try
@@ -129,6 +133,11 @@ class JobState:
         if verdict.hosts:
             return self.replicas_on(verdict.hosts)
         return set(map(self.topology.replica, verdict.ranks)) or set(range(self.job.dp))
+
+    def is_void(self, record: Event) -> bool:
+        """Whether a fatal record is from before a release, or was put down to another host."""
+        explained = self.echoed.get(record.host, 0) if record.is_link_record else 0
+        return record.slot < max(self.released.get(record.host, 0), explained)
 
     def slot_of(self, incident: int) -> int:
         """Where its verdict is in the ledger, or will be if it is only a draft."""
@@ -196,6 +205,8 @@ class JobState:
             case records.Healed():
                 self.unproven.difference_update(record.replicas)
                 self.untrained.difference_update(record.replicas)
+                for replica in record.replicas:
+                    del self.healing_retries[replica]
                 self._stop_sitting(record.replicas)
                 self._trained_lineage = self.view.lineage
             case records.Checkpointed():
@@ -277,6 +288,7 @@ class JobState:
         self.known = {host: None for host in listed if host not in self.removed}
         self.unproven, self.sitting = set(range(record.job.dp)), {}
         self.untrained, self.planned = set(self.unproven), self.slot
+        self.healing_retries = Counter()
 
     def _rule(self, record: records.Ruling, wall_ns: int) -> None:
         incident = Incident(
@@ -298,6 +310,7 @@ class JobState:
             self.standings.add(host, Reason("record", why.reason, wall_ns, None, why))
         for host, text in record.noted.items():
             self.standings.add(host, Reason("noted", text, wall_ns))
+        self.echoed.update(dict.fromkeys(record.echoes, self.slot))
         for host, text in record.observed.items():
             self.standings.add(host, Reason("record", text, wall_ns))
 
@@ -331,6 +344,9 @@ class JobState:
         self.unproven.update(plan.replicas)
         self.untrained.update(plan.replicas)
         self.planned = self.slot
+        for replica in plan.replicas:
+            is_retry = plan.trigger == "stalled_healing" and plan.scope == "partial"
+            self.healing_retries[replica] = self.healing_retries[replica] + 1 if is_retry else 0
         self._stop_sitting(plan.replicas)
         self.stopped.difference_update(plan.replicas)
         self.stopped.update(plan.parked if plan.stopped else ())

@@ -11,6 +11,7 @@ from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records, returns
 from firstfault.recovery.ending import phases_of
+from firstfault.recovery.evictions import WaitingEvictions
 from firstfault.recovery.healing import StalledHealing
 from firstfault.recovery.placement import begin
 from firstfault.recovery.planner import Planner
@@ -29,6 +30,7 @@ class Upkeep:
         self._state, self._roster, self._first_job = state, roster, job
         self._comebacks = Comebacks(state, roster)
         self._stalled_healing = StalledHealing(state, roster)
+        self._evictions = WaitingEvictions(state)
         self._unstarted = Unstarted(state, roster)
         self.volunteers: dict[str, None] = {}  # unknown hosts that ask to be spares
         self.checkpointed_at_s = -CHECKPOINT_EVERY_S
@@ -57,6 +59,7 @@ class Upkeep:
             self._healed(now_s)
             or self._comebacks.next_record(suspected, now_s)
             or self._admit(suspected)
+            or self._evict(now)
             or self._replan(suspected, now)
             or self._checkpoint(now_s)
         )
@@ -118,6 +121,14 @@ class Upkeep:
         }
         whole = state.topology.whole_within(ready)
         return records.Admit(whole) if whole and not state.view.stopping else None
+
+    def _evict(self, now: Now) -> Record | None:
+        state, hosts = self._state, self._evictions.hosts()
+        if not hosts or state.view.stopping or self._roster.is_shutting_down(state):
+            return None
+        plan = self._evictions.plan(hosts, self._roster.supply(state, now), now.mono_s)
+        self.waiting_for = "" if plan else f"{hosts[0]} leaves once other replicas hold the state"
+        return records.Replan(plan) if plan else None
 
     def _replan(self, suspected: Collection[str], now: Now) -> Record | None:
         state, view = self._state, self._state.view

@@ -13,6 +13,9 @@ coordinators can convict a host whose ranks have stopped, but not as victims.
 Two records are weaker. Advice to drain lets running work finish, so it is only ever noted while
 ranks run. A contained error leaves the GPU fit for use: unless it names a rank's process, it may
 explain a CUDA error for a minute, and is then forgotten.
+
+A link's error may come from the GPU at its other end. It is told like any other, but only the
+coordinators can tell whether it counts, so it does not make the host broken here.
 """
 
 import re
@@ -24,6 +27,7 @@ from firstfault.agent.core.contract import Gauge, Inventory, Memory, Record
 from firstfault.agent.core.last_words import Clue
 from firstfault.agent.core.process import Ending
 from firstfault.agent.core.supervisor import Supervisor
+from firstfault.evidence.events import LINK_ERROR
 from firstfault.evidence.logs.classify import MAX_LINE_CHARS, Reading
 from firstfault.evidence.positions import NotedRecord
 
@@ -37,7 +41,7 @@ MAX_NOTED_CHARS = 500  # it goes into every report
 
 _GAUGE = re.compile(r"\b(DCGM_FI_\w+)\{(.*)\} (\d+)")
 _SERIES = re.compile(r'\b(?:gpu|pci_bus_id|err_code)="[^"]*"')
-_KILLS_NO_RANK = (DRAIN_ADVISED, ADAPTER_FAULT)  # so any other record explains a death better
+_KILLS_NO_RANK = (DRAIN_ADVISED, ADAPTER_FAULT)
 
 
 class Hardware:
@@ -49,6 +53,7 @@ class Hardware:
         self.fatal_slot = memory.fatal_slot
         self.fatal, self.fatal_epoch = memory.fatal, memory.fatal_epoch
         self.deferred = memory.deferred
+        self._link_told_at: int | None = None
         self.changed = False  # since the core last remembered it
 
     @property
@@ -83,12 +88,14 @@ class Hardware:
         reading, before = clue.reading, self.deferred
         if self._is_stale(clue) or self.fatal_slot is not None:
             return False
+        if reading.kind == LINK_ERROR and self._link_told_at == slot:
+            return False
         if self._convicts(reading, idle):
             return True
         if reading.kind == CONTAINED:
             if not self.is_anothers(reading):
                 self._contained, self.changed = clue, True
-        elif not before or (before.kind in _KILLS_NO_RANK and reading.kind not in _KILLS_NO_RANK):
+        elif not before or _weight(before.kind) < _weight(reading.kind):
             self.deferred, self.changed = Record(reading.kind, clue.line, slot), True
         return False
 
@@ -107,13 +114,20 @@ class Hardware:
         return self.suspect(now_s) if unexplained and self.deferred else None
 
     def convict(self, record: Record, epoch: int) -> None:
-        self.fatal, self.fatal_slot, self.fatal_epoch = record, record.slot, epoch
-        self.deferred, self.changed = None, True
+        if record.kind == LINK_ERROR:
+            self._link_told_at = record.slot
+        else:
+            self.fatal, self.fatal_slot = record, record.slot
+        self.fatal_epoch, self.changed = epoch, True
+        if self.fatal or (self.deferred and self.deferred.kind == LINK_ERROR):
+            self.deferred = None
 
     def release(self, slot: int) -> None:
         """Forgets what was recorded before an operator released the host at that slot."""
         if self.fatal_slot is not None and slot > self.fatal_slot:
-            self.fatal = self.fatal_slot = self.fatal_epoch = None
+            self.fatal = self.fatal_slot = None
+        if self.fatal_slot is None:
+            self.fatal_epoch = None
         if self.deferred and slot > self.deferred.slot:
             self.deferred = None
         self._contained, self.changed = None, True
@@ -147,6 +161,11 @@ class Hardware:
     def _process_use(self, reading: Reading) -> str:
         pid, name = reading.fields.get("pid"), str(reading.fields.get("process", ""))
         return self._inventory.process(pid, name) if isinstance(pid, int) else "unknown"
+
+
+def _weight(kind: str) -> int:
+    """How well a record of this kind explains a rank's death."""
+    return 0 if kind in _KILLS_NO_RANK else 1 if kind == LINK_ERROR else 2
 
 
 def _gauge(line: str) -> Gauge | None:

@@ -266,6 +266,9 @@ def _record_text(record: records.Record, incidents: int) -> str:
         case records.SetAside(aside, noted):
             noted = noted | record.observed
             said = [f"{host} {why.standing}: {why.reason}" for host, why in aside.items()]
+            said += [
+                f"{root} explains {host}'s link errors" for host, root in record.echoes.items()
+            ]
             return "; ".join(said + [f"noted: {text}" for text in noted.values()])
         case records.SitOut(replicas, reason):
             return f"{words.replicas(replicas)} sitting out: {reason}"

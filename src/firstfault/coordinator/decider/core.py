@@ -123,7 +123,7 @@ class Decider:
         for event in events:
             if event.snapshot or event.fault:
                 self._drafter.stopwatch.on_event(event, now)
-                self._drafter.fatal_records.add(event)
+                self._drafter.fatal_records.add(event, now.mono_s)
                 self._dispatcher.hlc = max(self._dispatcher.hlc, event.hlc)
                 first_fault = not self._open_evidence.has_faults
                 is_fault = self._open_evidence.add(event, now.mono_s)
@@ -161,6 +161,8 @@ class Decider:
             case records.Checkpointed():
                 self._drafter.upkeep.checkpointed_at_s = now.mono_s
         if self.active and (plan := records.plan_of(entry.record)):
+            served = self._investigation.silences.served
+            self._investigation.leavers.on_plan(plan, before, served, now.mono_s)
             view = state.view.number
             self._drafter.stopwatch.on_plan(
                 plan.incidents, entry, state.slot, view, roster.step, now
@@ -281,7 +283,7 @@ class Decider:
             ready_spares=tuple(roster.supply(self.state, now).spares),
             slow=self._drafter.laggards.slow,
             phases=dict(roster.phases),
-            refused=self._open_evidence.refused + roster.refused,
+            refused=roster.refused,
             spent_s=self._drafter.stopwatch.spent_s,
             pace=self._drafter.bookkeeper.pacer.pace(now),
             step_times=self._drafter.bookkeeper.pacer.step_times(now),
@@ -310,7 +312,7 @@ class Decider:
         unheard_s = {
             host: silent_s
             for host, silent_s in roster.unheard_s(now_s).items()
-            if host in state.places and state.running
+            if (host in state.places or host in self._investigation.leavers) and state.running
         }
         effects: Effects = [*self._investigation.look(unheard_s, now_s)]
         if unheard_s and now_s - self._told_peers_at_s >= roster.timing.heartbeat_s / 2:

@@ -88,7 +88,7 @@ class Drafter:
 
     def _urgent_record(self, now: Now) -> Record | None:
         case = self._investigation.case
-        record: Record | None = self.fatal_records.next_record(now.wall_ns)
+        record: Record | None = self.fatal_records.next_record(now)
         if record or not self._state.running:  # what a finished job's processes do is no fault
             return record
         record = (
@@ -106,7 +106,7 @@ class Drafter:
         case = self._investigation.case
         claimed = {host for claim in case.claims for host in claim.hosts} if case else set()
         return (
-            self.fatal_records.next_note()
+            self.fatal_records.next_note(now.mono_s)
             or self.upkeep.next_record(self._investigation.suspected | claimed, now)
             or self.laggards.next_record(now)
             or self.bookkeeper.next_record(now)
@@ -116,7 +116,11 @@ class Drafter:
         if self._incidents.blocked:  # the job is held, for an operator
             return None
         inquiring = self._investigation.may_yet_rule(now.mono_s)
-        return self.ending.last_resort(partial(self._planner, now), inquiring, now.mono_s)
+        record = self.ending.last_resort(partial(self._planner, now), inquiring, now.mono_s)
+        if record and not (self._state.job.elastic or self._state.held()):
+            case = self._investigation.of_a_failure(self.ending.failure)
+            return self._incidents.next_record(case, now) or record
+        return record
 
     def _resolve(self, request: Request, now: Now) -> Record:
         planner = partial(self._planner, now)

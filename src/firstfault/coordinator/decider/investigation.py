@@ -5,7 +5,9 @@ Each look builds a bundle afresh, so a verdict depends on nothing that its bundl
 
 from heapq import nlargest
 
-from firstfault.attribution.bundle import Bundle
+from msgspec.structs import replace
+
+from firstfault.attribution.bundle import Bundle, Silence
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import examine
 from firstfault.attribution.stall_clock import StallClock
@@ -15,6 +17,7 @@ from firstfault.coordinator.decider.inquiry import (
     REPORT_EVERY_S,
     Inquiry,
 )
+from firstfault.coordinator.decider.leavers import Leavers
 from firstfault.coordinator.decider.open_evidence import OpenEvidence
 from firstfault.coordinator.decider.pull import Pull
 from firstfault.coordinator.decider.silences import Silences
@@ -37,17 +40,27 @@ class Investigation:
         self.inquiry = Inquiry(state, open_evidence)
         self.pull = Pull(state, open_evidence)
         self.silences = Silences(state, roster, open_evidence)
+        self.leavers = Leavers(state, roster)
         self._stall = StallClock()
         self.case: Case | None = None  # None while all is quiet, and from a record to the next look
         self.suspected: set[str] = set()  # the hosts at which waiting ended, at the last look
 
     def look(self, unheard_s: dict[str, float], now_s: float) -> list[Send]:
         """Examines the evidence, and returns the questions that it raises."""
-        case = self.case = self._examine(unheard_s, now_s)
+        gone = self.leavers.describe(unheard_s, now_s)
+        probed = [host for host in unheard_s if host in self.leavers]
+        unheard_s = {host: for_s for host, for_s in unheard_s.items() if host in self._state.places}
+        case = self.case = self._examine(unheard_s, gone, now_s)
         self.suspected = {host for lead in case.leads for host in lead.hosts} if case else set()
         unseen = self._unseen(case, unheard_s, now_s)
-        returning = returns.candidates(self._state, self._roster, now_s)
+        returning = returns.candidates(self._state, self._roster, now_s) + probed
         return self.inquiry.ask(case, unseen, returning, self.pull.hosts(case, now_s), now_s)
+
+    def of_a_failure(self, reason: str) -> Case:
+        """The present evidence, with the fact that the job has failed whatever that shows."""
+        state = self._state
+        nothing = Bundle(job=state.job, views=tuple(state.views), events=())
+        return examine(replace(self.case.facts.bundle if self.case else nothing, failure=reason))
 
     def next_look_s(self) -> float:
         """How long until the evidence may say something else, though nothing new arrives."""
@@ -84,7 +97,9 @@ class Investigation:
         ]
         return sorted(late, key=unheard_s.__getitem__, reverse=True)
 
-    def _examine(self, unheard_s: dict[str, float], now_s: float) -> Case | None:
+    def _examine(
+        self, unheard_s: dict[str, float], gone: tuple[Silence, ...], now_s: float
+    ) -> Case | None:
         state, roster, open_evidence = self._state, self._roster, self._open_evidence
         # With many reports on their way, the backlog may hold the one that explains the stall.
         behind = len(open_evidence.lagging_since_s.keys() - unheard_s.keys()) > MANY_HOSTS
@@ -95,7 +110,7 @@ class Investigation:
             (len(unheard_s), now_s if open_evidence.lagging_since_s else 0.0),
             now_s,
         )
-        if not state.running or (open_evidence.quiet and not unheard_s):
+        if not state.running or (open_evidence.quiet and not (unheard_s or gone)):
             open_evidence.ended_s([], now_s)
             return None
         events = open_evidence.events(now_s)
@@ -113,6 +128,7 @@ class Investigation:
             ended_s=open_evidence.ended_s(events, now_s),
             ruled=self._incidents.ruled(),
             precedents=self._incidents.precedents(events),
+            leavers=gone,
             unasked=self.pull.untold_ends,
             refines=next((a.incident for a in suspects if a and a.standing == "suspect"), None),
         )

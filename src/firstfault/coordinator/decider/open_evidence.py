@@ -30,7 +30,6 @@ class OpenEvidence:
         self.cut_off: dict[str, None] = {}  # hosts with a port down, or a probe that fails
         self.lagging_since_s: dict[str, float] = {}  # hosts whose latest snapshot has not come
         self._ended_at_s: dict[str, float] = {}  # when a process's end there became known
-        self.refused = 0  # fault records from fenced generations
 
     @property
     def quiet(self) -> bool:
@@ -65,11 +64,19 @@ class OpenEvidence:
         return {host: now_s - at_s for host, at_s in self._ended_at_s.items()}
 
     def _add_fault(self, event: Event) -> bool:
+        if event.fault and len(self._faults.get(event.host, ())) >= MAX_FAULTS_PER_HOST:
+            self._make_room(self._faults[event.host], event)
         known = self._faults.get(event.host, {})
         if not event.fault or event.id in known or len(known) >= MAX_FAULTS_PER_HOST:
             return False
         self._faults.setdefault(event.host, {})[event.id] = event
         return True
+
+    def _make_room(self, known: dict[str, Event], event: Event) -> None:
+        """A start reads a day's faults, oldest first, and those must not keep a later one out."""
+        oldest = min(known.values(), key=lambda each: (each.is_fatal_record, each.slot))
+        if (oldest.slot < event.slot or event.is_fatal_record) and event.id not in known:
+            del known[oldest.id]
 
     def _add_snapshot(self, event: Event, snapshot: Snapshot, now_s: float) -> None:
         host, roster = event.host, self._roster
@@ -209,7 +216,6 @@ class OpenEvidence:
                 if self._is_live(event):
                     live.append(event)
                 else:
-                    self.refused += event.epoch < self._state.view.epoch
                     del faults[key]
             if not faults:
                 del self._faults[host]
@@ -220,8 +226,7 @@ class OpenEvidence:
         if host not in state.known:
             return False
         if event.is_fatal_record:
-            handled = state.standings.is_condemned(host)
-            return not handled and event.slot >= state.released.get(host, 0)
+            return not (state.standings.is_condemned(host) or state.is_void(event))
         return is_live_fault(event, state.topology, state.view, state.places.get(host))
 
 

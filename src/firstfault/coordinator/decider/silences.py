@@ -20,12 +20,12 @@ from firstfault.recovery.state import JobState
 class Silences:
     def __init__(self, state: JobState, roster: Roster, open_evidence: OpenEvidence) -> None:
         self._state, self._roster, self._open_evidence = state, roster, open_evidence
-        self._served: set[str] = set()
+        self.served: set[str] = set()
         self._was_away: set[str] = set()  # it answered no probe for a part of this silence
         self._stopped_at_s = -inf
 
     def forget(self, host: str) -> None:
-        self._served.discard(host)
+        self.served.discard(host)
         self._was_away.discard(host)
 
     def describe(self, unheard_s: dict[str, float], now_s: float) -> tuple[Silence, ...]:
@@ -41,16 +41,16 @@ class Silences:
             needed = any(state.view.trains(r) and r not in state.unproven for r in replicas)
             since_s = max(now_s - silence.for_s, self._stopped_at_s)
             if not silence.for_s:  # it responds to probes, so any silence starts afresh
-                self._served.discard(silence.host)
+                self.served.discard(silence.host)
             elif needed and motion.went_on_after(since_s, job.timing, job.elastic):
-                self._served.add(silence.host)
+                self.served.add(silence.host)
             if silence.for_s > 2 * job.timing.settle_s:
                 self._was_away.add(silence.host)
         dropped = {host for each in state.sitting.values() for host in each.hosts} - self._was_away
         marked = (
             replace(
                 each,
-                served=each.host in self._served,
+                served=each.host in self.served,
                 unheard_s=unheard_s[each.host],
                 dropped=each.host in dropped,
                 never_heard=each.host not in self._roster.beats,

@@ -1,0 +1,18 @@
+# A host with an empty disk started a generation again
+
+**Found by.** An independent model tester (verdicts-1, site-1).
+
+**How it showed.** A host lost power, its replica sat out, and it came back with no agent folder. It started its old
+generation, was admitted, and every replica hung, because peers refuse a second process of one generation.
+
+**Cause.** Orders let an agent start any replica that had not trained since it last joined, which includes one that sits
+out. Only the agent's own disk said whether it had started a rank before.
+
+**Fix.** Orders name only replicas that have never trained in their generation. A coordinator also leaves out, from an
+agent's first orders, what it has heard that host run. One that was not there when the generation began waits 2 s, so
+that one that was answers first.
+
+**Test.** The first three tests of `tests/decider/test_places.py`.
+
+**Costs and limits.** A rank that has not yet trained can still start twice if no coordinator that answers in those 2 s
+ever heard of it. Closing that would take a ledger record before each start.

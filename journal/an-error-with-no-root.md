@@ -1,0 +1,17 @@
+# An exception with no control rolled back replicas that were sound
+
+**Found by.** An independent model tester (verdicts-16, site-3).
+
+**How it showed.** A rank raised while its twin's agent was down. The verdict named nobody, and its plan killed the
+twin.
+
+**Cause.** Every plan for an unattributed error was a full one. The stand-in had mended the case in which the twin can
+be asked, and not this one.
+
+**Fix.** Such a plan waits one step, and then restarts the replicas that are dead. It is full only if too few others
+hold the state.
+
+**Test.** The first three tests of `tests/decider/test_rollbacks.py`.
+
+**Costs and limits.** With neither agent nor stand-in at the twin, the verdict still names nobody. An error that reaches
+the last replica more than a step later costs a second plan.

@@ -1,0 +1,17 @@
+# The job rolled back past a replica that sat out
+
+**Found by.** An independent model tester (core-5, core-9, clients-10).
+
+**How it showed.** It happened when the last trainer raised or was evicted, and when the replica that sat out was
+evaluating.
+
+**Cause.** A save was asked for only if a verdict named every trainer, and only of a replica that was ready.
+
+**Fix.** Dead replicas count as lost, and one that evaluates is waited for. An eviction waits until other replicas hold
+the state, and so loses nothing.
+
+**Test.** `test_a_replica_that_evaluates_*` in `tests/policy/test_rescue.py`, and the tests on evictions and saves in
+`tests/decider/test_rollbacks.py`.
+
+**Costs and limits.** An evicted host may train on for the time-out plus `resync_s`. `restart --full` still loads the
+checkpoint.

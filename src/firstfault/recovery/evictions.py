@@ -1,0 +1,44 @@
+"""Evictions that would roll the job back now, and need not once another replica has rejoined.
+
+Such a host is set aside at once, and keeps its ranks until then, or for the job's time-out.
+"""
+
+from math import inf
+
+from firstfault.recovery.planner import Planner
+from firstfault.recovery.records import Plan
+from firstfault.recovery.retries import Hold
+from firstfault.recovery.state import JobState
+from firstfault.recovery.supply import Supply
+
+
+def is_worth_a_wait(state: JobState, plan: Plan | Hold | None, hosts: list[str]) -> bool:
+    if not isinstance(plan, Plan) or plan.scope != "full" or not state.has_trained:
+        return False
+    going = state.topology.closure(state.replicas_on(hosts))
+    staying = set(range(state.job.dp)) - going - set(state.view.parked)
+    return state.job.elastic and len(staying) >= state.job.min_replicas
+
+
+class WaitingEvictions:
+    def __init__(self, state: JobState) -> None:
+        self._state = state
+        self._since_s = inf
+
+    def hosts(self) -> list[str]:
+        state, parked = self._state, set(self._state.view.parked)
+        hosts = [
+            host
+            for host in state.aside
+            if state.standings.has(host, "eviction") and not state.replicas_on([host]) <= parked
+        ]
+        self._since_s = self._since_s if hosts else inf
+        return hosts
+
+    def plan(self, hosts: list[str], supply: Supply, now_s: float) -> Plan | None:
+        state, self._since_s = self._state, min(self._since_s, now_s)
+        plan = Planner(state, supply, {}).for_eviction(hosts, state.aside[hosts[0]].reason)
+        timing = state.job.timing
+        is_patient = now_s - self._since_s < timing.collective_timeout_s + timing.resync_s
+        waits = is_patient and is_worth_a_wait(state, plan, hosts)
+        return plan if isinstance(plan, Plan) and not waits else None
