@@ -65,7 +65,6 @@ def test_a_stalled_job_that_is_cut_into_equal_parts_names_nobody(sides):
     assert "network is split" in verdict.findings[0].check
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue")
 def test_the_side_that_the_job_trains_on_is_never_named():
     verdict = with_replicas_out((1, 2), RACK, REST).verdict(moving=True)
     assert (verdict.outcome, verdict.ranks) == ("unattributed", REST)

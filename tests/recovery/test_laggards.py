@@ -1,7 +1,5 @@
 """Slow hosts, as two coordinators see them. Both hold the same ledger."""
 
-import pytest
-
 from firstfault.effects import Now
 from firstfault.job.spec import Job, Policy
 from firstfault.recovery import records
@@ -93,7 +91,6 @@ def test_a_slow_host_that_is_evicted_has_not_resumed():
     assert site.incidents == [("h1", "replaced")]
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue")
 def test_a_slow_hosts_verdict_ends_with_its_job():
     site = named_h1()
     site.train(15)

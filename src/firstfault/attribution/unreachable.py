@@ -11,7 +11,7 @@ from itertools import islice
 from math import inf
 from statistics import median
 
-from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, Case, Claim, name_hosts
+from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, NOBODY, Case, Claim, name_hosts
 from firstfault.attribution.facts import TRAINING, lone_donor
 from firstfault.attribution.graph import Node
 from firstfault.attribution.reach import WITNESSES_NEEDED
@@ -226,7 +226,19 @@ def _judge_side(case: Case, sides: Sides, side: Side) -> None:
         summary += " on the training network"
         case.claim(_absent(case, "cut_off", summary, hosts, window_s, events, links, "island"))
         return
-    case.suspect([], split, among=hosts)
+    case.claim(
+        Claim(
+            rule="split_network",
+            trouble="split",
+            outcome="unattributed",
+            summary=split,
+            ranks=tuple(rank for host in hosts for rank in facts.ranks_on(host)),
+            proof=NOBODY,
+            links=links,
+            may_resume=True,
+            check="Neither side has most of the hosts. Check the switches between them.",
+        )
+    )
 
 
 def _judge_path(case: Case, ends: tuple[str, ...], is_mending: bool) -> None:

@@ -29,6 +29,7 @@ Trouble = Literal[
     "lost",  # a host was away, and is back, but the job did not survive that
     "absent",  # a host is silent or unplugged, and may come back
     "cut",  # so may the path between two hosts
+    "split",  # the network has cut replicas off from those that train, and neither side is at fault
     "stuck",  # a live rank does not move
     "between_steps",  # the same, but in the script's own code, so it may be evaluating or saving
     "starting",  # a host is slow to start, but still inside its allowance for that

@@ -183,7 +183,7 @@ class Laggards:
             return self._rule(seen, now)
         (host,) = earlier.verdict.hosts
         against = {reason.incident for reason in self._state.standings.reasons.get(host, ())}
-        return records.Release((host,)) if against == {earlier.number} else None
+        return records.Release((host,), automatic=True) if against == {earlier.number} else None
 
     def _rule(self, seen: Slowness | Upsets, now: Now) -> Record | None:
         state = self._state

@@ -396,7 +396,8 @@ class JobState:
                 del self.unsettled[incident.number]
 
     def _end_incidents(self, wall_ns: int) -> None:
-        for incident in self.unsettled.values():
+        kept = (each for each in self.laggards() if not each.closing)  # their hosts trained on
+        for incident in (*self.unsettled.values(), *kept):
             self._close(Closing(incident.number, "ended", ENDED_FIRST), wall_ns)
             incident.status = "recorded"
         self.unsettled = {}

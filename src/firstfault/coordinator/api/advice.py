@@ -11,6 +11,7 @@ CAUSES = {
     "lost": "host rebooted or stood still",
     "absent": "host or port down",
     "cut": "network path down",
+    "split": "network split",
     "stuck": "hang or mismatch",
     "unseen": "host unheard: down or hung",
     "between_steps": "pause in the script",
