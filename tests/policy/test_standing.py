@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from firstfault.recovery import records
 from firstfault.effects import Now
+from firstfault.recovery import records
 from firstfault.recovery.fatal_records import FatalRecords
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.supply import Supply

@@ -133,7 +133,8 @@ class Controls:
 
         Only a first stage reads data, so the proof is another, or a later stage, that got further.
         """
-        if at.state != "running" or not _is_first_stage(at):
+        has_twins = self._facts.job.elastic and self.twins(at.rank)  # they show whether it has
+        if has_twins or at.state != "running" or not _is_first_stage(at):
             return False
         members = self._seen(rank for group in self._groups(at) for rank in group)
         if any(_is_first_stage(each) and _completed(each) > _completed(at) for each in members):

@@ -12,7 +12,7 @@
 
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
-from itertools import islice, takewhile
+from itertools import islice
 
 from firstfault.attribution.verdict import Finding, Verdict
 from firstfault.job.view import Checkpoint
