@@ -18,6 +18,7 @@ PROGRAMS = {
         *config*) echo "PrivateData = ${PRIVATE:-none}" ;;
         *) echo "$SHOWN"; [ "${SHOWN#*error}" = "$SHOWN" ] ;;
     esac""",
+    "squeue": "true",  # as when it hides every job
     "srun": "exec /bin/sleep 60",
     "sleep": "echo >>waiting; exec /bin/sleep 0.1",
     "firstfault": """case $1 in

@@ -170,7 +170,7 @@ class JobState:
             self.requests[entry.request_id] = self.slot
         self.slot += 1
         self.ledger = self.ledger or entry.wall_ns
-        record = upgraded(entry.record, self) if entry.format == 1 else entry.record
+        record = upgraded(entry, self)
         match record:
             case records.Begin():
                 self._begin(record)

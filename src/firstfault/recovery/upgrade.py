@@ -1,4 +1,6 @@
-"""Brings a ledger record of format 1 up to date as it is applied. The stored bytes never change.
+"""Brings an older ledger record up to date as it is applied. The stored bytes never change.
+
+Formats 1 and 2 gave every job three restarts by default. An unchanged script must now ask.
 
 Format 1 had no closings: what a verdict meant for its hosts followed from the verdict alone. Its
 findings had no `trouble` either.
@@ -32,7 +34,17 @@ _TROUBLE: dict[str, Trouble] = {
 }
 
 
-def upgraded(record: Record, state: JobState) -> Record:
+def upgraded(entry: records.Entry, state: JobState) -> Record:
+    record = entry.record
+    if entry.format <= 2 and isinstance(record, records.Begin):
+        policy = record.job.policy
+        if not record.job.elastic and policy.max_restarts is None and policy.max_full_restarts == 3:
+            job = replace(record.job, policy=replace(policy, max_full_restarts=0))
+            return replace(record, job=job)
+    return _from_format_1(record, state) if entry.format == 1 else record
+
+
+def _from_format_1(record: Record, state: JobState) -> Record:
     verdicts = {incident.number: incident.verdict for incident in state.held()}
     if isinstance(record, records.Ruling):
         findings = tuple(map(_with_trouble, record.verdict.findings))

@@ -1,0 +1,24 @@
+"""After an upgrade, no stored default restarts a script that never asked for it."""
+
+import pytest
+
+from firstfault.job.spec import Job, Policy
+from firstfault.recovery import records
+from firstfault.recovery.state import JobState
+
+
+@pytest.mark.parametrize(
+    ("format", "elastic", "policy", "limit"),
+    [
+        (1, False, Policy(), 0),
+        (2, False, Policy(), 0),
+        (2, True, Policy(), 3),
+        (2, False, Policy(max_full_restarts=5), 5),
+        (2, False, Policy(max_restarts=2), 3),
+        (3, False, Policy(max_full_restarts=3), 3),
+    ],
+)
+def test_an_older_ledgers_default_restarts_no_unchanged_script(format, elastic, policy, limit):
+    begin, state = records.Begin(Job(hosts=("h0",), elastic=elastic, policy=policy)), JobState()
+    state.apply(records.Entry(format=format, record=begin, by="c0", wall_ns=1))
+    assert state.job.policy.max_full_restarts == limit
