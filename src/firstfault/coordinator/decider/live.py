@@ -20,7 +20,7 @@ class Live(Struct, frozen=True, kw_only=True):
     checkpoint_trouble: str = ""
     ready_spares: tuple[str, ...]
     phases: dict[str, str]  # host -> its least advanced phase, where that is not "training"
-    refused: int  # acts of fenced ranks refused by ranks, agents and this coordinator
+    refused: int  # acts of fenced ranks refused by ranks and agents
     # incident -> seconds spent in "commit", "deliver" and "regroup", as measured here
     spent_s: dict[int, dict[str, float]]
     slow: tuple[SlowHost, ...] = ()  # slower than their twins beyond doubt; the costliest first
