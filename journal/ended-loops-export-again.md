@@ -11,5 +11,8 @@ model tester.
 one, leaves it alone too. Text files and writers in native code are not covered: the first may be
 logs that stay open, and Python cannot see the second.
 
+That would have left stale a file that a script rewrites for each epoch to read. So a process's own
+files are not spared, and reading a spared one back is refused.
+
 **Test.** `test_a_process_that_catches_up_replaces_no_binary_file`, and the case training-K6 in
 `tests/bugs/`.

@@ -15,3 +15,8 @@ nobody waits for, in a lone replica or after the last loop, is still not named. 
 evaluation by one replica between loops now needs `job.long_section`.
 
 **Test.** The case training-5 in `tests/bugs/`.
+
+That asking caused a bug of its own, which a generated loop found. The mesh sends its recent messages
+again to a new process at the same address, which took an old answer for the job's place. The check
+of each gradient's loop then failed the job. An answer now names the process that asked, and
+`test_a_replica_that_dies_as_an_epoch_ends_by_break_comes_back_to_that_epoch` shows it.

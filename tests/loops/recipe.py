@@ -47,6 +47,7 @@ class Recipe(Struct, frozen=True, kw_only=True, omit_defaults=True):
     split: str = ""  # a replica has one rank, or two: as a "tensor" group or a "pipeline"
     named_groups: bool = False  # they use the job's groups, and not the default world
     spares: int = 0
+    replicas_per_host: int = 1
     steps: int = 40
     checkpoint_steps: int = 10
     step_s: float = 0.02  # of idling, while all replicas train
@@ -74,7 +75,9 @@ class Recipe(Struct, frozen=True, kw_only=True, omit_defaults=True):
     reads_in_block: bool = True  # or just before it
     wraps_steps: bool = False  # in a generator, as a progress bar does
     epochs: int = 1
-    skips_by: str = "phases"  # or "step"
+    skips_by: str = "phases"  # or "step", or "nothing"
+    one_total: bool = False  # each epoch's loop has the job's total, and is left by `break`
+    names_steps: bool = False  # the iterator has a name, so that a `break` does not close it
     unfreezes: bool = False
     exports: bool = False
     score: str = ""  # an "evaluation", or the "shared" loss
@@ -189,6 +192,20 @@ def draw_at_an_end(seed):
         for_s = 0.0 if kind == "kill" else rng.choice((2.0, 5.0, 8.0))
         faults.append(Fault(kind, step, place, *where, for_s=for_s))
     return replace(recipe, faults=tuple(faults))
+
+
+def draw_with_breaks(seed):
+    """Epochs that only a `break` ends, on hosts that may have two replicas."""
+    rng = random.Random(f"with breaks {seed}")
+    recipe = draw_at_an_end(seed) if rng.random() < 0.5 else draw(seed)
+    counts = [recipe.replicas, *(fault.replicas_after for fault in recipe.faults)]
+    can_pair = not recipe.split and recipe.replicas == 4 and all(n % 2 == 0 for n in counts)
+    plain = ("nothing",) if recipe.schedule != "by epoch" else ()
+    return replace(
+        recipe, epochs=max(recipe.epochs, 3), one_total=rng.random() < 0.7,
+        names_steps=rng.random() < 0.5, replicas_per_host=2 if can_pair else 1,
+        skips_by=rng.choice((recipe.skips_by, *plain)), exports=True,
+    )  # fmt: skip
 
 
 def _draw_faults(rng, steps, epochs, replicas, shards):

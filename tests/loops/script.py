@@ -74,9 +74,10 @@ class Loop:
 
     def train_until(self, end):
         recipe, parts = self.recipe, self.parts
-        steps = self.job.steps(end, manual=recipe.manual)
+        steps = self.job.steps(recipe.steps if recipe.one_total else end, manual=recipe.manual)
+        steps = iter(each for each in steps) if recipe.names_steps else steps
         for step in (each for each in steps) if recipe.wraps_steps else steps:
-            if parts.is_done(step.number):  # as after a rerun
+            if parts.is_done(step.number) or step.number >= end:  # as after a rerun
                 break
             seed = None if recipe.reads_in_block else self.read(step)
             with self.noting(step), step:
@@ -96,6 +97,8 @@ class Loop:
                         sys.exit(0)
                     if recipe.leaves_by == "return":
                         return False
+                    break
+                if recipe.one_total and step.number + 1 == end:
                     break
         return True
 

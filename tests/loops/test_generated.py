@@ -4,6 +4,7 @@
 """
 
 import pytest
+from msgspec.structs import replace
 
 torch = pytest.importorskip("torch")
 
@@ -102,6 +103,20 @@ def test_a_replica_that_joined_as_an_epoch_ended_stands_in_for_a_lead_that_dies(
     faults = Fault("kill", 5, "before reduce"), Fault("kill", 5, "between epochs", 1)
     recipe = Recipe(steps=12, epochs=2, exports=True, faults=faults)
     assert judged(recipe, tmp_path)["kill"] == 2
+
+
+@pytest.mark.parametrize("skips_by", ["step", "phases", "nothing"])
+def test_a_replica_that_dies_as_an_epoch_ends_by_break_comes_back_to_that_epoch(tmp_path, skips_by):
+    """It has asked its twin between earlier epochs, and its replacement gets those answers too."""
+    faults = Fault("pause", 0, "between epochs", 1, for_s=0.5), Fault("kill", 11, "after reduce", 1)
+    recipe = Recipe(steps=20, epochs=5, one_total=True, names_steps=True, skips_by=skips_by)
+    assert judged(replace(recipe, exports=True, faults=faults), tmp_path)["kill"] == 1
+
+
+def test_an_export_is_written_though_both_replicas_of_the_leads_host_die_before_it(tmp_path):
+    faults = tuple(Fault("kill", 0, "between epochs", replica) for replica in (0, 1))
+    recipe = Recipe(replicas=4, replicas_per_host=2, steps=12, epochs=2, exports=True)
+    assert judged(replace(recipe, faults=faults), tmp_path)["kill"] >= 1
 
 
 def test_a_lone_replica_with_no_spare_keeps_its_host_while_it_gets_further(tmp_path):

@@ -72,7 +72,8 @@ class Trial:
         logs = folder / f"run-{len(list(folder.glob('run-*')))}"
         logs.mkdir()
         shape = {"tensor": ["--tp=2", "--nproc-per-node=2"], "pipeline": ["--pp=2"]}
-        hosts = replicas * (2 if recipe.split == "pipeline" else 1)
+        shape[""] = [f"--nproc-per-node={recipe.replicas_per_host}"]
+        hosts = replicas * (2 if recipe.split == "pipeline" else 1) // recipe.replicas_per_host
         command = [
             *(*FIRSTFAULT, "run", "--elastic", "--log-dir", logs, "--max-restarts=4"),
             *(f"--local-hosts={hosts}", f"--spares={recipe.spares}", *shape.get(recipe.split, ())),

@@ -51,6 +51,11 @@ def one_budget(steps, first, end):
         steps(1000, f"epoch {epoch}")
 
 
+def own_files(steps, replica, epochs):
+    for file in range(replica, 2 * epochs, 2):
+        steps(10 + file // 2 * 10, f"epoch {file // 2}")
+
+
 def tasks(steps, count):
     for task in "abcd"[:count]:
         steps(1000, task)
@@ -66,6 +71,7 @@ def tasks(steps, count):
         (one_budget, [0, 4], [0, 9], "epoch 3"),
         (one_budget, [0, 4], [3, 9], "epoch 3"),
         (tasks, [3], [4], "c"),
+        (own_files, [0, 3], [1, 5], "epoch 2"),
     ],
 )
 def test_only_the_jobs_latest_call_is_taken_for_it(script, the_jobs, a_new_ones, wanted):

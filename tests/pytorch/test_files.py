@@ -12,6 +12,7 @@ from firstfault.job.view import View
 from firstfault.rank.disk import Disk
 from firstfault.rank.folder import Folder
 from firstfault.rank.lineages import Shape
+from firstfault.torch import RefusalError
 from firstfault.torch.files import Exports, Replay
 
 FIRST = View(ledger=1)
@@ -134,6 +135,21 @@ def test_a_process_that_catches_up_replaces_no_binary_file(tmp_path):
     finally:
         replay.end()
     assert old.read_bytes() == b"trained"
+
+
+def test_a_process_that_catches_up_never_reads_back_other_data_than_it_wrote(tmp_path):
+    (old := tmp_path / "of another process").write_bytes(b"epoch 5")
+    own, replay = tmp_path / "order", Replay(print)
+    replay.begin()
+    try:
+        for data in (b"epoch 1", b"epoch 2"):
+            own.write_bytes(data)
+            assert own.read_bytes() == data
+        old.write_bytes(b"epoch 2")
+        with pytest.raises(RefusalError, match=r"job\.phases"):
+            old.read_bytes()
+    finally:
+        replay.end()
 
 
 def test_a_rerun_that_never_trains_does_not_shut_the_live_job_out(tmp_path):

@@ -1,6 +1,7 @@
 """Scripts of several loops, as whole jobs: a new process comes to the place where its job is."""
 
 import json
+from itertools import product
 from textwrap import dedent
 
 import pytest
@@ -100,7 +101,7 @@ def test_a_loader_that_the_end_of_a_phase_moves_on_is_moved_in_a_replacement_too
         place = firstfault.torch.Counts(file=1, at=0)
         job.track(model, optimizer, own=[place])
         for epoch in job.phases([1, 2, 3]):
-            for step in job.steps([3, 6, 60][epoch - 1]):
+            for step in job.steps([3, 6, 200][epoch - 1]):
                 with step:
                     place.at += 1
                     if (step.number, job.replica) == (6, 1):
@@ -160,3 +161,40 @@ def test_replicas_in_different_phases_never_average(job):
                         train(step)
     """)
     assert (done.status, done.notes) == (1, []) and "different loops or phases" in done.output
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill", "kill all"])
+@pytest.mark.parametrize("at", [40, 41])
+def test_a_stateful_dataloader_reads_each_epoch_from_its_start(job, fault, at):
+    pytest.importorskip("torchdata")
+    done = job(
+        """
+        from torchdata.stateful_dataloader import StatefulDataLoader
+        fault, at = sys.argv[1], int(sys.argv[2])
+        loader = StatefulDataLoader(range(100 * job.replica, 100 * job.replica + 40))
+        job.track(model, optimizer, own=[loader])
+        for epoch in job.phases([1, 2, 3]):
+            batches = iter(loader)
+            for step in job.steps(40 * epoch):
+                with step:
+                    sample = int(next(batches)) % 100
+                    if step.number == at and not job.generation:
+                        if fault == "kill all":
+                            time.sleep(3)
+                            die_once()
+                        elif job.replica == 1:
+                            time.sleep(6) if fault == "pause" else die_once()
+                    model(torch.ones(2)).sum().backward()
+                if step.committed:
+                    note(epoch=epoch, sample=sample)
+                    time.sleep(0.5 * (len(step.members) < 2))
+        """,
+        fault,
+        at,
+    )
+    assert done.status == 0 and "StopIteration" not in done.output
+    by_step = {(note["replica"], note["step"]): note for note in done.notes}  # after any rollback
+    for replica, epoch in product((0, 1), (1, 2, 3)):
+        notes = (by_step[key] for key in sorted(by_step) if key[0] == replica)
+        read = [note["sample"] for note in notes if note["epoch"] == epoch]
+        assert read == list(range(len(read))) and (read or epoch == 2)

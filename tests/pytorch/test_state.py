@@ -16,6 +16,7 @@ torch = pytest.importorskip("torch")
 from firstfault.torch import Counts, RefusalError, copying, digests, skeleton, snapshot  # noqa: E402
 from firstfault.torch.course import Course  # noqa: E402
 from firstfault.torch.own import Own  # noqa: E402
+from firstfault.torch.refusal import is_of_the_host  # noqa: E402
 from firstfault.torch.sampler import Sampler  # noqa: E402
 from firstfault.torch.state import State, read_course  # noqa: E402
 from firstfault.wire.peers import Address  # noqa: E402
@@ -431,6 +432,14 @@ def test_gradients_stay_views_of_the_scripts_buffer_and_carried_ones_are_loaded_
     file.seek(0)
     assert target.read(file, is_final=False)  # so it is read again after the script's next lines
     assert flat.tolist() == [0, 0, 1, 1, 0, 0] and all(each.grad._base is flat for each in theirs)
+
+
+def test_want_of_memory_in_a_load_is_the_hosts_trouble_and_a_misfit_is_not():
+    with pytest.raises(RuntimeError) as short:
+        torch.empty(1 << 60, dtype=torch.uint8)
+    with pytest.raises(RuntimeError) as misfit:
+        torch.nn.Linear(1, 1).load_state_dict({})
+    assert is_of_the_host(short.value) and not is_of_the_host(misfit.value)
 
 
 def test_the_deputy_is_on_another_host_than_the_lead():

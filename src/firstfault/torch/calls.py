@@ -57,10 +57,16 @@ class Search:
     def knows_line(self) -> bool:
         return self.calls[-1].line in self._lines
 
-    def is_at_latest(self, is_same_script: bool) -> bool:
+    def is_in_another_round(self) -> bool:
+        """Whether it is at the latest call's line, and has made none of the job's calls there."""
+        return self.calls[-1].line == self._latest.line not in self._followed
+
+    def is_at_latest(self, is_same_script: bool, was_left_early: bool = False) -> bool:
         exact, by_line, by_total = _keys(self.calls[-1])
         if self.knows_line():
-            keys = [exact, by_line]
+            # Counters that never match may be this replica's own, such as the numbers of its files.
+            is_alike = self.is_in_another_round() and self._theirs[by_total] == 1
+            keys = [exact, by_line, *[by_total] * (is_alike and not was_left_early)]
         else:
             keys = [] if is_same_script and self._followed else [by_total]
         latest = _keys(self._latest)

@@ -25,7 +25,7 @@ from firstfault.rank.lineages import Shape, Unusable, folder_of
 from firstfault.rank.routes import informs_store
 from firstfault.rank.run_folder import read_view
 from firstfault.torch import memory
-from firstfault.torch.refusal import RefusalError
+from firstfault.torch.refusal import RefusalError, is_of_the_host
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.snapshot import Snapshot
 
@@ -82,7 +82,7 @@ class Checkpoints:
             try:
                 self._folder.read(view, self._origin, read)
             except (RuntimeError, ValueError, KeyError, TypeError) as error:
-                if "CUDA" in str(error):  # this host's device, and not the checkpoint
+                if is_of_the_host(error):
                     raise
                 raise Unusable(
                     f"{self._folder.root / folder_of(self._origin)} does not fit what this script "

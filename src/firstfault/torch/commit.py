@@ -22,7 +22,7 @@ from firstfault.torch.course import Course
 from firstfault.torch.donor import Donor
 from firstfault.torch.groups import Aborted, Group
 from firstfault.torch.notes import Pull
-from firstfault.torch.refusal import RefusalError
+from firstfault.torch.refusal import RefusalError, is_of_the_host
 from firstfault.torch.runtime import Order, Runtime
 from firstfault.torch.snapshot import Manifest, Snapshot
 from firstfault.torch.state import State
@@ -292,7 +292,7 @@ class CommitPoint:
             with self.whole_state():
                 self.state.load(theirs, is_at_top)
         except (ValueError, KeyError, IndexError, RuntimeError) as error:
-            if "CUDA" in str(error):  # this host's device, and not the script
+            if is_of_the_host(error):
                 raise
             raise RefusalError(
                 "a twin's state does not fit what this process tracks; build the same objects in "

@@ -17,6 +17,7 @@ import torch
 
 from firstfault.rank.disk import Stream
 from firstfault.rank.folder import Turn
+from firstfault.torch.refusal import RefusalError
 
 
 class Turns(Protocol):
@@ -139,13 +140,16 @@ class Replay:
     """While a new process runs through loops that have ended, it replaces no binary file.
 
     The lines after such a loop ran once already, with that loop's weights. A text file may be a log
-    that stays open into the loop that the job is in, so those are left to the script.
+    that stays open into the loop that the job is in, so those are left to the script. So are files
+    that this process has made. One that it reads back may be the next loop's data, and no export.
     """
 
     def __init__(self, say: Callable[[str], None]) -> None:
         self._say = say
         self._plain: dict[tuple[object, str], Any] = {}
         self._thread = 0
+        self._made: set[str] = set()
+        self._unwritten: set[str] = set()  # spared by `open` or a rename
 
     @property
     def is_on(self) -> bool:
@@ -178,18 +182,31 @@ class Replay:
 
     def _open(self, plain: Any, file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
         if {"w", "b"} <= set(mode) and self._spares(file):
+            self._unwritten.add(os.path.abspath(file))
             return tempfile.TemporaryFile()
+        if "r" in mode and _is_a_path(file) and os.path.abspath(file) in self._unwritten:
+            raise RefusalError(
+                f"a new process cannot tell whether to write {file} again as it passes loops that "
+                "have ended; loop over job.phases, so that it skips their lines"
+            )
         return plain(file, mode, *arguments, **options)
 
     def _replace(self, plain: Any, src: Any, dst: Any, **options: Any) -> None:
         if options or not self._spares(dst):
             plain(src, dst, **options)
+        else:
+            self._unwritten.add(os.path.abspath(dst))
 
-    def _spares(self, path: object) -> bool:
-        is_the_scripts = self.is_on and threading.get_ident() == self._thread
-        if not (is_the_scripts and isinstance(path, str | os.PathLike) and os.path.isfile(path)):
+    def _spares(self, path: Any) -> bool:
+        if not (self.is_on and threading.get_ident() == self._thread and _is_a_path(path)):
             return False
-        if not os.path.getsize(path):  # as `mkstemp` leaves it
+        if not (os.path.isfile(path) and os.path.getsize(path)):  # `mkstemp` leaves an empty one
+            self._made.add(os.path.abspath(path))
+        if os.path.abspath(path) in self._made:
             return False
         self._say(f"{path} is left as it is, since its phase ended before this process began")
         return True
+
+
+def _is_a_path(file: object) -> bool:
+    return isinstance(file, str | os.PathLike)

@@ -1,6 +1,7 @@
 """What PyTorch ranks say to each other beside the driver's messages."""
 
 from firstfault.rank.driver.messages import Signed
+from firstfault.rank.fence import Sender
 
 
 class Meet(Signed, frozen=True):
@@ -20,6 +21,7 @@ class Told(Signed, frozen=True):
     """The twin's `Course`, with the own state of the asker's replica and of no other."""
 
     course: bytes
+    to: Sender  # the mesh may deliver it again, to the next process at that address
 
 
 class Pull(Signed, frozen=True):

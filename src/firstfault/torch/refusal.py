@@ -11,6 +11,11 @@ class RefusalError(RuntimeError, ValueError, TypeError):
     __module__ = "firstfault.torch"
 
 
+def is_of_the_host(error: Exception) -> bool:
+    """Whether a load failed for this host's device or memory, so that another host may do."""
+    return any(words in str(error) for words in ("CUDA", "DefaultCPUAllocator"))
+
+
 def refusal_behind(error: BaseException | None) -> RefusalError | None:
     """A script may wrap it in an error of its own."""
     while error is not None and not isinstance(error, RefusalError):

@@ -220,14 +220,16 @@ class Runtime:
         rank, shown, trains = note.sender.rank, self.shown, self.driver.view.trains(self.replica)
         if isinstance(note, Told):
             told = Course.decode(note.course)
-            if self._told is None or told.loop > self._told.loop:
+            if note.to == self.sender and (self._told is None or told.loop > self._told.loop):
                 self._told = told
         elif not isinstance(note, Ask):
             self._notes[type(note), rank] = note
         elif shown and shown.loop > note.after and note.host == host and trains:
             replica = self.topology.replica(rank)
             own = {replica: shown.own[replica]} if replica in shown.own else {}
-            self.mesh.send([(host, rank)], Told(self.sender, replace(shown, own=own).encode()))
+            self.mesh.send(
+                [(host, rank)], Told(self.sender, replace(shown, own=own).encode(), note.sender)
+            )
         self._changed.notify_all()
 
     def _speaks_for(self, host: str, sender: Sender) -> bool:

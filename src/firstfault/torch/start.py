@@ -53,15 +53,16 @@ class Start:
             self._is_rerun = checkpoints.is_rerun
             course = point.course
             course.dealt, course.lead, course.differed = tuple(range(runtime.job.dp)), 0, {}
+            self._agree_on_phases("phases")
         else:
             self._take_course(runtime.ask_a_twin(), "course")
 
     @property
     def step(self) -> int:
-        """Short of the total while the job waits for this process, which must not skip the loop."""
+        """One short for a replacement, which must not skip a loop that waits for it at its end."""
         course, self._was_asked = self._point.course, True
         is_awaited = not (self._driver.restores or course.ended)
-        return max(min(course.step, course.total - 1), 0) if is_awaited else course.step
+        return max(course.step - 1, 0) if is_awaited else course.step
 
     @property
     def may_be_past_latest(self) -> bool:
@@ -94,9 +95,8 @@ class Start:
                 return "end"
         if 2 * phases.begun + 1 >= course.phase:
             return "run"
-        # Lines at the end of the phase before may be what moves a loader on to this loop.
-        is_needed = course.own_moved_early and course.own_lags(self._runtime.replica)
-        return "run" if is_needed and phases.begun + 1 == course.calls[-2].phase else "skip"
+        is_needed = self._needs_phase_before and phases.begun + 1 == course.calls[-2].phase
+        return "run" if is_needed else "skip"
 
     def place(self, call: Call) -> Call | None:
         """The call to enter, or None if the job has it behind it."""
@@ -105,12 +105,17 @@ class Start:
             return call
         search = self._search = self._search or Search(course.calls)
         search.note(call)
-        self._is_at_latest = not self._has_met_latest and search.is_at_latest(not self._is_rerun)
+        is_latest = search.is_at_latest(
+            not self._is_rerun, course.ended and course.step < course.total
+        )
+        self._is_at_latest = is_latest and not self._has_met_latest
         self._has_met_latest |= self._is_at_latest
         if self._is_at_latest and not self._is_rerun:
             return replace(call, total=course.total)  # even if it was worked out from `job.step`
+        # A script may go by `job.step` past a loop that was just about to `break`.
+        has_skipped = self._was_asked and self._driver.restores and search.is_in_another_round()
         is_earlier = not self._has_met_latest and (
-            not (self._is_rerun or course.ended)
+            not (self._is_rerun or course.ended or has_skipped)
             or search.is_before_latest()
             or course.total != call.total in course.left_early
         )
@@ -178,7 +183,6 @@ class Start:
             own = {each.line for each in search.calls}
             kept = [each for each in course.calls if search.knows_line() and each.line not in own]
             course.calls = (*kept, *search.calls[:-1])
-            course.own_moved_early &= len(course.calls) > 0
         elif self._is_at_latest:
             course.calls = course.calls[:-1]
         course.enter(call, phases, is_again=self._is_at_latest)
@@ -200,8 +204,20 @@ class Start:
         """A replica's ranks must skip the same phases, and warm up at the same step."""
         own, told.own = told.own, {}
         agreed = Course.decode(self._world.agree(name, told.encode()))
-        calls = told.calls if told.loop == agreed.loop else agreed.calls
-        self._point.course = replace(agreed, own=own, calls=calls, own_loop=told.own_loop)
+        # Own state, and so what is known of it, differs from rank to rank.
+        course = self._point.course = replace(agreed, own=own, own_loop=told.own_loop)
+        if told.loop == agreed.loop:
+            course.calls = told.calls
+            course.own_moved, course.own_moved_early = told.own_moved, told.own_moved_early
+        self._agree_on_phases(f"phases of {name}")
+
+    def _agree_on_phases(self, name: str) -> None:
+        """Lines at the end of the phase before may be what moves a loader on to the job's loop."""
+        course = self._point.course
+        needs = course.own_moved_early and course.own_lags(self._runtime.replica)
+        self._needs_phase_before = (
+            not self._world.all_say(name, not needs) and len(course.calls) > 1
+        )
 
     def _check_replicas(self) -> None:
         course, now = self._point.course, self._runtime.job.dp

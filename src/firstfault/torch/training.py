@@ -125,7 +125,8 @@ class Training:
         self._loop: Loop | None = None  # that the script is in, or that it left in no certain way
         self._left: Loop | None = None  # the last one, until the next begins
         self._total = self._number = 0  # of the latest loop
-        self._phases, self._own_moved_early = Phases(), False
+        self._phases = Phases()
+        self._own_moved_early = self._has_skipped = False
         self._exits, self._replay = exits.Exits(), files.Replay(runtime.say)
         self._exports = files.Exports(checkpoints)
         self._refusal: RefusalError | None = None  # it stands, even if the script has caught it
@@ -229,10 +230,15 @@ class Training:
         if start is None:
             self._own_moved_early |= not self._loop and self._point.state.own.has_moved()
             return "run"
-        if (choice := start.choose_phase(self._phases)) != "run":
+        if (choice := start.choose_phase(self._phases)) == "run":
+            # The first lines of the job's own phase may write what its loop reads.
+            if self._has_skipped and self._phases.edges + 1 >= self._point.course.phase:
+                self._replay.end()
+        else:
             if self._is_tracking:
                 start.pass_by()
             if not start.may_be_past_latest:
+                self._has_skipped = True
                 self._replay.begin()
         return choice
 
@@ -353,7 +359,8 @@ class Training:
         """Whether the script runs this line with the state that the job has there."""
         restores = self._start is not None and self._runtime.driver.restores
         holds_state = self._point.holds_state or restores
-        return holds_state and not (self._replay.is_on or self._is_cut_short)
+        is_behind = self._replay.is_on or (self._has_skipped and self._start is not None)
+        return holds_state and not (is_behind or self._is_cut_short)
 
     @property
     def _lead(self) -> int:
