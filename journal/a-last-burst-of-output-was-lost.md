@@ -8,11 +8,11 @@ middle.
 **Cause.** The console was fed by the evidence's reader, which leaps to the end of a rank that has
 exited. The printer also dropped what a slow reader had not taken in 10 s.
 
-**Fix.** The console reads each log for itself, and `run` waits for its reader. A log is not trimmed
-past what has been shown. Output that cannot be written makes the status 1.
+**Fix.** Each rank's waiter writes a copy for the console to a file in memory, and `run` waits for
+its reader. Output that cannot be written makes the status 1.
 
 **Test.** `test_a_pipe_gets_every_byte_of_a_last_burst_however_slowly_it_reads` in
 `tests/run/test_output.py`.
 
-Passing output straight to the console was rejected: a paused terminal would then stall the ranks,
-and get them blamed.
+Passing output straight to the console was rejected: a paused terminal would stall the ranks at
+once, and get them blamed. Now that takes 64 MiB.

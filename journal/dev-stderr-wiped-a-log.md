@@ -13,5 +13,6 @@ the waiter is killed, the agent copies in its place.
 **Test.** `test_opening_dev_stderr_wipes_nothing` in `tests/run/test_output.py`.
 
 The waiter first took room for the exit status by making that file early, which others read as the
-rank's end. It uses a draft. The cost is one more copy of all output. A rank that has lost both
-waiter and agent blocks after 64 KiB, until an agent is back.
+rank's end. It uses a draft. The cost is one more copy of all output, and `fsync` of standard output
+now fails, as on any pipe (run-r3). A rank that has lost both waiter and agent blocks after 64 KiB,
+until an agent is back.

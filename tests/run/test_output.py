@@ -2,9 +2,12 @@
 
 import os
 import pty
+import resource
 import subprocess
+import time
 from contextlib import suppress
 
+import psutil
 import pytest
 
 from firstfault.agent.shell import waiter
@@ -75,6 +78,39 @@ def test_a_child_that_outlives_the_job_still_has_its_log(run, tmp_path):
     assert job.wait() == 0
     (tmp_path / "over").touch()
     until(lambda: next(job.folder.rglob("rank-0-g0.log")).read_text().endswith("\n100000\n"))
+
+
+@pytest.mark.job
+@pytest.mark.parametrize("harm", ["rm", "truncate -s 0", "fill"])
+def test_the_console_does_not_depend_on_the_log(run, tmp_path, harm):
+    text = f"echo first; until [ -e {tmp_path}/go ]; do sleep 0.05; done; seq 2000"
+    job = run("--no-python", "sh", "-c", f"seq -f 'early %g' 50; {text}", stdout=subprocess.PIPE)
+    until(lambda: any("first" in log.read_text() for log in job.folder.rglob("rank-0-g0.log")))
+    (log,) = job.folder.rglob("rank-0-g0.log")
+    if harm == "fill":  # as if its disk were full
+        children = psutil.Process(job.process.pid).children()
+        (parent,) = (each for each in children if waiter.__file__ in each.cmdline())
+        os.truncate(log, 1 << 20)
+        parent.rlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+    else:
+        subprocess.run([*harm.split(), log], check=True)
+    time.sleep(0.2)
+    (tmp_path / "go").touch()
+    shown = job.process.communicate(timeout=PATIENCE_S)[0].decode()
+    assert shown.partition("first\n")[2] == "".join(f"{n}\n" for n in range(1, 2001))
+    assert job.wait() == 0
+
+
+@pytest.mark.job
+def test_a_rank_waits_for_a_reader_that_is_far_behind_and_not_for_one_that_has_gone(run, tmp_path):
+    size = 2 * waiter.MAX_UNSHOWN_BYTES
+    text = f"yes {'x' * 999} | head -c {size}; touch {tmp_path}/done"
+    job = run("--no-python", "sh", "-c", text, stdout=subprocess.PIPE)
+    until(lambda: sum(log.stat().st_size for log in job.folder.rglob("rank-0-*.log")) > size / 2.1)
+    time.sleep(2)
+    assert not (tmp_path / "done").exists()
+    job.process.stdout.close()
+    assert job.wait() == 0 and (tmp_path / "done").exists()
 
 
 def test_a_full_disk_holds_output_back_and_counts_what_it_cannot_hold(tmp_path, monkeypatch):

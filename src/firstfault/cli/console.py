@@ -22,9 +22,15 @@ class Console:
     def shown_to(self, log: Path) -> int | None:
         return self._printer.shown_to(log)
 
+    def copy_for(self, rank: int, log: Path) -> int | None:
+        return self._printer.copy_for(rank, log) if self._shows(rank) else None
+
     def follow(self, rank: int, log: Path, offset: int) -> None:
-        if not self._local_ranks or rank % self.ranks_per_host in self._local_ranks:
-            self._printer.follow(log, offset)
+        if self._shows(rank):
+            self._printer.follow(rank, log, offset)
+
+    def _shows(self, rank: int) -> bool:
+        return not self._local_ranks or rank % self.ranks_per_host in self._local_ranks
 
     def record(self, entry: records.Entry) -> None:
         record = entry.record

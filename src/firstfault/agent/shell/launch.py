@@ -76,10 +76,14 @@ class Subprocesses:
         stdin: int | None = subprocess.DEVNULL,
         expand: Callable[[str, int], str] = _with_local_rank,
         first_port: int | None = None,
+        console: Callable[[int, Path], int | None] = lambda rank, log: None,
     ) -> None:
-        """`first_port` is MASTER_PORT for as long as it need not change."""
+        """`first_port` is MASTER_PORT for as long as it need not change.
+
+        `console` gives the file, if any, that gets a copy of what goes to a rank's log.
+        """
         self._shutdown_s, self._stdin = shutdown_s, stdin
-        self._expand, self._first_port = expand, first_port
+        self._expand, self._first_port, self._console = expand, first_port, console
         self.has_had_ranks = False
         self._copiers: dict[Assignment, Copier] = {}  # for ranks whose waiters were killed
         self._config = config
@@ -106,7 +110,10 @@ class Subprocesses:
         command = [self._expand(part, assignment.local_rank) for part in self._command]
         has_store = assignment.rank == 0 and rendezvous.agent_has_store(job)
         with rendezvous.listen(assignment, port) if has_store else nullcontext() as listener:
-            spawned = spawn.spawn(assignment, command, environment, self._stdin, job.elastic)
+            console = self._console(assignment.rank, Path(assignment.log_path))
+            spawned = spawn.spawn(
+                assignment, command, environment, self._stdin, job.elastic, console
+            )
             if listener:
                 try:
                     rendezvous.serve(assignment, listener, spawned.rank)
@@ -208,7 +215,8 @@ class Subprocesses:
                 spawned.rank.number,
             )
             loop.add_reader(descriptor, ended)
-            if waited and (copier := spawn.take_over_output(assignment, spawned.rank)):
+            console = self._console(assignment.rank, Path(assignment.log_path)) if waited else None
+            if waited and (copier := spawn.take_over_output(assignment, spawned.rank, console)):
                 self._copiers[assignment] = copier
                 loop.add_reader(copier.pipe, _copy, copier)
         elif waited:

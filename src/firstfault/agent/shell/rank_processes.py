@@ -36,7 +36,7 @@ Key = tuple[int, int]  # rank, generation
 
 
 class Screen(Protocol):
-    """Reads ranks' logs for itself, and at its own pace."""
+    """Reads the logs of adopted ranks for itself, and at its own pace."""
 
     def follow(self, rank: int, log: Path, offset: int) -> None: ...
 
@@ -212,6 +212,8 @@ class RankProcesses:
         if not any(assignment.path(suffix).exists() for suffix in ("board", "pid", "exit")):
             return None
         self._hold(key, assignment, cursors.get(assignment.log_path, START), **kept)
+        if self._screen:
+            self._screen.follow(key[0], self._log_path(key), self._held[key].log.cursor.offset)
         return self._launcher.adopt(assignment, partial(self._on_exit, key))
 
     def stop(self, key: Key) -> None:
@@ -307,8 +309,6 @@ class RankProcesses:
         log = FileFollower(
             Path(assignment.log_path), partial(self._on_lines, key), cursor, LOG_GAP_S
         )
-        if self._screen:
-            self._screen.follow(key[0], Path(assignment.log_path), log.cursor.offset)
         ringer = files.open_bell(bell) if bell else None
         self._held[key] = _Held(
             assignment, BoardFile(board or assignment.path("board")), log, ringer

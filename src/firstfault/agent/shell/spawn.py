@@ -78,10 +78,12 @@ def spawn(
     environment: Mapping[str, str],
     stdin: int | None,
     fenced_whole: bool,
+    console: int | None = None,
 ) -> Spawned:
     """Raises OSError if the command cannot run.
 
-    With `fenced_whole`, a rank that fails takes its process group with it.
+    With `fenced_whole`, a rank that fails takes its process group with it. `console` gets a copy of
+    its output.
     """
     assignment.path("exit").unlink(missing_ok=True)
     reading, writing = os.pipe()
@@ -89,7 +91,9 @@ def spawn(
         with open(writing, "wb"), ExitStack() as opened:
             log = opened.enter_context(open_private(Path(assignment.log_path), "ab"))
             output, kept = _open_output(assignment.path("out"), opened)
-            ending = (str(assignment.path("exit")), str(int(fenced_whole)))
+            streams = (kept, log.fileno(), log.fileno() if console is None else console)
+            flags = (fenced_whole, console is not None)
+            arguments = (str(assignment.path("exit")), *(str(int(flag)) for flag in flags))
             child = subprocess.Popen(
                 command,
                 env=environment,
@@ -97,7 +101,7 @@ def spawn(
                 stdout=output,
                 stderr=output,
                 start_new_session=True,
-                preexec_fn=partial(_split, writing, kept, log.fileno(), ending),
+                preexec_fn=partial(_split, writing, streams, arguments),
             )
         if not (told := pipe.read()):
             raise OSError(f"rank {assignment.rank}'s waiter ended with status {child.wait()}")
@@ -155,14 +159,16 @@ def open_files(pid: int) -> Iterator[tuple[Path, str]]:
                 yield Path(entry.path), os.readlink(entry.path)
 
 
-def take_over_output(assignment: Assignment, rank: Pid) -> waiter.Copier | None:
-    """For a rank whose waiter was killed. The caller closes the copier's descriptors."""
+def take_over_output(
+    assignment: Assignment, rank: Pid, console: int | None
+) -> waiter.Copier | None:
+    """For a rank whose waiter was killed. The caller closes the copier's pipe and log."""
     pipe = str(assignment.path("out").resolve())
     for path, name in open_files(rank.number):
         if name.removesuffix(" (deleted)") == pipe:
             with suppress(OSError), open_private(Path(assignment.log_path), "ab") as log:
                 reading = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
-                return waiter.Copier(reading, os.dup(log.fileno()))
+                return waiter.Copier(reading, os.dup(log.fileno()), console)
     return None
 
 
@@ -188,7 +194,7 @@ def _open_output(path: Path, opened: ExitStack) -> tuple[int, int]:
     return output, kept
 
 
-def _split(pipe: int, output: int, log: int, ending: tuple[str, str]) -> None:
+def _split(pipe: int, streams: Sequence[int], arguments: Sequence[str]) -> None:
     """Runs between fork and exec. The half that returns becomes the rank, and the other waits.
 
     So the rank never waits for an interpreter to start, and the agent has its pid at once.
@@ -199,10 +205,10 @@ def _split(pipe: int, output: int, log: int, ending: tuple[str, str]) -> None:
     if pid := os.fork():
         try:
             os.write(pipe, b"%d" % pid)
-            for standard, descriptor in enumerate((output, log, log)):
+            for standard, descriptor in enumerate(streams):
                 os.dup2(descriptor, standard)
             python = sys.executable
-            os.execv(python, [python, "-I", "-S", waiter.__file__, str(pid), *ending])
+            os.execv(python, [python, "-I", "-S", waiter.__file__, str(pid), *arguments])
         finally:
             os._exit(1)
     os.setsid()

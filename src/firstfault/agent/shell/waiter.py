@@ -3,7 +3,8 @@
 Only a process's parent learns its exit status, and a restarted agent is nobody's parent. The rank
 writes to a pipe: had it the log itself, opening /dev/stderr would empty that, and a full disk would
 fail its prints. This file runs as a script, once for each rank, with that pipe as its standard
-input and the log as its standard output. So it imports little.
+input and the log as its standard output. So it imports little. Under `firstfault run` its standard
+error is the console's copy, which no trouble with the log can touch.
 """
 
 import os
@@ -15,31 +16,51 @@ import time
 INHERITED_DESCRIPTORS = 1024
 PIPE_BYTES = 1 << 20  # the most that a pipe can be made to hold, so one read empties it
 MAX_HELD_BYTES = 16 << 20  # of output, while the disk is full
-RETRY_S = 0.2
+MAX_UNSHOWN_BYTES = 64 << 20  # beyond this the rank waits for the console's reader
+RETRY_S = 0.05
 LAST_RETRY_S = 600.0  # after the last writer has gone
 
 
 class Copier:
     """From a pipe that does not block, to a log. What the disk refuses is held, or else counted."""
 
-    def __init__(self, pipe: int, log: int) -> None:
-        self.pipe, self.log = pipe, log
+    def __init__(self, pipe: int, log: int, console: int | None = None) -> None:
+        """`console` is a file in memory. Its reader holds a lock on it, and frees what it shows."""
+        self.pipe, self.log, self._console = pipe, log, console
         self.has_writers = True
         self.held = bytearray()
         self._lost = 0
 
-    def copy(self) -> None:
+    def wait(self, *others: int) -> list[int]:
+        """Until there may be something to copy. Returns those descriptors that are readable."""
+        is_behind = self._console_is_behind()
+        sources = [*others, self.pipe] if self.has_writers and not is_behind else others
+        return select.select(sources, [], [], RETRY_S if self.held or is_behind else None)[0]
+
+    def copy(self, read: bool = True) -> None:
         try:
-            data = os.read(self.pipe, PIPE_BYTES)
-            self.has_writers = bool(data)
+            data = os.read(self.pipe, PIPE_BYTES) if read else b""
+            self.has_writers = bool(data) if read else self.has_writers
         except BlockingIOError:
             data = b""
+        if self._console is not None:
+            os.write(self._console, data)
         self._flush()
         if len(self.held) >= MAX_HELD_BYTES:
             self._lost += len(data)
         else:
             self.held += data
             self._flush()
+
+    def _console_is_behind(self) -> bool:
+        if self._console is None:
+            return False
+        try:
+            os.lockf(self._console, os.F_TEST, 0)
+        except OSError:
+            return os.fstat(self._console).st_blocks * 512 > MAX_UNSHOWN_BYTES
+        self._console = None  # its reader has gone
+        return False
 
     def _flush(self) -> None:
         try:
@@ -52,12 +73,12 @@ class Copier:
             pass
 
 
-def wait(pid: int, path: str, fenced_whole: bool) -> None:
+def wait(pid: int, path: str, fenced_whole: bool, has_console: bool) -> None:
     """Writes the status to `path` as one line. It is negative for a signal."""
     os.closerange(3, INHERITED_DESCRIPTORS)
     draft = f"{path}.new"
     _write(draft, b"\n")  # takes the room now, in case there is none later
-    output = Copier(0, 1)
+    output = Copier(0, 1, 2 if has_console else None)
     failed = _copy_until_exit(pid, output)
     try:
         if fenced_whole and failed:
@@ -77,17 +98,15 @@ def _copy_until_exit(pid: int, output: Copier) -> bool:
     signal.signal(signal.SIGCHLD, lambda *_: None)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGCHLD])
     while not (ending := os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT | os.WNOHANG)):
-        sources = [woken, output.pipe] if output.has_writers else [woken]
-        if woken in select.select(sources, [], [], RETRY_S if output.held else None)[0]:
+        if woken in (ready := output.wait(woken)):
             os.read(woken, PIPE_BYTES)
-        output.copy()
+        output.copy(read=output.pipe in ready)
     return bool(ending.si_status)
 
 
 def _copy_to_the_end(output: Copier) -> None:
     while output.has_writers:
-        select.select([output.pipe], [], [], RETRY_S if output.held else None)
-        output.copy()
+        output.copy(read=bool(output.wait()))
     deadline_s = time.monotonic() + LAST_RETRY_S
     while output.held and time.monotonic() < deadline_s:
         time.sleep(RETRY_S)
@@ -108,6 +127,6 @@ def _write(path: str, line: bytes, then_at: str = "") -> None:
 
 if __name__ == "__main__":
     try:
-        wait(int(sys.argv[1]), sys.argv[2], sys.argv[3] == "1")
+        wait(int(sys.argv[1]), sys.argv[2], sys.argv[3] == "1", sys.argv[4] == "1")
     finally:
         os._exit(0)  # at once, and with no traceback, which would be read as the rank's own

@@ -147,7 +147,7 @@ def _launch(
         environment["TORCHELASTIC_RUN_ID"] = _run_id(flags)
     launcher = partial(
         Subprocesses, config, command, environment, terms.shutdown_s,
-        stdin=None, expand=substitute, first_port=port,
+        stdin=None, expand=substitute, first_port=port, console=console.copy_for,
     )  # fmt: skip
     played = [
         LocalHost(config, host, _paths(config, host, options), launcher(), console)
