@@ -15,5 +15,5 @@ another ledger, or one that was cut off could take it back.
 
 **Test.** `test_no_epoch_or_lineage_of_lost_records_is_used_again` in `tests/ledger/test_coordinator_core.py`.
 
-The job ends, where the runbook used to ask for a restart. Agents also forget their fatal records and unsent
-events, so hosts that were set aside in the lost records must be evicted again.
+The job ends, where the runbook used to ask for a restart. Agents drop their unsent events, and hosts that the
+lost records set aside without a fatal record must be evicted again.

@@ -12,13 +12,14 @@ member.
 this was looked into. An edit of the file had a second hole: a list that kept under half of the old one could
 lack a decided record. Each disk now records the list that it last caught up under, and serves, or takes a
 `recover`, only with at least half of it. A disk from the last release has no such record until it has caught
-up once.
+up once, so a list that is cut at the upgrade itself can still fork (ledger-r8). The names in its lives cannot
+stand in: they include those that were rightly removed, and would lock such a site out.
 
 **Test.** `test_an_excusal_ends_when_its_member_is_taken_off_the_file`, which forks with the old rule put
 back, `test_a_file_that_keeps_under_half_of_the_list_is_refused_with_the_safe_steps` and
 `test_recover_under_a_shorter_list_needs_half_of_the_last`, in `tests/ledger/test_sick_and_strange.py`.
 
 The exhaustive search has a world in which the excused one of four is retired. It finds the old rule, planted
-as `CoversForOneThatIsGone`, after 530,870 states. With the real rule that search had not finished after 10
+as `CoversForOneThatIsGone`, after 530,870 states. With the real rule that search had not finished after 25
 minutes, and had found nothing. The first world that we tried went from three to two and lost a batch, but one
 lost disk is no minority of two.

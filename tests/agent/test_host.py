@@ -21,6 +21,7 @@ from firstfault.cli.run.local import free_ports
 from firstfault.config.cluster import Config
 from firstfault.config.loading import validate
 from firstfault.evidence.batch import Batch, unseal
+from firstfault.job.ledgers import renewed
 from firstfault.job.view import View
 from firstfault.wire.credentials import write_credentials
 from firstfault.wire.frames import frame
@@ -337,6 +338,25 @@ def test_a_new_ledger_gets_new_ranks_and_no_fault_from_the_old_job(tmp_path, res
             await until(lambda: not cluster.agents[-1].unacknowledged)
             assert not any(map(psutil.pid_exists, pids))
             assert not cluster.faults()
+
+    uvloop.run(scenario())
+
+
+def test_a_ledger_that_begins_anew_is_told_the_fatal_record_and_is_not_left_again(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            agent = await cluster.start("h0")
+            cluster.tell("h0", orders(9, running=False, ledger=5))
+            await until(lambda: cluster.beats["h0"].slot == 9)
+            agent.feed([XID_79])
+            await until(cluster.faults)
+            cluster.tell("h0", orders(2, running=False, ledger=(anew := renewed(5, 0))))
+            cluster.tell("h0", orders(10, running=False, ledger=5))  # from one that lags
+            cluster.tell("h0", replace(orders(3, running=False, ledger=anew), job=None))
+            await until(lambda: cluster.beats["h0"].slot == 3 and len(cluster.faults()) == 2)
+            assert cluster.beats["h0"].broken
+            cluster.tell("h0", orders(4, running=False, ledger=anew, released={"h0": 4}))
+            await until(lambda: not cluster.beats["h0"].broken)
 
     uvloop.run(scenario())
 

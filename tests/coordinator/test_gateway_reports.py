@@ -22,3 +22,13 @@ def test_a_silent_gateway_is_in_trouble_and_vouches_for_nobody():
     report = after_a_good_report(LIVES, SILENT_S)
     assert "has been silent" in report.trouble
     assert (report.unrepaired, report.settled) == (NAMES, None)
+
+
+def test_a_gateway_that_hears_no_majority_while_the_ledger_does_is_in_trouble():
+    def trouble(unheard, has_quorum):
+        reports = GatewayReports(["bulk-0"])
+        reports.hear(StoreStatus(folder="bulk-0", unheard=unheard), 0.0)
+        return reports.current(("c0", "c1", "c2"), {}, 0.0, has_quorum)[0].trouble
+
+    assert "does not hear c1, c2" in trouble(("c1", "c2"), True)
+    assert not trouble(("c1",), True) and not trouble(("c1", "c2"), False)

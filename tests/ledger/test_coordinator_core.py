@@ -12,6 +12,7 @@ from firstfault.coordinator.sifting import sift
 from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import BadBatch, Batch, seal
 from firstfault.evidence.events import Event
+from firstfault.job.ledgers import supersedes
 from firstfault.job.spec import Job
 from firstfault.ledger.messages import Write
 from firstfault.recovery import records
@@ -346,3 +347,17 @@ def test_recover_frees_a_repair_that_only_an_absent_coordinator_could_finish():
     site.call("c1", "recover", "ana", "r")
     site.run(1)
     assert core.ledger.member.waived == ("c2",) and site.records("c0") == ["Begin", "Note"]
+
+
+def test_a_backup_from_before_an_earlier_recover_is_noticed_too():
+    site = restored_without_two_restarts()
+    backup = {name: list(log) for name, log in site.logs.items()}
+    for turn in range(2):
+        site.run(3)
+        assert site.cores["c1"].quorum(site.now).needs_recover
+        before = site.orders.ledger
+        site.call("c1", "recover", "ana", f"{turn}")
+        site.run(2)
+        assert supersedes(site.orders.ledger, before)
+        site.logs, site.hold_job = {name: list(log) for name, log in backup.items()}, False
+        site.start(*NAMES)

@@ -368,17 +368,18 @@ def test_a_pool_that_agents_could_not_unpack_is_not_started(http, ledger):
 
 def test_a_post_has_the_same_ids_whenever_it_is_sent():
     now = datetime.now(UTC)
-    dated = [f"{now - timedelta(hours=age):%b %d %T} h4 kernel: {XID_79}" for age in (23, 0, 0)]
+    dated = [f"{now - timedelta(hours=age):%b %d %T} h4 kernel: {XID_79}" for age in (50, 23, 22)]
     posted = Posted("a", "h4", (*dated, "calm"))
     first, later = (
         posting.events(posted, 0, 0, int((now.timestamp() + after_s) * 1e9))
-        for after_s in (0, 7200)
+        for after_s in (0, 3 * 3600)
     )
     assert [event.id for event in first] == [event.id for event in later]
     assert [[bool(event.fault) for event in made] for made in (first, later)] == [
-        [True, False, False, False],
         [False, True, False, False],
+        [False, False, False, False],
     ]
+    assert [event.lane for event in first] == ["bulk", "urgent", "bulk", "bulk"]  # as released
 
 
 def test_a_hostlist_too_long_for_a_url_is_read_all_the_same(tmp_path, url, ledger):

@@ -4,11 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from firstfault.effects import Now, Send
-from firstfault.evidence.batch import BadBatch
+from firstfault.evidence.batch import BadBatch, seal, unseal
+from firstfault.evidence.events import Fault
 from firstfault.store import core, gaps
 from firstfault.store.core import EvidenceStore
 from firstfault.store.holdings import Holdings
-from firstfault.store.messages import FetchPage, Fill, Have, LoadPage, Store
+from firstfault.store.messages import Enquiry, FetchPage, Fill, Have, LoadPage, Store
 from firstfault.wire.messages import Ack
 from tests.store.batches import batch
 
@@ -195,6 +196,9 @@ def test_a_full_lane_takes_a_fatal_record_however_much_else_has_come():
         return bool(store.on_batch(sent.host, sent)) and bool(store.on_stored(True))
 
     def fatal(first, host):
+        return seal([replace(unseal(old_line(first, host))[0], fault=Fault("device"))])
+
+    def old_line(first, host):
         return batch(first, 1, host, "urgent", role="hardware", kind="gpu_off_bus")
 
     store = EvidenceStore("urgent", (), Holdings())
@@ -202,7 +206,16 @@ def test_a_full_lane_takes_a_fatal_record_however_much_else_has_come():
     store.full = True
     assert not takes(batch(lane="urgent", role="report"))
     assert 10 < sum(takes(fatal(first, "h0")) for first in range(1, 1000)) < 200
+    assert not any(takes(old_line(first, "h1")) for first in range(2, 1000))
     assert takes(fatal(1, "h1"))
+
+
+def test_a_post_that_has_expired_here_counts_as_held():
+    store, posted = EvidenceStore("urgent", (), Holdings()), batch(lane="urgent")
+    store.set_serving(True)
+    store.forget(Holdings.of([posted]))
+    (answer,) = store.on_enquiry("api", Enquiry(posted))
+    assert answer.message.firsts == (1,)
 
 
 def test_a_disk_whose_writes_keep_failing_says_how_much_it_lacks():

@@ -71,6 +71,7 @@ class StoreStatus(Struct, frozen=True, kw_only=True):
     settled: int | None = None  # by a gateway: the list of coordinators, once a majority has
     lives: dict[str, int] = {}  # by a gateway: those that all this is about
     lacks: tuple[str, ...] = ()  # by a gateway that is not repaired: the peers yet to be copied
+    unheard: tuple[str, ...] = ()  # by a gateway: the peers whose own gateways it does not hear
 
 
 class CoordinatorStatus(Struct, frozen=True):

@@ -45,7 +45,7 @@ FromPeer = Envelope | Have | FetchPage | Fill | Unheard
 Effect = Send | Broadcast | Write | Recall | Store | LoadPage
 
 LOST_RECORDS_RISK = (
-    "The lost records stay lost, with any quarantine or eviction among them. A running job is"
+    "The lost records stay lost, with any eviction among them. A running job is"
     " ended, and `firstfault start` then resumes it from the latest checkpoint in its folder."
 )
 LOST_EVENTS_RISK = (
@@ -155,12 +155,12 @@ class CoordinatorCore:
         return self.post(host, message, now)
 
     def _on_heartbeat(self, host: str, beat: Heartbeat, now: Now) -> list[Effect]:
-        if beat.slot > len(self.entries):
+        if beat.slot > len(self.entries) or beat.ledger > self.decider.state.ledger:
             self._rollback.hear(host, beat)
             if not self._rollback.objects:
                 self._activate(now)
         effects = self.decider.on_heartbeat(host, beat, now)
-        # Orders take a host from its ledger, which may be the one that a majority has since begun.
+        # Orders take a host from its ledger, which one that is cut off has no standing to do.
         is_anothers = beat.ledger not in (0, self.decider.state.ledger)
         return [] if is_anothers and not self.ledger.has_quorum(now.mono_s) else [*effects]
 
@@ -380,7 +380,8 @@ class CoordinatorCore:
         if (entry := self._recovery) and (lost := self._rollback.lost):
             end = records.End("failed", failure=f"the coordinators lost {lost} of its records")
             record = end if state.running else entry.record
-            return records.encode(replace(entry, record=record, wall_ns=now.wall_ns, lost=lost))
+            wall_ns = max(now.wall_ns, self._rollback.latest_ledger)  # whatever this clock says
+            return records.encode(replace(entry, record=record, wall_ns=wall_ns, lost=lost))
         if not self.decider.active or self._rollback.objects:
             return None
         if self._recovery:

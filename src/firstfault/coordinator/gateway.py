@@ -16,13 +16,14 @@ from msgspec.structs import replace
 from firstfault.config.cluster import Config
 from firstfault.coordinator.calls import Grant
 from firstfault.coordinator.endpoint import Endpoint
+from firstfault.coordinator.gateway_reports import SILENT_S
 from firstfault.coordinator.machine import Alarm, Machine
 from firstfault.coordinator.store_disk import StoreDisk
 from firstfault.effects import Send
 from firstfault.evidence.batch import Batch
 from firstfault.store.core import Effect, EvidenceStore
 from firstfault.store.holdings import Holdings
-from firstfault.store.messages import LoadPage, Store, StoreMessage
+from firstfault.store.messages import Alive, LoadPage, Store, StoreMessage
 from firstfault.store.repair import Repair, RepairMessage
 from firstfault.store.segments import BULK_SEGMENT_BYTES, Segments, bulk_folder
 from firstfault.wire.frames import frame
@@ -61,18 +62,22 @@ class Gateway:
         self._parent = Pipe(Grant, self._on_grant, stop)
         self._alarm = Alarm(self._tick)
         self._next_commit_s = 0.0
+        self._heard_at_s: dict[str, float] = {}  # each peer, or else when it became one
         self._regranted = asyncio.Event()  # there may be copying to do, or a cover to earn
 
     async def run(self, sock: socket.socket, parent: socket.socket) -> None:
         endpoint = self._endpoint
         endpoint.serve_hosts(Batch, self._on_host)
-        endpoint.serve_peers(StoreMessage | RepairMessage, self._on_peer, Batch, self._on_post)
+        endpoint.serve_peers(
+            StoreMessage | RepairMessage | Alive, self._on_peer, Batch, self._on_post
+        )
         await endpoint.open(sock)
         await self._parent.open(parent)
         self._tick()
         gap_s = FIRST_REPORT_GAP_S
         while True:
             self._carry_out(self._repair.tick())
+            endpoint.send(self._peers, frame(Alive()))
             status = self._store_disk.status(len(endpoint.hosts), endpoint.network.refusals)
             status = replace(
                 status,
@@ -81,6 +86,7 @@ class Gateway:
                 settled=self._repair.settled(),
                 lives=self._store.lives,
                 lacks=self._repair.lacks(),
+                unheard=self._unheard(),
             )
             self._parent.send(frame(status))
             self._regranted.clear()
@@ -88,6 +94,11 @@ class Gateway:
                 await asyncio.wait_for(self._regranted.wait(), gap_s)
             gap_s = min(1.5 * gap_s, REPORT_GAP_S)
             gap_s = FIRST_REPORT_GAP_S if self._regranted.is_set() else gap_s
+
+    def _unheard(self) -> tuple[str, ...]:
+        now_s = time.monotonic()
+        heard_at_s = {peer: self._heard_at_s.setdefault(peer, now_s) for peer in self._peers}
+        return tuple(peer for peer, at_s in heard_at_s.items() if now_s - at_s >= SILENT_S)
 
     def _on_grant(self, grant: Grant) -> None:
         if grant.members != self._members:
@@ -118,9 +129,12 @@ class Gateway:
         if effects := self._store.on_batch(sender, batch):
             self._carry_out(effects)
 
-    def _on_peer(self, peer: str, message: StoreMessage | RepairMessage) -> None:
+    def _on_peer(self, peer: str, message: StoreMessage | RepairMessage | Alive) -> None:
         now = self._machine.now()
         if peer not in self._peers:  # it may have been retired a moment ago
+            return
+        self._heard_at_s[peer] = now.mono_s
+        if isinstance(message, Alive):
             return
         if isinstance(message, RepairMessage):
             self._carry_out(self._repair.on_message(peer, message, now))

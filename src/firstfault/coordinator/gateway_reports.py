@@ -19,7 +19,9 @@ class GatewayReports:
     def hear(self, report: StoreStatus, now_s: float) -> None:
         self._reports[report.folder], self._heard_at_s[report.folder] = report, now_s
 
-    def current(self, names: tuple[str, ...], lives: Lives, now_s: float) -> list[StoreStatus]:
+    def current(
+        self, names: tuple[str, ...], lives: Lives, now_s: float, has_quorum: bool = True
+    ) -> list[StoreStatus]:
         """A report says nothing of a later life, and an old one nothing at all."""
         found = []
         for folder, report in self._reports.items():
@@ -27,6 +29,9 @@ class GatewayReports:
             if silent_s >= SILENT_S:
                 trouble = f"the gateway of {folder} has been silent for {silent_s:.0f} s"
                 report = replace(report, trouble=trouble, lives={}, settled=None, lacks=())
+            elif has_quorum and 2 * len(report.unheard) >= len(names) and not report.trouble:
+                trouble = f"the gateway of {folder} does not hear {', '.join(report.unheard)}"
+                report = replace(report, trouble=trouble)  # so it cannot tell what it lacks
             if changed := [name for name in names if report.lives.get(name) != lives.get(name, 0)]:
                 unrepaired = tuple(dict.fromkeys((*report.unrepaired, *changed)))
                 report = replace(report, unrepaired=unrepaired, covered="")

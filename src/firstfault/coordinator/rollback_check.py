@@ -11,6 +11,7 @@ job has a single host, so that no one host can stop a running ledger.
 
 import math
 
+from firstfault.job.ledgers import supersedes
 from firstfault.wire.messages import Heartbeat
 
 LISTEN_S = 10.0
@@ -23,6 +24,7 @@ class RollbackCheck:
         self.listening = True
         self.wake_at = math.inf
         self.ahead: dict[str, int] = {}  # host -> the slot that it names, as of the last `compare`
+        self.latest_ledger = 0  # that any of those follows
         self._ahead_since_s = math.inf
         self._beats: dict[str, Heartbeat] = {}  # that were ahead when they came
         self._compared: tuple[int, int, bool] | None = None  # what `ahead` was worked out for
@@ -32,7 +34,7 @@ class RollbackCheck:
         self._confirmed = 0  # a slot that agents had named before a read that did not reach it
 
     def hear(self, host: str, beat: Heartbeat) -> None:
-        """The heartbeat names more records than this coordinator holds."""
+        """The heartbeat names more records than this coordinator holds, or a later ledger."""
         known = self._beats.get(host)
         if known is None or (known.slot, known.ledger) != (beat.slot, beat.ledger):
             self._beats[host], self._compared = beat, None
@@ -42,18 +44,26 @@ class RollbackCheck:
         if self._compared == (slot, ledger, self.listening):
             return
         self._compared = slot, ledger, self.listening
-        self._beats = {host: beat for host, beat in self._beats.items() if beat.slot > slot}
-        self.ahead = {h: beat.slot for h, beat in self._beats.items() if self._counts(beat, ledger)}
+        self._beats = {
+            host: beat
+            for host, beat in self._beats.items()
+            if beat.slot > slot or supersedes(beat.ledger, ledger)
+        }
+        counted = {host: beat for host, beat in self._beats.items() if self._counts(beat, ledger)}
+        self.ahead = {host: max(beat.slot, slot + 1) for host, beat in counted.items()}
+        self.latest_ledger = max((beat.ledger for beat in counted.values()), default=0)
         if not self.ahead:
             self._ahead_since_s, self._confirmed = math.inf, 0
         self._ahead_since_s = min(self._ahead_since_s, now_s if self.ahead else math.inf)
 
     def _counts(self, beat: Heartbeat, ledger: int) -> bool:
-        """A later ledger's agent shows, at a start, that the disks are empty or from before it.
+        """An unrelated ledger's agent shows, at a start, that the disks are empty or another's.
 
-        But one that only remembers another ledger, and holds no job of it, is simply taken over.
+        But one that only remembers such a ledger, and holds no job of it, is simply taken over.
         """
-        return beat.ledger == ledger or (self.listening and beat.ledger > ledger and beat.begun > 0)
+        if beat.ledger == ledger or supersedes(beat.ledger, ledger):
+            return True
+        return self.listening and beat.ledger > ledger and beat.begun > 0
 
     def to_confirm(self, now_s: float) -> int:
         """The slot for which a read should now begin; 0 if none should."""

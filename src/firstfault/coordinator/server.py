@@ -196,7 +196,8 @@ class Server:
             fronts.hosts, fronts.refusals + self._endpoint.network.refusals
         )
         core, now_s = self._core, self._machine.now().mono_s
-        return (urgent, *self._reports.current(core.members.names, core.lives, now_s))
+        has_quorum = core.ledger.has_quorum(now_s)
+        return (urgent, *self._reports.current(core.members.names, core.lives, now_s, has_quorum))
 
     def _carry_out(self, effects: Sequence[Effect]) -> None:
         core, told = self._core, self._grant

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from firstfault.attribution.verdict import Failure, Verdict
 from firstfault.evidence.events import Event
+from firstfault.job.ledgers import renewed
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import Checkpoint, View
@@ -257,7 +258,7 @@ class JobState:
         Under a new identity none of those can be taken for this ledger's. Each lost record opened
         at most one epoch, and the checkpoint folder knows better what the latest checkpoint is.
         """
-        self.ledger = max(entry.wall_ns, self.ledger + 1)
+        self.ledger = renewed(self.ledger, entry.wall_ns)
         epoch = self.view.epoch + min(entry.lost, MAX_SKIPPED_EPOCHS)
         self.views = [replace(self.view, epoch=epoch)]
         self.checkpoint, self.checkpoint_folder = None, 0

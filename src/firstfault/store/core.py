@@ -15,7 +15,7 @@ from collections.abc import Iterable
 from math import inf
 
 from firstfault.effects import Now, Send
-from firstfault.evidence.batch import BadBatch, Batch
+from firstfault.evidence.batch import BadBatch, Batch, unseal
 from firstfault.evidence.events import Lane
 from firstfault.store.gaps import GapFiller
 from firstfault.store.holdings import Holdings, Inventory
@@ -29,8 +29,7 @@ MAX_OWED_ACKS = 1 << 18
 MAX_SEQ = 1 << 62
 BATCH_OVERHEAD_BYTES = 400  # what a queued batch takes in memory, beyond its payload and kinds
 KIND_OVERHEAD_BYTES = 100
-FAULT_ALLOWANCE_BYTES = 64 << 10  # for each host and each of these roles, while the lane is full
-_FAULT_ROLES = ("hardware", "software")
+FAULT_ALLOWANCE_BYTES = 64 << 10  # while the lane is full: for each host and each kind
 
 Effect = Send | Store | LoadPage
 _Key = tuple[str, int, int]  # host, incarnation, first
@@ -56,7 +55,7 @@ class EvidenceStore:
         self._owed: _Owed = {}
         self._owed_count = 0
         self._now_s = 0.0
-        self._past_limit_bytes = Counter[tuple[str, str]]()  # by host and role
+        self._past_limit_bytes = Counter[tuple[str, str]]()  # by host and kind of fault
 
     @property
     def wake_at(self) -> float:
@@ -104,7 +103,7 @@ class EvidenceStore:
     def on_enquiry(self, sender: str, enquiry: Enquiry) -> list[Effect]:
         """No answer comes before it has caught up, nor while the batch is written."""
         header = enquiry.header
-        is_held = self.held.covers(header)
+        is_held = not self.gaps.wants(header)  # or it was, and would not be fetched again
         if not self.serving or (self.knows(header) and not is_held):
             return []
         firsts = (header.first,) if is_held else ()
@@ -117,8 +116,8 @@ class EvidenceStore:
             if ok:
                 self.held.add(batch)
                 self.stored_events += batch.count
-                if self.full and (role := _fault_role(batch)):
-                    self._past_limit_bytes[batch.host, role] += _size_bytes(batch)
+                if self.full and (kind := _fault_kind(batch)):
+                    self._past_limit_bytes[batch.host, kind] += _size_bytes(batch)
                 if sender:
                     self._owe(sender, batch)
         effects = self._pay()
@@ -199,8 +198,8 @@ class EvidenceStore:
         if not self.full:
             self._past_limit_bytes.clear()
             return True
-        role = _fault_role(batch)
-        return bool(role) and self._past_limit_bytes[batch.host, role] < FAULT_ALLOWANCE_BYTES
+        kind = _fault_kind(batch)
+        return bool(kind) and self._past_limit_bytes[batch.host, kind] < FAULT_ALLOWANCE_BYTES
 
     def _write(self) -> list[Effect]:
         if not self._queued:
@@ -228,6 +227,12 @@ def _size_bytes(batch: Batch) -> int:
     return len(batch.payload) + BATCH_OVERHEAD_BYTES + KIND_OVERHEAD_BYTES * len(batch.kinds)
 
 
-def _fault_role(batch: Batch) -> str:
-    roles = {kind.partition("/")[0] for kind in batch.kinds} if batch.lane == "urgent" else ()
-    return next((role for role in _FAULT_ROLES if role in roles), "")
+def _fault_kind(batch: Batch) -> str:
+    """Fatal records are counted apart, so that no number of crashes keeps one out."""
+    try:
+        events = unseal(batch) if batch.lane == "urgent" else []
+    except BadBatch:
+        return ""
+    if any(event.is_fatal_record for event in events):
+        return "record"
+    return "other" if any(event.fault for event in events) else ""

@@ -42,6 +42,10 @@ class Enquiry(Struct, frozen=True, array_like=True, gc=False, tag="enquiry"):
     header: Batch  # with no payload
 
 
+class Alive(Struct, frozen=True, array_like=True, gc=False, tag="alive"):
+    """Between gateways, each round. One that hears too few cannot tell what it lacks."""
+
+
 StoreMessage = Have | FetchPage | Fill
 
 

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from firstfault.agent.core import contract
 from firstfault.agent.core.agent import Agent
 from firstfault.agent.core.contract import Effect, Memory, Ping, Pong
+from firstfault.agent.core.renewal import with_hardware_of
 from firstfault.agent.shell import rendezvous, stand_in
 from firstfault.agent.shell.datagrams import ProbeSocket
 from firstfault.agent.shell.follow import Cursor, Follower, KernelFollower, follow
@@ -39,6 +40,7 @@ from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Lane
 from firstfault.evidence.logs.kernel import Numbering
+from firstfault.job.ledgers import supersedes
 from firstfault.rank import run_folder as files
 from firstfault.wire.members import Members
 from firstfault.wire.messages import Ack, Ask, Orders
@@ -196,6 +198,7 @@ class HostAgent:
             self._on_exit(key, None)
 
     def _new_core(self, memory: Memory, alive: Collection[Key]) -> Agent:
+        self._memory = memory
         return Agent(
             self._settings, secrets.randbits(63), self._rank_processes.progress,
             Now(time.monotonic(), self._seams.wall_ns()), memory=memory, alive=alive,
@@ -203,9 +206,11 @@ class HostAgent:
             inventory=self._inventory,
         )  # fmt: skip
 
-    def _join(self, ledger: int) -> None:
+    def _join(self, orders: Orders) -> None:
         """Slots and generations start again in a new ledger, so nothing said of the old holds."""
-        memory = self._core.legacy(ledger)
+        memory = self._core.legacy(orders.ledger)
+        if supersedes(orders.ledger, self._core.ledger):
+            memory = with_hardware_of(self._memory, memory, orders.slot)
         _log.warning(
             "the coordinators have a new ledger; leaving the old one's job",
             ranks=len(memory.started),
@@ -300,10 +305,10 @@ class HostAgent:
     @_never_excused()
     def _on_message(self, coordinator: str, message: Orders | Ask | Ack | Members) -> None:
         if isinstance(message, Orders):
-            if self._is_of_another_job(message):
+            if self._is_of_another_job(message) or supersedes(self._core.ledger, message.ledger):
                 return
             if self._core.ledger not in (0, message.ledger):
-                self._join(message.ledger)
+                self._join(message)
             self._check_code()
             if self._core.is_released_by(message):
                 self._drain_host_logs()
@@ -417,6 +422,7 @@ class HostAgent:
                     self._keep_run_folder()
                     self._rank_processes.announce(effect.job, effect.view)
                 case contract.Remember():
+                    self._memory = effect.memory
                     self._spool.remember(effect.memory, effect.sync)
                     self._rank_processes.keep_only(
                         {(s.rank, s.generation) for s in effect.memory.started}

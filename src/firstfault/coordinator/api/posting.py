@@ -18,7 +18,7 @@ from firstfault.evidence.batch import Batch, seal
 from firstfault.evidence.clock import HybridClock
 from firstfault.evidence.events import Event, Fault, Lane
 from firstfault.evidence.logs import stamps
-from firstfault.evidence.logs.classify import classify
+from firstfault.evidence.logs.classify import Reading, classify
 from firstfault.evidence.subject import is_about
 
 _NOT_FATAL = ("port_down", "ecc_contained")
@@ -29,19 +29,14 @@ def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
     digest = hashlib.sha256(msgspec.msgpack.encode(posted)).digest()
     incarnation = int.from_bytes(digest[:8]) >> 1
     clock, seqs, made = HybridClock(), Counter[str](), []
-    minutes, has_convicted = set[float | None](), False  # in which a fatal line is dated
-    for order, line in enumerate(posted.lines, 1):
-        reading = classify(line)
-        # Only the first fatal record matters. A port's state is for the host's agent to time.
-        own = is_about(reading, posted.host, "host" if "host" in reading.fields else "printed_by")
-        # A contained error harms only the process that it names, and a rank's exit is seen anyway.
-        fatal = own and reading.role == "hardware" and reading.kind not in _NOT_FATAL
-        lane: Lane = "bulk"
-        if fatal and (minute := _minute(line)) not in minutes:
-            lane = "urgent"  # it convicts, unless it is old or an earlier line does
-            minutes.add(minute)
-        fatal = lane == "urgent" and not has_convicted and not _is_old(line, wall_ns)
-        has_convicted |= fatal
+    readings = list(map(classify, posted.lines))
+    records = [at for at, reading in enumerate(readings) if _is_fatal(reading, posted.host)]
+    # One record is enough: the first, but for those of earlier days in a log that is sent again.
+    recent = (at for at in records if _are_close(posted.lines[at], posted.lines[records[-1]]))
+    urgent = next(recent, None)
+    convicts = not all(_is_old(posted.lines[at], wall_ns) for at in records)
+    for at, (line, reading) in enumerate(zip(posted.lines, readings, strict=True)):
+        lane: Lane = "urgent" if at == urgent else "bulk"
         seqs[lane] += 1
         made.append(
             Event(
@@ -49,7 +44,7 @@ def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
                 incarnation=incarnation,
                 lane=lane,
                 seq=seqs[lane],
-                order=order,
+                order=at + 1,
                 hlc=clock.stamp(wall_ns),
                 wall_ns=wall_ns,
                 epoch=epoch,
@@ -57,15 +52,27 @@ def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
                 role=reading.role,
                 kind=reading.kind,
                 text=line,
-                fault=Fault("device") if fatal else None,
+                fault=Fault("device") if at == urgent and convicts else None,
             )
         )
     return made
 
 
-def _minute(line: str) -> float | None:
-    dated = stamps.wall(line)
-    return (dated.second + (_year_began_s(line) or 0.0)) // 60 if dated else None
+def _is_fatal(reading: Reading, host: str) -> bool:
+    """A port's state is for the host's agent to time. A contained error harms only the process
+    that it names, and a rank's exit is seen anyway."""
+    own = is_about(reading, host, "host" if "host" in reading.fields else "printed_by")
+    return own and reading.role == "hardware" and reading.kind not in _NOT_FATAL
+
+
+def _are_close(line: str, other: str) -> bool:
+    """Whether they may be within a day of each other."""
+    one, two = stamps.wall(line), stamps.wall(other)
+    if one is None or two is None:
+        return True
+    began_s, other_began_s = _year_began_s(line), _year_began_s(other)
+    years_s = began_s + one.second - other_began_s - two.second if began_s and other_began_s else 0
+    return abs(years_s) < stamps.YEAR_S / 2 and abs(one.since(two)) <= stamps.DAY_S
 
 
 def _year_began_s(line: str) -> float | None:
