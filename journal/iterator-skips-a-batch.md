@@ -12,6 +12,7 @@ after the next item as proof that the iterator had followed, which any relative 
 that is suspended in a `for` is never trusted, and its replica is restarted. The first item of each
 step is hashed for this.
 
-**Test.** `test_an_iterator_gives_again_what_an_attempt_read_that_did_not_count`,
+**Test.** `test_an_iterator_that_counts_its_items_gives_the_same_one_again`,
+`test_an_iterator_gives_again_what_an_attempt_read_that_did_not_count`,
 `test_a_generator_that_counts_its_items_fails_its_replica_too`, and the case training-K5 in
 `tests/bugs/`.

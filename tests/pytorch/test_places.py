@@ -198,3 +198,39 @@ def test_a_stateful_dataloader_reads_each_epoch_from_its_start(job, fault, at):
         notes = (by_step[key] for key in sorted(by_step) if key[0] == replica)
         read = [note["sample"] for note in notes if note["epoch"] == epoch]
         assert read == list(range(len(read))) and (read or epoch == 2)
+
+
+@pytest.mark.parametrize("kind", ["loader", "generator"])
+def test_a_stream_reads_on_though_another_own_object_moves_between_loops(job, kind):
+    if kind == "loader":
+        pytest.importorskip("torchdata")
+    done = job(
+        """
+        def read():
+            if sys.argv[1] == "loader":
+                yield from map(int, source)
+            for source.at in range(source.at + 1, 1000):
+                yield source.at
+
+        source = firstfault.torch.Counts(at=-1)
+        if sys.argv[1] == "loader":
+            from torchdata.stateful_dataloader import StatefulDataLoader
+            source = StatefulDataLoader(range(1000))
+        noise, batches = torch.Generator(), read()
+        job.track(model, optimizer, own=[source, noise])
+        for epoch in job.phases([1, 2]):
+            noise.manual_seed(epoch)
+            for step in job.steps(5 if epoch == 1 else 200):
+                with step:
+                    sample = next(batches)
+                    if (step.number, job.replica) == (5, 1):
+                        die_once()
+                    model(torch.ones(2)).sum().backward()
+                if step.committed:
+                    note(sample=sample)
+                    time.sleep(0.4 * (len(step.members) < 2))
+        """,
+        kind,
+    )
+    read = [note["sample"] for note in done.notes if note["replica"] == 1]
+    assert done.status == 0 and len(read) > 5 and read == list(range(len(read)))

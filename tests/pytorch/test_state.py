@@ -359,6 +359,13 @@ def test_the_counts_of_a_scheduler_that_is_not_tracked_come_back():
     assert [each.loss for each in trainers] == [1.5, 0.0, 0.0]
 
 
+def test_an_iterator_that_counts_its_items_gives_the_same_one_again():
+    own = Own([stream := Tally(at=0)])
+    items, saved = iter(stream), own.dump()
+    next(items), own.dropped(), own.restore(saved)
+    assert list(items) == [0, 1, 2, 3]
+
+
 def test_a_generator_that_counts_its_items_fails_its_replica_too():
     def read(cursor):
         for item in range(100)[cursor.at :]:

@@ -29,6 +29,7 @@ class Course(Struct):
     own: dict[int, tuple[bytes, bytes]] = {}
     own_loop: dict[int, int] = {}  # the loop of that batch
     own_moved: int = 0  # the latest loop whose leading lines changed own state
+    own_movers: frozenset[int] = frozenset()  # the objects that such lines have changed
     own_moved_early: bool = False  # they did so in the phase before that loop's
     replicas: int = 0  # of the job; 0 if that was not recorded
     shared: dict[str, float] = {}  # in a checkpoint, what its writer had yet to share
@@ -54,6 +55,12 @@ class Course(Struct):
             key=lambda each: (each in near_lead, each not in self.dealt, each),
             default=None,
         )
+
+    def note_moved(self, movers: frozenset[int], is_early: bool) -> None:
+        """For the loop just entered."""
+        if movers:
+            self.own_moved, self.own_moved_early = self.loop, is_early
+            self.own_movers |= movers
 
     def own_lags(self, replica: int) -> bool:
         """Whether lines between loops have moved own state since that replica's latest batch."""

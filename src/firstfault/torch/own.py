@@ -4,7 +4,7 @@ It goes to every twin with each gradient. So it outlives its replica, is exactly
 batch that counted, and is in any twin's checkpoint.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import partial
 from typing import Any
 
@@ -29,9 +29,10 @@ class Own:
     def leave(self) -> None:
         self._as_left = self._digests()
 
-    def has_moved(self) -> bool:
-        """Since the last loop ended."""
-        return self._as_left is not None and self._as_left != self._digests()
+    def moved(self) -> frozenset[int]:
+        """The objects that have changed since the last loop ended."""
+        pairs = zip(self._as_left, self._digests(), strict=True) if self._as_left else ()
+        return frozenset(index for index, (before, now) in enumerate(pairs) if before != now)
 
     def begin(self, was_moved: bool) -> None:
         """At a loop's start. Not at `track`, since asking a loader for its state may start it."""
@@ -58,14 +59,14 @@ class Own:
             for each in self.objects
         ]
 
-    def restore(self, data: bytes) -> None:
+    def restore(self, data: bytes, but: Collection[int] = ()) -> None:
         """Loads only what differs, since a load may disturb an iterator that the script holds."""
         if not (data and self.objects):
             return
         self.check_fits(data)
         saved = snapshot.unpack(data)
         for index, (now, wanted) in enumerate(zip(self._digests(), saved, strict=True)):
-            if now != digests.of_tree([wanted]):
+            if index not in but and now != digests.of_tree([wanted]):
                 self._load(index, data)
                 if source := self._sources[index]:
                     source.loaded_back(partial(self._load, index, data))
@@ -74,10 +75,10 @@ class Own:
         if data and self.objects and (count := len(snapshot.unpack(data))) != len(self.objects):
             raise ValueError(f"it holds {count} objects for own=, not {len(self.objects)}")
 
-    def take_up(self) -> None:
+    def take_up(self, which: Collection[int]) -> None:
         """After a load, so that the script's next `iter` begins a new pass, as its twins' did."""
-        for each in self.objects:
-            if isinstance(each, DataLoader):
+        for index, each in enumerate(self.objects):
+            if index in which and isinstance(each, DataLoader):
                 iterators.take_up(each)
 
     def counted(self) -> None:

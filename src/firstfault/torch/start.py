@@ -154,7 +154,8 @@ class Start:
             point.metrics = {}  # what it has shared so far is of loops that it passed
             if self._has_checkpoint and self._loaded != self._digest():
                 self._read(point.state.read)
-        self._begin_own(is_next and point.state.own.has_moved())
+        movers = point.state.own.moved() if is_next else frozenset()
+        self._begin_own(movers)
         size = sum(skeleton.local(each).nbytes for each in point.state.parameters())
         gpus = sorted(point.state.devices(), key=str) if self._world.reduces_over_nccl else []
         self._runtime.needs = Needs(size, gpus[0] if gpus else None)
@@ -162,8 +163,7 @@ class Start:
             shared = self._checkpoints.shared_after_origin()
             point.metrics = (point.course.shared if shared is None else shared) | point.metrics
             self._record(call, phases)
-            if is_next and point.state.own.was_moved:
-                point.course.own_moved, point.course.own_moved_early = point.course.loop, False
+            point.course.note_moved(movers, is_early=False)
             point.holds_state = point.has_trained = True
             point.show()
         step = point.course.step if driver.restores else None
@@ -207,7 +207,7 @@ class Start:
         # Own state, and so what is known of it, differs from rank to rank.
         course = self._point.course = replace(agreed, own=own, own_loop=told.own_loop)
         if told.loop == agreed.loop:
-            course.calls = told.calls
+            course.calls, course.own_movers = told.calls, told.own_movers
             course.own_moved, course.own_moved_early = told.own_moved, told.own_moved_early
         self._agree_on_phases(f"phases of {name}")
 
@@ -230,17 +230,20 @@ class Start:
                 f"and skipped; run with {before} replicas, or read data by step.batch"
             )
 
-    def _begin_own(self, is_moved: bool) -> None:
+    def _begin_own(self, movers: frozenset[int]) -> None:
         """Where the lines before this loop move own state on, what they did here stands."""
-        course, own = self._point.course, self._point.state.own
-        is_moved |= course.own_lags(self._runtime.replica)
+        course, own, replica = self._point.course, self._point.state.own, self._runtime.replica
+        before, after = course.own.get(replica, (b"", b""))
         try:
-            own.check_fits(course.own.get(self._runtime.replica, (b"", b""))[1])
+            own.check_fits(after)
         except ValueError as error:
             raise RefusalError(f"the job's state does not fit this script: {error}") from None
-        if not is_moved:
-            self._restore_own()
-        own.begin(is_moved)
+        if course.own_lags(replica):
+            movers |= course.own_movers
+        own.restore(after if movers or self._driver.restores else before, but=movers)
+        own.begin(was_moved=bool(movers))
+        if movers and not self._driver.restores:
+            own.restore(before, but=movers)
 
     def _restore_own(self) -> None:
         """A joiner warms up on its replica's last batch, which leaves even a generator in place."""
@@ -249,7 +252,7 @@ class Start:
         lags = course.own_lags(self._runtime.replica)
         own.restore(after if self._driver.restores or lags else before)
         if lags:
-            own.take_up()
+            own.take_up(course.own_movers)
         if after:
             own.leave()
 

@@ -228,7 +228,7 @@ class Training:
             self._is_cut_short = not self._unsaved
             return "end"
         if start is None:
-            self._own_moved_early |= not self._loop and self._point.state.own.has_moved()
+            self._own_moved_early |= not self._loop and bool(self._point.state.own.moved())
             return "run"
         if (choice := start.choose_phase(self._phases)) == "run":
             # The first lines of the job's own phase may write what its loop reads.
@@ -312,11 +312,11 @@ class Training:
         if left:
             left.check_after()
         self._number += 1
-        own.begin(was_moved=own.has_moved() or course.own_lags(self.replica))
+        movers = own.moved()
+        own.begin(was_moved=bool(movers) or course.own_lags(self.replica))
         if point.holds_state and course.loop < self._number:
             course.enter(call, self._phases)
-            if own.has_moved():
-                course.own_moved, course.own_moved_early = course.loop, self._own_moved_early
+            course.note_moved(movers, self._own_moved_early)
             point.show()
         self._own_moved_early = False
 
