@@ -5,6 +5,7 @@ import signal
 import socket
 import time
 
+import psutil
 import pytest
 
 from firstfault.cli.run.local import free_ports
@@ -108,6 +109,20 @@ def test_a_node_whose_command_is_killed_is_not_waited_for(node):
     node.finish("A")
     other.end()
     assert head.wait() == 1 and head.told("giving up")
+
+
+def test_a_command_that_replaces_a_killed_one_adopts_its_rank(node):
+    head, killed = node(0, "A", "--max-restarts=1"), node(1, "A")
+    (pid,) = until(lambda: killed.pids(1))
+    try:
+        killed.process.kill()
+        killed.wait()
+        successor = node(1, "A")
+        until(lambda: len(psutil.Process(successor.process.pid).net_connections("udp")) == 2)
+    finally:
+        node.finish("A")
+    assert [head.wait(), successor.wait()] == [0, 0]
+    assert not head.told("Verdict") and set(successor.pids(1)) <= {pid}
 
 
 @needs_torch

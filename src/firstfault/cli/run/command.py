@@ -226,12 +226,15 @@ def _own_cluster(
     if isinstance(meeting, Member):
         own, data = data["agent"], tomllib.loads(Path(meeting.place.config).read_text("utf-8"))
         data["agent"] = own | {"master_port": data["agent"]["master_port"]}
+        if meeting.place.data:
+            data["agent"]["data"] = meeting.place.data
     else:
         data["credentials"] = str(folder / "credentials")
         local.keep_strangers_out(folder / "credentials", [*hosts, *spares])
     with open_private(path, "wb") as file:
         file.write(dump_toml(data).encode())
     if isinstance(meeting, Member):
+        meeting.open(load_config(path).agent.data)
         return path, [hosts[meeting.place.node]], port, terms
     if isinstance(meeting, Head):
         meeting.open(path, takes_back=options.elastic or bool(flags.max_restarts))

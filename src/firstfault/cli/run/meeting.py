@@ -34,6 +34,7 @@ class _Request(Struct):
 class Place(Struct, tag=True):
     node: int
     config: str  # the path of node 0's file
+    data: str  # of an earlier command's agent there, whose ranks may still run; or empty
 
 
 class _Refusal(Struct, tag=True):
@@ -62,6 +63,7 @@ class Head:
         self._listener, self._invitation = listener, invitation
         self._nodes: dict[socket.socket, int] = {}  # 0 until it has a place
         self._busy: set[int] = set()
+        self._data: dict[int, str] = {}
         self._was_full = self._is_over = False
 
     def open(self, config: Path, takes_back: bool) -> None:
@@ -102,6 +104,8 @@ class Head:
             message = connection.recv(MAX_MESSAGE_BYTES)
             if message and _is_own(connection):
                 if node := self._nodes[connection]:
+                    if message.startswith(b"/"):
+                        self._data[node] = os.fsdecode(message)
                     self._is_over |= message == _OVER and self._was_full
                     (self._busy.add if message == _BUSY else self._busy.discard)(node)
                 else:
@@ -122,7 +126,7 @@ class Head:
                 return _Refusal(f"{flag} is {given} here, but {value} on the job's node 0")
         self._nodes[connection] = free[0]
         self._was_full |= not self._free
-        return Place(free[0], str(self._config))
+        return Place(free[0], str(self._config), self._data.get(free[0], ""))
 
 
 class Member:
@@ -131,6 +135,10 @@ class Member:
     def __init__(self, connection: socket.socket, place: Place) -> None:
         self._connection, self.place = connection, place
         self._said, self._is_idle = _IDLE, True
+
+    def open(self, data: Path) -> None:
+        """Says where its agent keeps its state, for a command that takes this one's place."""
+        self._say(os.fsencode(data.absolute()))
 
     def start(self) -> None:
         self._connection.setblocking(False)
