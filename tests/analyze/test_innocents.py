@@ -170,6 +170,42 @@ def test_a_rank_that_finishes_early_is_not_taken_to_have_been_stopped(tmp_path):
     assert judged(tmp_path, files) in (NOBODY, ("attributed", (BROKEN,)))
 
 
+@pytest.mark.parametrize("noise", [[], raised("OSError: metrics were not sent")])
+def test_a_peers_error_that_the_script_catches_and_logs_is_still_a_wait(tmp_path, noise):
+    def caught(place):
+        return noise * (place == 1) + reset()[-1:] + torchrun(place, 0, 1)
+
+    outcome, hosts = judged(tmp_path, logs({2: []}, caught))
+    assert outcome != "attributed" or hosts == (BROKEN,)
+    outcome, hosts = judged(tmp_path / "alone", logs({1: caught(1)}, lambda place: []))
+    assert outcome != "attributed"
+
+
+def lost_a_peer(place):
+    return reset(2 * place) + reset(2 * place + 1) + torchrun(place, 0, 1)
+
+
+GLOO = "[enforce fail at gloo/transport/tcp/pair.cc:456] op.preamble.length <= op.nbytes."
+STORE = "torch.distributed.DistStoreError: wait timeout after 2000ms, keys: /a"
+FIRST_TO_GIVE_UP = {
+    "the store": raised(STORE, 2) + dies(STORE, 1),
+    "a file": reset(2) + dies("TimeoutError: timed out waiting for a shard", 1),
+    "another size": [*reset(2), f"  what():  {GLOO}", *torchrun(1, 1, -6)],
+}
+
+
+@pytest.mark.parametrize("wait", FIRST_TO_GIVE_UP)
+def test_the_first_to_give_up_is_not_convicted_when_the_rest_then_lose_it(tmp_path, wait):
+    assert judged(tmp_path, logs({1: FIRST_TO_GIVE_UP[wait]}, lost_a_peer))[0] != "attributed"
+
+
+@pytest.mark.parametrize(("said", "code"), [(["Timeout (0:00:04)!"], 1), ([], -14), ([], 1)])
+def test_a_waiter_that_its_own_watchdog_ends_is_not_convicted(tmp_path, said, code):
+    files = logs({1: ["ready", *said, *torchrun(1, 0, code)], 2: []}, lost_a_peer)
+    outcome, hosts = judged(tmp_path, files)
+    assert outcome != "attributed" or hosts == (BROKEN,)
+
+
 # ---- clocks
 
 

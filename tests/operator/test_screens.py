@@ -95,6 +95,16 @@ def test_two_incidents_of_one_epoch_each_have_their_own_errors(tmp_path):
     assert first == both[1:]
 
 
+def test_a_death_that_its_agent_learns_of_late_explains_the_errors_since():
+    ledger, scene = begun(), Scene()
+    scene.others_wait_on_rank_2(still_s=4.0)
+    scene.fault(2, "killed")
+    scene.events[:] = [replace(event, hlc=100 * S) for event in scene.events]
+    ledger.add(records.Ruling(scene.verdict(), bundle.encode(scene.bundle()), held="paused"))
+    (course,) = folded(ledger).courses
+    assert [course.spans(replace(scene.events[0], hlc=at * S)) for at in (90, 96)] == [False, True]
+
+
 def test_the_page_draws_each_job_and_does_not_loop(page, url, ledger):
     asked = []
     page.on("request", lambda request: asked.append(request.url))

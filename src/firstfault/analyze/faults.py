@@ -17,7 +17,7 @@ from firstfault.analyze.identities import Line
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.logfile import Log
 from firstfault.analyze.records import Grade, Record
-from firstfault.analyze.stories import TIMED_OUT, Stories, Story, bare
+from firstfault.analyze.stories import BLOCKED, TIMED_OUT, Stories, Story, bare
 from firstfault.analyze.who import Who
 from firstfault.attribution.reach import WITNESSES_NEEDED
 from firstfault.evidence.logs import stamps
@@ -201,16 +201,22 @@ def _odd_networks(stories: Stories) -> list[Record]:
 
 
 def _lone_exit(stories: Stories) -> list[Record]:
-    """The processes that failed without a word, if all are on one host and nothing came before."""
+    """The processes that failed without a word, if all are on one host and nothing came before.
+
+    A waiter's own watchdog ends it in the same way, so no other host may be unaccounted for.
+    """
     spoke = {who.host for who, story in stories.all.items() if story.lines}
+    timed = {w.host for w, s in stories.all.items() if s.first(frozenset(("own_watchdog",)))}
     exits = [
         Record(who.host, structs.replace(line, role="software", kind="exited"), "firm", who.rank)
         for who, story in stories.all.items()
         if (line := story.failing_exit) and not story.lines
-        if who.rank is not None or who.host not in spoke
+        if who.host not in (spoke if who.rank is None else timed)
     ]
     hosts = {record.host for record in exits}
     if len(hosts) != 1 or not spoke.union(stories.launcher, stories.job_logs) - hosts - {""}:
+        return []
+    if _has_a_rival(stories, *hosts):
         return []
     first = min((record.line for record in exits), key=lambda line: line.note.first)
     timed_out = filter(None, (story.first(TIMED_OUT) for story in stories.all.values()))
@@ -218,6 +224,18 @@ def _lone_exit(stories: Stories) -> list[Record]:
     if stories.ran_out or any(line.note.first < first.note.first for line in troubles):
         return []
     return [record for record in exits if stories.all[record.line.who].is_whole]
+
+
+def _has_a_rival(stories: Stories, host: str) -> bool:
+    """Whether another host was not seen to wait, and no scheduler ended it for this failure."""
+    if any(line.kind == "cancelled" for lines in stories.launcher.values() for line in lines):
+        return False
+    others = stories.job_logs.keys() - {host}
+    unseen = [x for x in others if not any(story.blocked for story in stories.on_host[x])]
+    files = {log.path for logs in stories.job_logs.values() for log in logs}
+    if len(files) == 1 and len(unseen) == len(others):
+        return False  # a driver's log, which ends with the first failure
+    return bool(unseen) and not stories.unplaced
 
 
 def _raised_by_most(firm: list[Record], hosts: int) -> str:
@@ -250,17 +268,29 @@ def _without_shifted(weighed: list[Record], signs: "_Signs") -> list[Record]:
     ]
 
 
+def _may_be_a_wait(error: Line) -> bool:
+    """On a peer, in the script's own code or in a library that no pattern knows."""
+    words = f"{error.text('exception')} {error.text('message')}" * (error.kind == "exception")
+    return bool(_OF_A_WAIT.search(words)) and not _OUTSIDE_THE_JOB.search(words)
+
+
 def _grade_error(stories: Stories, story: Story, error: Line, ran_out: bool) -> Grade:
     """A rank that lived on may have caught its exception. So may one that logs no steps."""
     if error.note.of_a_thread or (story.joined_after(error) and not story.failing_exit):
         return "plausible"
-    words = error.text("exception") + " " + error.text("message")
-    if (
-        error.kind == "exception"
-        and _OF_A_WAIT.search(words)
-        and not _OUTSIDE_THE_JOB.search(words)
-    ):
-        return "doubtful"  # it may have waited on a peer, in a library that no pattern knows
+    if _may_be_a_wait(error):
+        return "doubtful"
+    # With no rank on it, it may be a sibling's or a caught one, if an unsigned wait follows it.
+    unsigned = (
+        x for s in stories.on_host[story.who.host] if not s.who.is_a_process for x in s.lines
+    )
+    waits = (x for x in unsigned if x.kind in BLOCKED and x.log is error.log)
+    is_signed = (
+        error.note.who.is_a_process or error.log.who.is_a_process or error.kind != "exception"
+    )
+    if not is_signed and any(x.note.last > error.note.last for x in waits):
+        if _has_a_rival(stories, story.who.host):
+            return "doubtful"
     stepless = error.log.path not in story.steps
     if stepless and not stories.steps_are_dated and error.kind in _MAY_BE_CAUGHT:
         ended = story.failing_exit is not None or (error.note.traced and not ran_out)
@@ -323,6 +353,8 @@ class _Signs:
             return True
         if not self._heard:
             return record.grade != "doubtful" and not record.ended
+        if _may_be_a_wait(record.line):
+            return False
         if record.grade == "doubtful":
             return self._waited and self._quiet == {host} and not (self.suspects or self._accused)
         if record.line.kind in _OF_THE_NETWORK and self._is_an_end(host):

@@ -68,7 +68,7 @@ class Story:
 
     @property
     def blocked(self) -> bool:
-        return any(line.kind in BLOCKED or line.role == "link" for line in self.lines)
+        return any(map(_tells_of_a_wait, self.lines))
 
     @property
     def is_whole(self) -> bool:
@@ -152,6 +152,8 @@ class Stories:
         self.on_host: dict[str, list[Story]] = defaultdict(list)
         for who, story in self.all.items():
             self.on_host[who.host].append(story)
+        for host, here in self.on_host.items():
+            _share_unsigned_waits(here, len(self.layout.ranks_on(host)))
         self.clocks.line_up(self._waits_began())
         self.stalled_at = self._date_stall()
 
@@ -377,6 +379,30 @@ def _owners(error: Line, unsigned: Sequence[Line], wordless: Sequence[Story]) ->
     owners = [each for each in ended if each[0] < until] or ended[:1]
     # Each process prints it once, so there are no more of them than repeats.
     return [wordless[index].who for _, index in owners[: error.note.repeats]]
+
+
+def _share_unsigned_waits(here: Sequence[Story], ranks: int) -> None:
+    """A script that catches a peer's error logs it with no rank, and then exits.
+
+    It is taken for the words of each rank of the host that failed after it, and said nothing else.
+    Where every rank must have printed it, it also shows that they outlived what came before.
+    """
+    unsigned = [x for s in here if not s.who.is_a_process for x in s.lines if _tells_of_a_wait(x)]
+    for story in here if unsigned else ():
+        if story.who.rank is None or (exited := story.failing_exit) is None or story.blocked:
+            continue
+        last = max((line.note.last for line in story.lines), default=0)
+        said = [
+            x for x in unsigned if x.log is exited.log and last < x.note.last < exited.note.last
+        ]
+        if said and (not story.lines or said[0].note.repeats >= ranks):
+            story.lines += [replace(line, who=story.who) for line in said]
+
+
+def _tells_of_a_wait(line: Line) -> bool:
+    """A hung rank's threads lose the store too, but do not raise that."""
+    raised = line.kind == "store_lost" and line.note.traced and line.who.rank is not None
+    return line.kind in BLOCKED or line.role == "link" or raised
 
 
 def _is_a_tail(log: Log) -> bool:

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from firstfault.attribution import bundle as bundles
+from firstfault.attribution.verdict import Finding
 from firstfault.evidence.events import Event
 from firstfault.recovery.records import Ruling
 from firstfault.store.reader import EvidenceReader, Query
@@ -34,7 +35,17 @@ def began_ns(ruling: Ruling, ruled_ns: int) -> int:
             window_s = window_s or ruling.spent_s.get("notice", 0.0)
         starts.append(min(cited_ns, default=latest_ns) - int(window_s * 1e9))
         starts += (events[name].hlc for name in finding.explains if name in events)
+        starts += _waits_began_ns(finding, events)
     return min(starts, default=ruled_ns) - SKEW_NS
+
+
+def _waits_began_ns(finding: Finding, events: dict[str, Event]) -> Iterator[int]:
+    """An agent may learn of a fault late. Those that its chain shows waiting date it better."""
+    for link in (link for link in finding.chain if link.kind == "waits"):
+        for report in filter(None, map(events.get, link.events)):
+            for position in report.snapshot.positions if report.snapshot else ():
+                if position.rank == link.rank:
+                    yield report.hlc - int(position.still_s * 1e9)
 
 
 def stored(reader: EvidenceReader, query: Query) -> Iterator[Event]:
