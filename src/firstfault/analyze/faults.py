@@ -274,23 +274,26 @@ def _may_be_a_wait(error: Line) -> bool:
     return bool(_OF_A_WAIT.search(words)) and not _OUTSIDE_THE_JOB.search(words)
 
 
+def _may_be_noise(stories: Stories, host: str, error: Line) -> bool:
+    """An exception with no rank on it may have been caught, if a wait with none follows it."""
+    if error.kind != "exception" or error.note.who.is_a_process or error.log.who.is_a_process:
+        return False
+    unsigned = (
+        x for story in stories.on_host[host] if not story.who.is_a_process for x in story.lines
+    )
+    waits = (x for x in unsigned if x.kind in BLOCKED and x.log is error.log)
+    return any(line.note.last > error.note.last for line in waits)
+
+
 def _grade_error(stories: Stories, story: Story, error: Line, ran_out: bool) -> Grade:
     """A rank that lived on may have caught its exception. So may one that logs no steps."""
     if error.note.of_a_thread or (story.joined_after(error) and not story.failing_exit):
         return "plausible"
-    if _may_be_a_wait(error):
+    host = story.who.host
+    if _may_be_a_wait(error) or (
+        _may_be_noise(stories, host, error) and _has_a_rival(stories, host)
+    ):
         return "doubtful"
-    # With no rank on it, it may be a sibling's or a caught one, if an unsigned wait follows it.
-    unsigned = (
-        x for s in stories.on_host[story.who.host] if not s.who.is_a_process for x in s.lines
-    )
-    waits = (x for x in unsigned if x.kind in BLOCKED and x.log is error.log)
-    is_signed = (
-        error.note.who.is_a_process or error.log.who.is_a_process or error.kind != "exception"
-    )
-    if not is_signed and any(x.note.last > error.note.last for x in waits):
-        if _has_a_rival(stories, story.who.host):
-            return "doubtful"
     stepless = error.log.path not in story.steps
     if stepless and not stories.steps_are_dated and error.kind in _MAY_BE_CAUGHT:
         ended = story.failing_exit is not None or (error.note.traced and not ran_out)
