@@ -361,3 +361,16 @@ def test_a_backup_from_before_an_earlier_recover_is_noticed_too():
         assert supersedes(site.orders.ledger, before)
         site.logs, site.hold_job = {name: list(log) for name, log in backup.items()}, False
         site.start(*NAMES)
+
+
+@pytest.mark.xfail(strict=True, reason="only an agent that is still ahead shows a restore")
+def test_a_restored_ledger_that_outgrew_its_agents_unheard_is_noticed():
+    site = restored_without_two_restarts()
+    site.hosts = ()
+    site.run(15)
+    for number in range(3):
+        site.call("c0", "request", records.Pause(), f"pause {number}", "ana")
+        site.run(0.5)
+    site.hosts = JOB.hosts
+    site.run(3)
+    assert site.cores["c1"].quorum(site.now).needs_recover
