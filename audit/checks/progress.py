@@ -76,7 +76,10 @@ def status(record: Record) -> Iterator[str]:
 
 
 def hearing(record: Record) -> Iterator[str]:
-    """A coordinator that has been in a quorum for a while does not call a stepping job unheard."""
+    """A coordinator that has been in a quorum for a while does not call a stepping job unheard.
+
+    It may if every host that steps has just had its agent killed, since nobody can hear it then.
+    """
     steps_s = sorted(note["at_s"] for note in record.of("step"))
     confirmed_s, unheard_s = collections.defaultdict(list), collections.defaultdict(list)
     for read in (note for note in record.of("status") if not note["stale"]):
@@ -84,9 +87,18 @@ def hearing(record: Record) -> Iterator[str]:
         confirmed_s[node].append(read["at_s"])
         is_unheard = read["condition"] == "unheard" and _is_steady(steps_s, from_s, to_s)
         if is_unheard and _is_steady(confirmed_s[node], from_s, read["at_s"]):
-            unheard_s[node].append(read["at_s"])
+            unheard_s[node] += [read["at_s"]] * _steps_with_an_agent(record, from_s, read["at_s"])
     for node, times_s in unheard_s.items():
-        yield f"{node} said unheard amid steps, {len(times_s)} times from {times_s[0]:.3f}"
+        if times_s:
+            yield f"{node} said unheard amid steps, {len(times_s)} times from {times_s[0]:.3f}"
+
+
+def _steps_with_an_agent(record: Record, from_s: float, at_s: float) -> bool:
+    """Whether a host stepped just before `at_s` whose agent was not killed since `from_s`."""
+    failures = (note for note in record.of("failure") if from_s < note["at_s"] < at_s)
+    killed = {note["target"] for note in failures if note["what"] == "agent killed"}
+    steps = (note for note in record.of("step") if at_s - READING_S < note["at_s"] <= at_s)
+    return any(note["host"] not in killed for note in steps)
 
 
 def _around(read: Note) -> tuple[float, float]:
