@@ -7,6 +7,7 @@ import msgspec
 from firstfault.coordinator.decider.orders import Dispatcher
 from firstfault.job.spec import Job
 from firstfault.recovery import records
+from firstfault.recovery.roster import Roster
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Heartbeat
 
@@ -16,7 +17,7 @@ HOSTS = tuple(f"h{number}" for number in range(3072))
 class Ledger:
     def __init__(self):
         self.state, self.now_s = JobState(), 0.0
-        self.dispatcher = Dispatcher(self.state, 0.5)
+        self.dispatcher = Dispatcher(self.state, Roster("c0", 1, 0.0), 0.5)
         self.first = self.add(
             records.Begin(Job(tp=8, pp=16, dp=192, ranks_per_host=8, hosts=HOSTS))
         )

@@ -3,6 +3,7 @@
 import pytest
 
 from firstfault.coordinator.decider.core import Refused
+from firstfault.job.view import Checkpoint
 from firstfault.recovery import records
 from tests.decider.site import Site
 
@@ -208,3 +209,13 @@ def test_many_spent_faults_of_a_host_do_not_keep_its_latest_out():
     site.post("h0")
     site.wait(1)
     assert len(site.state.incidents) == 2
+
+
+def test_a_restart_from_a_checkpoint_waits_only_so_long_for_an_agent():
+    site = Site.training(join_timeout_s=4)
+    site.choose(records.Checkpointed(Checkpoint(0, 5)))
+    site.lose_agent("h1")
+    site.steps = dict.fromkeys(range(3), 5)  # ranks that have loaded report the checkpoint's step
+    site.operator("restart")
+    site.wait(4)
+    assert [plan.moves for plan in site.state.plans] == [{}, {1: "spare0"}]

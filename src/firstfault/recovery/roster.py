@@ -35,10 +35,12 @@ class Roster:
         self.checkpoint: Checkpoint | None = None
         self.checkpoint_folder = 0
         self.listening_since_s = now_s
+        self.missed_to = -1  # the latest epoch that opened before this coordinator was listening
         self.read_to_s = inf  # heartbeats that arrived after this may still be in a queue
         self.motion = Motion()
         self.checkpoint_troubles: dict[str, str] = {}  # by host
         self._leaving: set[str] = set()
+        self._knocked_at_s: dict[str, float] = {}
         self._idle: set[str] = set()
         self._answered_at_s: dict[str, float] = {}  # a probe, while it has failed none since
         self._name, self.majority = name, coordinators // 2 + 1
@@ -92,6 +94,7 @@ class Roster:
                 self.phases[host] = duty.phase
         for probe in beat.probes:  # a report tells only of a change, which may be long past
             self._note_answer(probe, now_s)
+        self._knocked_at_s.update((each, now_s) for each in beat.knocked if each in self.beats)
         (self._leaving.add if beat.leaving else self._leaving.discard)(host)
         if beat.checkpoint_trouble:
             self.checkpoint_troubles[host] = beat.checkpoint_trouble
@@ -155,6 +158,9 @@ class Roster:
     def answers(self, host: str, now_s: float) -> bool:
         """Whether it has just been reached on the training network."""
         return now_s - self._answered_at_s.get(host, -inf) <= self.timing.settle_s
+
+    def kernel_answers(self, host: str, now_s: float) -> bool:
+        return now_s - self._knocked_at_s.get(host, -inf) <= 2 * self.timing.settle_s
 
     def is_shutting_down(self, state: JobState) -> bool:
         """Whether most of the job's hosts were told to end. Then no exit or stall is a fault."""

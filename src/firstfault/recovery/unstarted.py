@@ -15,7 +15,8 @@ class Unstarted:
 
     def hosts(self, now_s: float) -> list[str]:
         state, roster, view = self._state, self._roster, self._state.view
-        if state.has_trained or roster.step or roster.is_deaf(now_s):
+        has_stepped = roster.step > (view.restore.step if view.restore else 0)
+        if state.has_trained or has_stepped or roster.is_deaf(now_s):
             return []
         if self._since[0] != view.lineage:
             self._since = view.lineage, now_s
@@ -33,6 +34,8 @@ class Unstarted:
 
     def _owes_ranks(self, host: str) -> bool:
         view, beat = self._state.view, self._roster.beats.get(host)
+        if not (beat or self._state.job.elastic) and view.lineage <= self._roster.missed_to:
+            return False  # it may run a script that never communicates, and so never trains
         begun = {(duty.replica, duty.generation) for duty in (beat.duties if beat else ())}
         replicas = filter(view.trains, self._state.replicas_on([host]))
         return any((replica, view.generation(replica)) not in begun for replica in replicas)

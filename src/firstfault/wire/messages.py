@@ -112,6 +112,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     # Nonzero if it tells of no trouble. Two with the same number differ only in their counters.
     calm: int = 0
     leaving: bool = False  # its launcher has been told to end, and is ending its ranks
+    knocked: tuple[str, ...] = ()  # hosts whose kernels answer its knocks
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

@@ -167,7 +167,11 @@ class Agent:
                     self._prober.ask(host, host in message.relay, now.mono_s)
             for host in message.check:
                 self._prober.ask(host, False, now.mono_s, is_check=True)
-            for host in message.knock:
+            silent = self._prober.silent  # only their agents may be, and their kernels can tell
+            for host in (
+                *message.knock,
+                *filter(silent.__contains__, message.relay + message.probe),
+            ):
                 self._knocker.ask(host, now.mono_s)
             if message.report or message.watch:
                 self._reporter.watch(now.mono_s)

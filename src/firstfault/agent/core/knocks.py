@@ -27,6 +27,10 @@ class _Door:
     sent: int = 0  # since its last answer
     has_answered: bool = False
 
+    @property
+    def answers(self) -> bool:
+        return self.has_answered and self.sent <= 1
+
 
 class Knocker:
     def __init__(self, out: list[Effect]) -> None:
@@ -35,6 +39,10 @@ class Knocker:
         self.timing = Timing()
         self.wake_at = inf
         self.unanswered: tuple[str, ...] = ()
+
+    @property
+    def answered(self) -> tuple[str, ...]:
+        return tuple(host for host, door in self._doors.items() if door.answers)
 
     def ask(self, host: str, now_s: float) -> None:
         if host in self._doors:
@@ -68,7 +76,7 @@ class Knocker:
     def _conclude(self) -> None:
         """The latest knock on each door may still be answered, so it is no miss yet."""
         doors = self._doors
-        knocks_work = any(door.has_answered and door.sent <= 1 for door in doors.values())
+        knocks_work = any(door.answers for door in doors.values())
         missed = sorted(host for host, door in doors.items() if door.sent > MISSES)
         self.unanswered = tuple(missed) if knocks_work else ()
         self.wake_at = min((door.knock_at_s for door in doors.values()), default=inf)

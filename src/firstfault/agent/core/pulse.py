@@ -97,13 +97,14 @@ class Pulse:
                 Overheard(host, theirs, now_s - at_s) for host, (theirs, at_s) in overheard.items()
             ),
             unanswered=self._knocker.unanswered,
+            knocked=self._knocker.answered,
         )
         return [Broadcast(self._recorder.coordinators, self._numbered_if_calm(heartbeat))]
 
     def _numbered_if_calm(self, beat: Heartbeat) -> Heartbeat:
         """So that a coordinator can see at a glance that there is nothing new in it."""
         before, self._calm = self._calm, None
-        of_others = beat.probes or beat.overheard or beat.unanswered
+        of_others = beat.probes or beat.overheard or beat.unanswered or beat.knocked
         all_move = all(
             duty.moving and duty.phase != "down" and not duty.late for duty in beat.duties
         )

@@ -61,7 +61,9 @@ class Decider:
         self._drafter = Drafter(self.state, self._roster, self._incidents, self._investigation, job)
         self._outlook = Outlook(self.state, self._roster)
         self._calm = Calm(self._roster, self._drafter.sit_outs)
-        self._dispatcher = Dispatcher(self.state, coordinators.index(name) / len(coordinators))
+        self._dispatcher = Dispatcher(
+            self.state, self._roster, coordinators.index(name) / len(coordinators)
+        )
         self._early: deque[Batch] = deque(maxlen=MAX_EARLY_BATCHES)
         self._draft: Entry | None = None
         self._draft_since_s = inf
@@ -172,8 +174,8 @@ class Decider:
         while self._early:
             self.on_batch(self._early.popleft(), now)
         self._think_by(now.mono_s + GATHER_S)  # the orders go out first
-        if not self.active:
-            self._dispatcher.miss()
+        if state.begun and not self.active:
+            roster.missed_to = state.view.epoch
         hosts = list(roster.beats) if self.active else []
         return self._dispatcher.announce(entry.record, hosts, now.mono_s)
 
@@ -195,6 +197,7 @@ class Decider:
         self._drafter.sit_outs.on_record(now.mono_s)
         self._open_evidence.on_new_view()
         self._dispatcher.start_afresh()
+        self._roster.missed_to = state.view.epoch if state.begun else -1
         self._draft, self._draft_since_s, self._investigation.case = None, inf, None
         while self._early:
             self.on_batch(self._early.popleft(), now)

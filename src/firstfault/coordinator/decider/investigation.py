@@ -42,6 +42,7 @@ class Investigation:
         self.silences = Silences(state, roster, open_evidence)
         self.leavers = Leavers(state, roster)
         self._stall = StallClock()
+        self._troubled: list[tuple[str, ...]] = []
         self.case: Case | None = None  # None while all is quiet, and from a record to the next look
         self.suspected: set[str] = set()  # the hosts at which waiting ended, at the last look
 
@@ -52,6 +53,7 @@ class Investigation:
         unheard_s = {host: for_s for host, for_s in unheard_s.items() if host in self._state.places}
         case = self.case = self._examine(unheard_s, gone, now_s)
         self.suspected = {host for lead in case.leads for host in lead.hosts} if case else set()
+        self._troubled = [hosts for hosts, _ in case.open_ends()] if case else []
         unseen = self._unseen(case, unheard_s, now_s)
         returning = returns.candidates(self._state, self._roster, now_s) + probed
         return self.inquiry.ask(case, unseen, returning, self.pull.hosts(case, now_s), now_s)
@@ -121,7 +123,7 @@ class Investigation:
             job=state.job,
             views=tuple(state.views),
             events=tuple(events),
-            silences=self.silences.describe(unheard_s, now_s),
+            silences=self.silences.describe(unheard_s, self._troubled, now_s),
             stalled_s=min(stalled_s, now_s - roster.listening_since_s),
             loudest=(loudest, errors) if errors > runner_up else None,
             moving=roster.is_moving(now_s),

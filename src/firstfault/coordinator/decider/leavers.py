@@ -37,7 +37,9 @@ class Leavers:
             host: at_s for host, at_s in self._left_at_s.items() if self._is_open(host, at_s, now_s)
         }
         ours = {host: unheard_s[host] for host in self._left_at_s if host in unheard_s}
-        return tuple(each for each in self._roster.silences(ours, now_s) if each.for_s)
+        roster = self._roster  # a host whose kernel answers may have only a stalled agent
+        silences = roster.silences(ours, now_s)
+        return tuple(s for s in silences if s.for_s and not roster.kernel_answers(s.host, now_s))
 
     def _is_open(self, host: str, left_at_s: float, now_s: float) -> bool:
         state = self._state

@@ -18,7 +18,7 @@ from firstfault.effects import Broadcast, Send
 from firstfault.job.view import View
 from firstfault.recovery import records
 from firstfault.recovery.records import Record
-from firstfault.recovery.roster import RECONNECT_S
+from firstfault.recovery.roster import RECONNECT_S, Roster
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import GROWING, Heartbeat, Orders, PackedJob
 
@@ -41,29 +41,23 @@ _NOT_FOR_AGENTS = (
 
 
 class Dispatcher:
-    def __init__(self, state: JobState, start_share: float) -> None:
+    def __init__(self, state: JobState, roster: Roster, start_share: float) -> None:
         """Coordinators start at different points of the host list, so all are reached sooner."""
         self.hlc = 0
-        self._state, self._start_share = state, start_share
+        self._state, self._roster, self._start_share = state, roster, start_share
         self.changed_at_slot = 0  # the latest record that agents must hear of
         self._recent: deque[tuple[int, View]] = deque(maxlen=AMENDED_RECORDS + 1)  # by slot
         self._amendment: Orders | None = None  # of the present slot
         self._delivered_by_s = 0.0
         self._packed: dict[int, PackedJob] = {}  # by the slot at which the job began
         self._ran: dict[str, set[tuple[int, int]]] = {}  # by host: replicas, with generations
-        self._missed_to = -1  # the latest epoch that opened while this coordinator was away
         self._blank: dict[str, tuple[int, float]] = {}  # an agent with no memory, and its wait
 
     def start_afresh(self) -> None:
         """The state has come from a snapshot, so there are no recent orders to amend."""
         self.changed_at_slot = self._state.slot
-        self.miss()
         self._recent.clear()
         self._recent.append((self._state.slot, self._state.view))
-
-    def miss(self) -> None:
-        """The records so far are from before this coordinator could hear what hosts did of them."""
-        self._missed_to = self._state.view.epoch if self._state.begun else -1
 
     def hear(self, host: str, beat: Heartbeat) -> None:
         state = self._state
@@ -106,7 +100,7 @@ class Dispatcher:
     ) -> list[Send | Broadcast]:
         state, ran = self._state, self._ran.get(host, set())
         new = {(r, state.view.generation(r)) for r in state.replicas_on([host]) & state.untrained}
-        in_doubt = any(generation <= self._missed_to for _, generation in new - ran)
+        in_doubt = any(generation <= self._roster.missed_to for _, generation in new - ran)
         if in_doubt and not beat.ledger and now_s < self._others_first_until_s(host, beat, now_s):
             return []
         orders, begun = self._orders(with_job=with_job), {replica for replica, _ in new & ran}

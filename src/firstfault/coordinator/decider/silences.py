@@ -28,7 +28,10 @@ class Silences:
         self.served.discard(host)
         self._was_away.discard(host)
 
-    def describe(self, unheard_s: dict[str, float], now_s: float) -> tuple[Silence, ...]:
+    def describe(
+        self, unheard_s: dict[str, float], troubled: list[tuple[str, ...]], now_s: float
+    ) -> tuple[Silence, ...]:
+        """`troubled` has the hosts of each of the latest claims and leads."""
         state, job, motion = self._state, self._state.job, self._roster.motion
         silences = self._roster.silences(unheard_s, now_s)
         # After a long stop, ranks run on for a moment without a dead peer. With no steps to count,
@@ -50,7 +53,7 @@ class Silences:
         marked = (
             replace(
                 each,
-                served=each.host in self.served,
+                served=each.host in self.served or self._stands_by(each.host, troubled, now_s),
                 unheard_s=unheard_s[each.host],
                 dropped=each.host in dropped,
                 never_heard=each.host not in self._roster.beats,
@@ -58,6 +61,14 @@ class Silences:
             for each in silences
         )
         return tuple(self._with_last_report(each, now_s) for each in marked)
+
+    def _stands_by(self, host: str, troubled: list[tuple[str, ...]], now_s: float) -> bool:
+        """Whether its kernel runs, and another host's trouble keeps its ranks from showing that."""
+        state, ours = self._state, self._state.replicas_on([host])
+        if not (ours <= state.sitting.keys() and self._roster.kernel_answers(host, now_s)):
+            return False
+        others = (other for hosts in troubled if host not in hosts for other in hosts)
+        return ours <= state.replicas_on(others)
 
     def _with_last_report(self, silence: Silence, now_s: float) -> Silence:
         state, timing = self._state, self._roster.timing
