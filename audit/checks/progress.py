@@ -13,6 +13,7 @@ from audit.history import Note
 NOTICED_S = 5.0
 # The ranks' logs are read every 0.3 s or so, and a step is dated by that reading.
 READING_S = 1.0
+MISSED_S = 0.25  # no agent is missed sooner after its death
 
 LEAST_FOR_EACH_FAILURE = {
     "failures": 1,
@@ -94,10 +95,12 @@ def hearing(record: Record) -> Iterator[str]:
 
 
 def _steps_with_an_agent(record: Record, from_s: float, at_s: float) -> bool:
-    """Whether a host stepped just before `at_s` whose agent was not killed since `from_s`."""
-    failures = (note for note in record.of("failure") if from_s < note["at_s"] < at_s)
-    killed = {note["target"] for note in failures if note["what"] == "agent killed"}
-    steps = (note for note in record.of("step") if at_s - READING_S < note["at_s"] <= at_s)
+    """False only if every host that has stepped since the latest kill of an agent had its own
+    killed after `from_s`, and long enough before `at_s` to be missed."""
+    failures = (note for note in record.of("failure") if from_s < note["at_s"] < at_s - MISSED_S)
+    killed = {note["target"]: note["at_s"] for note in failures if note["what"] == "agent killed"}
+    since_s = min(max(killed.values(), default=from_s), at_s - READING_S)
+    steps = (note for note in record.of("step") if since_s < note["at_s"] <= at_s)
     return any(note["host"] not in killed for note in steps)
 
 

@@ -258,7 +258,8 @@ def test_a_lie_is_caught_by_its_check(lie):
 
 
 @pytest.mark.parametrize(
-    ("before_s", "is_all", "is_excused"), [(2, True, True), (2, False, False), (9, True, False)]
+    ("before_s", "is_all", "is_excused"),
+    [(2, True, True), (2, False, False), (9, True, False), (0.1, True, False)],
 )
 def test_a_job_is_unheard_only_just_after_all_its_stepping_hosts_lost_their_agents(
     before_s, is_all, is_excused
@@ -266,10 +267,10 @@ def test_a_job_is_unheard_only_just_after_all_its_stepping_hosts_lost_their_agen
     doctor = Doctor()
     LIES["hearing: said unheard"](doctor)
     (at_s,) = (note["at_s"] for note in doctor.notes if note.get("condition") == "unheard")
-    host = [n for n in doctor.notes if n["kind"] == "step" and n["at_s"] <= at_s][-1]["host"]
-    doctor.add("failure", what="agent killed", target=host, at_s=at_s - before_s)
+    for host in {note["host"] for note in doctor.notes if note["kind"] == "step"}:
+        doctor.add("failure", what="agent killed", target=host, at_s=at_s - before_s)
     if not is_all:
-        doctor.add("step", host="another", at_s=at_s - 0.1)
+        doctor.add("step", host="another", at_s=at_s - 1.5)
     doctor.notes.sort(key=lambda note: note["at_s"])
     found = [text for text in checks.violations(doctor.notes) if text.startswith("hearing")]
     assert bool(found) != is_excused

@@ -402,6 +402,9 @@ CHANGING = {
         mute=("c3",),
         lists=(THREE,),
     ),
+    "a batch, three become two without the excused, and a restart": World(
+        3, {}, {"c1": ("intact",)}, excuses={"c0": "c2"}, away="c2", batch=True, lists=(THREE[:2],)
+    ),
     "a batch, a retired member and an old disk": World(
         4, {}, {"c1": ("old",)}, batch=True, mute=("c0",), lists=(THREE,)
     ),

@@ -409,3 +409,15 @@ def test_a_job_file_with_many_restarts_can_be_started(tmp_path, url, ledger):
     (tmp_path / "job.toml").write_text('[job]\nhosts = "a"\n[policy]\nmax_restarts = 5000')
     assert run("start", "job.toml", "--wait", 0).exit_code == 0
     assert ledger.records(records.Begin)[-1].job.policy.max_restarts == 5000
+
+
+def test_a_post_with_a_fresh_record_convicts_though_its_first_has_turned_a_day_old():
+    now = datetime.now(UTC)
+    dated = [f"{now - timedelta(hours=age):%b %d %T} h4 kernel: {XID_79}" for age in (23, 0)]
+    made = posting.events(
+        Posted("a", "h4", tuple(dated)), 0, 0, int((now.timestamp() + 7200) * 1e9)
+    )
+    assert [(event.lane, bool(event.fault)) for event in made] == [
+        ("urgent", True),
+        ("bulk", False),
+    ]
