@@ -11,7 +11,12 @@ be asked, and not this one.
 **Fix.** Such a plan waits one step, and then restarts the replicas that are dead. It is full only if too few others
 hold the state.
 
-**Test.** The first three tests of `tests/decider/test_rollbacks.py`.
+**What the fix broke.** Nothing counted these partial plans, so replicas that raised as they started were restarted for
+ever. And new processes that met the error a moment apart were each blamed for it. An independent model tester found
+both (verdicts-r6). Such tries now count as failures to heal, and the error stays the job's until its replicas have
+trained.
+
+**Test.** The tests on errors and exceptions in `tests/decider/test_rollbacks.py`.
 
 **Costs and limits.** With neither agent nor stand-in at the twin, the verdict still names nobody. An error that reaches
 the last replica more than a step later costs a second plan.

@@ -103,3 +103,14 @@ def test_a_replica_that_sits_out_is_asked_to_save_when_the_last_trainer_raises()
     site.die("h3", "exception", "KeyError")
     site.wait(62)
     assert "replica 0 holds step 25" in site.state.incidents[0].held
+
+
+def test_replicas_that_raise_a_shared_error_at_each_start_are_stopped_with_nobody_blamed():
+    site = Site.training(pp=1)
+    for gap_s in (0, 0.6, 0.6, 0.6, 0.6):
+        for host in ("h0", "h1", "h2", "h3"):
+            site.die(host, "exception", "KeyError", step=0 if gap_s else 8)
+            site.wait(gap_s)
+        site.wait(4)
+    assert plans(site) == [("partial", (0, 1, 2, 3))] * 5
+    assert site.state.stopped == {0, 1, 2, 3} and not site.state.standings.reasons

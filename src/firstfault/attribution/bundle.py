@@ -84,6 +84,7 @@ class Bundle(Struct, frozen=True, kw_only=True):
     laggard: Slowness | Upsets | None = None  # if set, the verdict is about this alone
     # Hosts that say that waiting may end there, and were not asked for a report. It proves nothing.
     unasked: int = 0
+    shared: tuple[str, ...] = ()  # errors that were ruled the job's, while their replicas restart
     failure: str = ""  # heartbeats show that the script has failed, and no verdict has come in time
     leavers: tuple[Silence, ...] = ()  # not heard since before a plan that ended their ranks
 

@@ -39,6 +39,7 @@ class Claim:
     may_resume: bool = False
     check: str = ""
     failure: Failure | None = None
+    signature: str = ""  # of an error that many ranks share
     refines: int | None = None  # the incident whose host this clears
 
 

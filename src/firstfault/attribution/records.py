@@ -71,9 +71,10 @@ def deaths(case: Case) -> None:
         for event in _caused_by(case, cause):
             signature = event.fault.signature if event.fault else ""
             alike.setdefault(signature or event.kind, []).append(event)
-        for events in alike.values():
+        for signature, events in alike.items():
             ranks = sorted({rank for event in events for rank in _ranks(case, event)})
-            if _is_shared(case, cause, ranks):
+            is_known = cause == "exception" and signature in case.facts.bundle.shared
+            if is_known or _is_shared(case, cause, ranks):
                 case.claim(job_wide_claim(case, events[0], ranks))
                 continue
             for linked in _linked(case, events) if cause == "device" else ():
@@ -275,7 +276,10 @@ def job_wide_claim(case: Case, event: Event, ranks: list[int]) -> Claim:
         rule="shared_exception",
         trouble="raised",
         outcome="unattributed",
-        summary=f"{len(ranks):,} ranks on {count_hosts(hosts)} failed with the same error",
+        summary=f"{len(ranks):,} ranks on {count_hosts(hosts)} failed with the same error"
+        if len(ranks) > 1
+        else f"rank {ranks[0]} on {hosts[0]} failed with the same error as others before it",
+        signature=event.fault.signature if event.fault else "",
         proof=NOBODY,
         links=[Link("record", event.host, event.text, (event.id,))],
         check="Nothing singles out a host. Check the job's code, configuration, data and storage.",

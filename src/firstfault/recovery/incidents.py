@@ -43,6 +43,7 @@ class Incidents:
         self._holds = Holds(state, roster)
         self._rescues = Rescues(state, roster)
         self.regrouped_at_step: int | None = None
+        self._shared: set[str] = set()  # signatures
         self.waiting_for = ""
         self.blocked: Hold | None = None  # why a plan that is due cannot be made
 
@@ -63,6 +64,16 @@ class Incidents:
 
     def _was_released(self, finding: Finding, incident: Incident) -> bool:
         return any(self._state.released.get(host, 0) > incident.slot for host in finding.hosts)
+
+    def shared(self, before: Case | None) -> tuple[str, ...]:
+        """New processes meet such an error one by one, which must not make it their hosts' own."""
+        unsettled = self._state.unsettled.values()
+        raised = [i for i in unsettled if any(f.trouble == "raised" for f in i.verdict.findings)]
+        if not any(each.plan is None or each.plan.scope == "partial" for each in raised):
+            self._shared.clear()
+        elif before:
+            self._shared.update(claim.signature for claim in before.claims if claim.signature)
+        return tuple(sorted(self._shared))
 
     def precedents(self, events: list[Event]) -> tuple[bundles.Precedent, ...]:
         """Earlier process failures that were like one of these."""

@@ -144,7 +144,10 @@ class Planner:
             failed = replicas_that_raised(self._state, self._supply, raised)
             if failed and leaves_survivors(self._state, failed):
                 rootless = [finding for finding in rootless if finding.trouble != "raised"]
-                dead = dead | failed
+                dead, retries = dead | failed, self._state.healing_retries
+                given_up = given_up | {r for r in failed if retries[r] >= MAX_HEALING_RETRIES}
+                if trigger == "failure" and failed <= self._state.untrained:
+                    trigger = "stalled_healing"  # so that the tries are counted
         stalled = [rank for f in rootless if f.trouble not in _ERRORS for rank in f.ranks]
         holders = {self._view.holder(self._job, self._topology.place(rank)) for rank in stalled}
         if any(finding.trouble not in _OF_SOME_REPLICAS for finding in rootless):

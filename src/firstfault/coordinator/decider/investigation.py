@@ -112,6 +112,7 @@ class Investigation:
             (len(unheard_s), now_s if open_evidence.lagging_since_s else 0.0),
             now_s,
         )
+        shared = self._incidents.shared(self.case)
         if not state.running or (open_evidence.quiet and not (unheard_s or gone)):
             open_evidence.ended_s([], now_s)
             return None
@@ -131,6 +132,7 @@ class Investigation:
             ruled=self._incidents.ruled(),
             precedents=self._incidents.precedents(events),
             leavers=gone,
+            shared=shared,
             unasked=self.pull.untold_ends,
             refines=next((a.incident for a in suspects if a and a.standing == "suspect"), None),
         )
