@@ -6,7 +6,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path(__file__).parent.parent / "ledger"))
-from rig import SetupFailed
+from rig import CONTROL, SetupFailed, main, need  # noqa: F401
 
 
 def change(rig, verb, name):

@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "operator"))
-from rig import SetupFailed, Site
+from rig import CONTROL, XID, SetupFailed, Site, run  # noqa: F401
 
 JOB = {"hosts": "h[0-1]", "spares": "s0", "dp": 2, "ranks_per_host": 1}
 HOSTS = ["h0", "h1", "s0"]
