@@ -112,3 +112,22 @@ def test_a_port_convicts_a_host_that_answers_probes_only_once_it_has_stopped(wai
     scene.report(2, dp(0), still_s=waited_s, port_down_s=2 * LONG)
     scene.report(5, still_s=0.0, probes={"h2": ANSWERED})
     assert scene.answer() == answer
+
+
+def test_witnesses_that_cannot_reach_each_other_are_probed_for_as_long_as_that_lasts():
+    scene, failing = Scene(), ("silent", LONG + PING)
+    for rank in (0, 2, 4):
+        scene.report(rank, dp(0), probes={f"h{n}": failing for n in (0, 2, 4) if n != rank})
+    for one, other in permutations((3, 5)):
+        scene.report(one, still_s=0.0, probes={"h0": failing, f"h{other}": failing})
+    case = examine(scene.bundle())
+    assert not case.claims
+    assert "h5" in case.want_probe["h3"] and "h3" in case.want_probe["h5"]
+
+
+def test_an_unused_port_does_not_convict_a_host_that_waits_for_a_hung_one():
+    scene = Scene()
+    scene.report(2, enqueued=2)
+    scene.others_wait_on_rank_2(probes={"h0": ANSWERED})
+    scene.report(0, dp(0), port_down_s=LONG)
+    assert [claim.hosts for claim in examine(scene.bundle()).claims] == [("h2",)]

@@ -42,7 +42,7 @@ def ports(case: Case) -> None:
         case.want_witnesses.add(host)
         if case.reach.responds(host):
             # It has another way to its peers, which the job may be using. Only a stop shows not.
-            down_s = min(down_s, max((p.still_s for p in facts.positions_on(host)), default=down_s))
+            down_s = min(down_s, _own_stop_s(case, host))
             case.want_ages.add(host)
         # An agent that was down meanwhile times the port only from when it read the record.
         failed = case.reach.witnesses_against(host)
@@ -59,6 +59,20 @@ def ports(case: Case) -> None:
         summary = f"{host}'s training port went down and stayed down"
         events = facts.cite(host, *(failed if older else ()))
         case.claim(_absent(case, "port_down", summary, [host], window_s, events, links))
+
+
+def _own_stop_s(case: Case, host: str) -> float:
+    """The longest stillness of its ranks, but for those that another host's is seen to hold up."""
+    facts, positions = case.facts, case.facts.positions_on(host)
+
+    def is_held_up(rank: int) -> bool:
+        node = case.graph.node_of[rank]
+        return any(
+            facts.positions[r] and facts.host(r) != host for r in (node.blockers if node else ())
+        )
+
+    own_s = (each.still_s for each in positions if not is_held_up(each.rank))
+    return max(own_s, default=0.0 if positions else inf)
 
 
 def silent_hosts(case: Case) -> None:
@@ -154,6 +168,10 @@ def cuts(case: Case) -> None:
         for ends in sorted(failing)
         if known.isdisjoint(ends) and not reach.is_open(*ends) and _holds_traffic(case, *ends)
     ]
+    stuck = {end for ends in shut for end in ends}
+    for host in sorted({prober for end in stuck for prober in reach.probes.get(end, ())}):
+        if not reach.responds(host):  # were its probes to lapse, it would pass for a sound witness
+            case.probe(sorted(reach.probes.get(host, ()))[: WITNESSES_NEEDED + 1], [host])
     ruled.update(_judge_sides(case, sides, shut))
     for ends in shut:
         if ruled.isdisjoint(ends):

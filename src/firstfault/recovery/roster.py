@@ -43,6 +43,7 @@ class Roster:
         self._knocked_at_s: dict[str, float] = {}
         self._idle: set[str] = set()
         self._answered_at_s: dict[str, float] = {}  # a probe, while it has failed none since
+        self._failed_at_s: dict[str, dict[str, float]] = {}  # by target, and then by prober
         self._name, self.majority = name, coordinators // 2 + 1
         self._heard_at_s: dict[str, float] = {}  # longest silent first
         self._heard_any_at_s = now_s
@@ -94,6 +95,8 @@ class Roster:
                 self.phases[host] = duty.phase
         for probe in beat.probes:  # a report tells only of a change, which may be long past
             self._note_answer(probe, now_s)
+            if probe.result == "silent" and probe.host in self.beats:
+                self._failed_at_s.setdefault(probe.host, {})[host] = now_s
         self._knocked_at_s.update((each, now_s) for each in beat.knocked if each in self.beats)
         (self._leaving.add if beat.leaving else self._leaving.discard)(host)
         if beat.checkpoint_trouble:
@@ -158,6 +161,11 @@ class Roster:
     def answers(self, host: str, now_s: float) -> bool:
         """Whether it has just been reached on the training network."""
         return now_s - self._answered_at_s.get(host, -inf) <= self.timing.settle_s
+
+    def cannot_reach(self, host: str, now_s: float) -> set[str]:
+        """The hosts whose probes of it are failing."""
+        failures = self._failed_at_s.get(host, {}).items()
+        return {prober for prober, at_s in failures if now_s - at_s <= self.patience_s}
 
     def kernel_answers(self, host: str, now_s: float) -> bool:
         return now_s - self._knocked_at_s.get(host, -inf) <= 2 * self.timing.settle_s
