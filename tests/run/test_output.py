@@ -6,6 +6,7 @@ import resource
 import subprocess
 import time
 from contextlib import suppress
+from functools import partial
 
 import psutil
 import pytest
@@ -111,6 +112,16 @@ def test_a_rank_waits_for_a_reader_that_is_far_behind_and_not_for_one_that_has_g
     assert not (tmp_path / "done").exists()
     job.process.stdout.close()
     assert job.wait() == 0 and (tmp_path / "done").exists()
+
+
+@pytest.mark.job
+def test_a_limit_on_file_size_ends_no_job_and_the_cut_is_told(run):
+    limit = partial(resource.setrlimit, resource.RLIMIT_FSIZE, (20 << 20, 20 << 20))
+    text = f"yes {'x' * 999} | head -c {24 << 20}"
+    job = run("--no-python", "sh", "-c", text, stdout=subprocess.DEVNULL, preexec_fn=limit)
+    assert job.wait() == 1
+    assert job.told("the job has finished") and job.told("rank 0's output was cut")
+    assert not job.told("an agent failed")
 
 
 def test_a_full_disk_holds_output_back_and_counts_what_it_cannot_hold(tmp_path, monkeypatch):

@@ -7,6 +7,7 @@ input and the log as its standard output. So it imports little. Under `firstfaul
 error is the console's copy, which no trouble with the log can touch.
 """
 
+import errno
 import os
 import select
 import signal
@@ -44,7 +45,11 @@ class Copier:
         except BlockingIOError:
             data = b""
         if self._console is not None:
-            os.write(self._console, data)
+            try:
+                os.write(self._console, data)
+            except OSError as error:
+                if error.errno != errno.EFBIG:  # its reader sees the limit too, and says so
+                    raise
         self._flush()
         if len(self.held) >= MAX_HELD_BYTES:
             self._lost += len(data)

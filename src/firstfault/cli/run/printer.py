@@ -9,6 +9,7 @@ import codecs
 import ctypes
 import os
 import re
+import resource
 import select
 import threading
 import time
@@ -138,6 +139,8 @@ class Printer:
             self._write(log.take(size))
         if done or os.fstat(log.descriptor).st_size == log.offset:
             self._write(log.take_rest(0.0 if done else UNFINISHED_S))
+        if done and log.is_copy and 0 <= resource.getrlimit(resource.RLIMIT_FSIZE)[0] <= size:
+            self._fail(f"rank {log.rank}'s output was cut at the limit that `ulimit -f` sets")
         if done:
             os.close(self._logs.pop(key).descriptor)
 
