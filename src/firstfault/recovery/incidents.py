@@ -222,7 +222,15 @@ class Incidents:
             h for claim in case.claims if claim.trouble in ("absent", "cut") for h in claim.hosts
         }
         suspected = {host for hosts, _ in case.open_ends() for host in hosts}
-        return dataclasses.replace(supply, suspected=suspected | unplugged, away=away | unplugged)
+        # A host that is not heard here may still have told of a death, through others.
+        faults = (event.fault for event in case.facts.faults if not event.is_fatal_record)
+        died = (rank for fault in faults if fault for rank in fault.ranks)
+        return dataclasses.replace(
+            supply,
+            suspected=suspected | unplugged,
+            away=away | unplugged,
+            dead={*supply.dead, *map(self._state.topology.replica, died)},
+        )
 
 
 def _awaits_verdict_on_a_death(case: Case | None) -> bool:
