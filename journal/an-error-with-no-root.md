@@ -16,6 +16,9 @@ ever. And new processes that met the error a moment apart were each blamed for i
 both (verdicts-r6). Such tries now count as failures to heal, and the error stays the job's until its replicas have
 trained.
 
+The fuzzer found a third: a death that only other hosts had passed on did not count, so a job-wide error got two plans.
+The scope checks now let such a plan restart a replica whose process had really ended.
+
 **Test.** The tests on errors and exceptions in `tests/decider/test_rollbacks.py`.
 
 **Costs and limits.** With neither agent nor stand-in at the twin, the verdict still names nobody. An error that reaches

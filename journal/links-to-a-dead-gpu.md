@@ -9,6 +9,10 @@
 **Fix.** A link's error waits 1 s. If another host's GPU died within 2 s of it, a record puts it down to that. The agent
 no longer lets a link's error hide its own GPU's death.
 
+**What the fix broke.** The agent took later exits to be explained by a link's error that had been voided, and a later
+link error was voided with the first. An independent model tester found both (later-1, later-2). Such exits are now
+told, and an echo is bounded by its stamp.
+
 **Test.** `tests/decider/test_echoes.py`, and `test_a_links_error_*` in `tests/agent/test_successors.py`.
 
 **Costs and limits.** This compares two wall clocks, and convicts both hosts if they are far apart. A peer's dead rank

@@ -97,3 +97,13 @@ def test_a_links_error_does_not_hide_the_death_of_the_hosts_own_gpu():
     assert not driver.beat.broken
     driver.do("on_lines", [XID_79])
     assert [event.kind for event in driver.faults()] == ["nvlink_error", "gpu_off_bus"]
+
+
+def test_a_links_error_hides_no_later_exit_or_link_error():
+    link = "NVRM: Xid (PCI:0000:3b:00): 74, NVLink: fatal error detected on link 3"
+    driver = Driver.training()
+    for _ in range(2):
+        driver.do("on_lines", [link])
+        driver.wait(10)
+    driver.do("on_exit", 0, 0, -9)
+    assert [event.fault.cause for event in driver.faults()] == ["device", "device", "killed"]

@@ -35,3 +35,14 @@ def test_a_host_whose_link_error_was_an_echo_is_convicted_by_its_own_dead_gpu():
     site.post("h3", slot=slot)
     site.wait(1)
     assert list(site.state.aside) == ["h0", "h3"]
+
+
+def test_a_later_link_error_is_not_void_for_an_earlier_echo():
+    site = Site.training(spares=6)
+    slot = site.state.slot
+    site.post("h3", kind="nvlink_error")
+    site.post("h0")
+    site.wait(10)
+    site.post("h3", slot=slot, kind="nvlink_error")
+    site.wait(2)
+    assert list(site.state.aside) == ["h0", "h3"]

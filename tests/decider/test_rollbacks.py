@@ -114,3 +114,21 @@ def test_replicas_that_raise_a_shared_error_at_each_start_are_stopped_with_nobod
         site.wait(4)
     assert plans(site) == [("partial", (0, 1, 2, 3))] * 5
     assert site.state.stopped == {0, 1, 2, 3} and not site.state.standings.reasons
+
+
+def test_evicting_the_last_holder_does_not_wait_once_it_has_stopped():
+    site = Site.training(spares=6)
+    site.break_gpu("h0", "h2")
+    site._decider._roster.motion.hear = lambda *_: None  # no rank moves from here on
+    site.wait(5.5)
+    site.operator("evict", "h5")
+    assert plans(site)[-1] == ("full", (0, 1, 2))
+
+
+def test_a_death_that_no_heartbeat_tells_of_counts_for_a_shared_error():
+    site = Site.training(pp=1)
+    for host in site.job.hosts:
+        site.die(host, "exception", "KeyError")
+    site.dead.remove(("h5", 0))
+    site.wait(4)
+    assert plans(site) == [("full", tuple(range(6)))]

@@ -181,8 +181,14 @@ def evict(
             yes,
         )
     done = _act(client, as_json, "evict", hosts=(listed,), reason=reason)
-    if done.plan:
-        _follow(client, done, wait_s, _trains)
+
+    def have_left(found: Status) -> bool:
+        """An eviction may get its plan only later, once other replicas hold the state."""
+        held = {replica for row in client.hosts(listed) for replica in row.replicas}
+        return held.issubset(found.parked) or found.condition == "ended"
+
+    if done.plan or (replicas and not have_left(client.status())):
+        _follow(client, done, wait_s, lambda found: _trains(found) and have_left(found))
 
 
 @click.command()

@@ -1,6 +1,7 @@
 """Evictions that would roll the job back now, and need not once another replica has rejoined.
 
-Such a host is set aside at once, and keeps its ranks until then, or for the job's time-out.
+Such a host is set aside at once, and keeps its ranks until then, or for the job's time-out, but
+only while the job moves.
 """
 
 from math import inf
@@ -8,11 +9,18 @@ from math import inf
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import Plan
 from firstfault.recovery.retries import Hold
+from firstfault.recovery.roster import Roster
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supply import Supply
 
+STOPPED_S = 5.0  # nobody can rejoin a job that does not move
 
-def is_worth_a_wait(state: JobState, plan: Plan | Hold | None, hosts: list[str]) -> bool:
+
+def is_worth_a_wait(
+    state: JobState, roster: Roster, plan: Plan | Hold | None, hosts: list[str], now_s: float
+) -> bool:
+    if now_s - roster.motion.moving_at_s > STOPPED_S and not roster.is_deaf(now_s):
+        return False
     if not isinstance(plan, Plan) or plan.scope != "full" or not state.has_trained:
         return False
     going = state.topology.closure(state.replicas_on(hosts))
@@ -21,8 +29,8 @@ def is_worth_a_wait(state: JobState, plan: Plan | Hold | None, hosts: list[str])
 
 
 class WaitingEvictions:
-    def __init__(self, state: JobState) -> None:
-        self._state = state
+    def __init__(self, state: JobState, roster: Roster) -> None:
+        self._state, self._roster = state, roster
         self._since_s = inf
 
     def hosts(self) -> list[str]:
@@ -40,5 +48,5 @@ class WaitingEvictions:
         plan = Planner(state, supply, {}).for_eviction(hosts, state.aside[hosts[0]].reason)
         timing = state.job.timing
         is_patient = now_s - self._since_s < timing.collective_timeout_s + timing.resync_s
-        waits = is_patient and is_worth_a_wait(state, plan, hosts)
+        waits = is_patient and is_worth_a_wait(state, self._roster, plan, hosts, now_s)
         return plan if isinstance(plan, Plan) and not waits else None

@@ -62,7 +62,8 @@ class FatalRecords:
         }
         self._of_links = {h: e for h, e in self._of_links.items() if self._is_news(e)}
         if echoes := self._echoes():
-            return records.SetAside(echoes=echoes)
+            last_ns = max(self._of_links[host].wall_ns for host in echoes)
+            return records.SetAside(echoes=echoes, echoes_to_ns=last_ns)
         of_links = self._of_links if self._links_have_settled(now.mono_s) else {}
         fatal = {
             host: _words(host, event)
@@ -123,7 +124,8 @@ def _notes_a_link(event: Event) -> bool:
 
 
 def _keep_latest(events: dict[str, Event], event: Event) -> None:
-    if event.host not in events or event.slot > events[event.host].slot:
+    known = events.get(event.host)
+    if known is None or (event.slot, event.wall_ns) > (known.slot, known.wall_ns):
         events[event.host] = event
 
 

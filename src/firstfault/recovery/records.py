@@ -127,7 +127,8 @@ class SetAside(_Record, frozen=True):
     noted: dict[str, str] = {}  # host -> the record. It keeps its place, and is given no other
     closings: tuple[Closing, ...] = ()  # of the verdicts that they confirm
     observed: dict[str, str] = {}  # under observe-only. It gets no place, and is not drained
-    echoes: dict[str, str] = {}  # host -> another, whose dead GPU explains its links' errors so far
+    echoes: dict[str, str] = {}  # host -> another, whose dead GPU explains its links' errors
+    echoes_to_ns: int = 0  # those that they stamped up to then
 
 
 class SitOut(_Record, frozen=True):

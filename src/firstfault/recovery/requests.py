@@ -60,7 +60,8 @@ def resolve(
             reason = request.reason or "an operator asked"
             plan = _acting(state, planner, not state.paused).for_eviction(request.hosts, reason)
             holders = [host for host in request.hosts if host in state.places]
-            plan = None if not holders or is_worth_a_wait(state, plan, holders) else plan
+            if not holders or is_worth_a_wait(state, roster, plan, holders, now_s):
+                plan = None
             return records.Evict(request.hosts, reason, _unless_held(plan))
         case records.FullRestart():
             plan = _acting(state, planner, True).for_operator(request.reason)

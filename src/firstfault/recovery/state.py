@@ -76,7 +76,7 @@ class JobState:
         self.removed: frozenset[str] = frozenset()  # from the pool, so they cannot offer themselves
         self.standings = Standings()
         self.released: dict[str, int] = {}
-        self.echoed: dict[str, int] = {}  # host -> `slot` when its links' errors were explained
+        self.echoed: dict[str, int] = {}  # host -> the stamp up to which link errors are explained
         self.unproven: set[int] = set()  # replicas that have not trained since they last joined
         self.untrained: set[int] = set()  # those of them that never have, in their generation
         self.sitting: dict[int, records.SitOut] = {}  # replicas that sit out, and why
@@ -137,8 +137,8 @@ class JobState:
 
     def is_void(self, record: Event) -> bool:
         """Whether a fatal record is from before a release, or was put down to another host."""
-        explained = self.echoed.get(record.host, 0) if record.is_link_record else 0
-        return record.slot < max(self.released.get(record.host, 0), explained)
+        is_echo = record.is_link_record and record.wall_ns <= self.echoed.get(record.host, -1)
+        return is_echo or record.slot < self.released.get(record.host, 0)
 
     def slot_of(self, incident: int) -> int:
         """Where its verdict is in the ledger, or will be if it is only a draft."""
@@ -311,7 +311,7 @@ class JobState:
             self.standings.add(host, Reason("record", why.reason, wall_ns, None, why))
         for host, text in record.noted.items():
             self.standings.add(host, Reason("noted", text, wall_ns))
-        self.echoed.update(dict.fromkeys(record.echoes, self.slot))
+        self.echoed.update(dict.fromkeys(record.echoes, record.echoes_to_ns))
         for host, text in record.observed.items():
             self.standings.add(host, Reason("record", text, wall_ns))
 

@@ -30,7 +30,7 @@ class Upkeep:
         self._state, self._roster, self._first_job = state, roster, job
         self._comebacks = Comebacks(state, roster)
         self._stalled_healing = StalledHealing(state, roster)
-        self._evictions = WaitingEvictions(state)
+        self._evictions = WaitingEvictions(state, roster)
         self._unstarted = Unstarted(state, roster)
         self.volunteers: dict[str, None] = {}  # unknown hosts that ask to be spares
         self.checkpointed_at_s = -CHECKPOINT_EVERY_S
@@ -124,7 +124,7 @@ class Upkeep:
 
     def _evict(self, now: Now) -> Record | None:
         state, hosts = self._state, self._evictions.hosts()
-        if not hosts or state.view.stopping or self._roster.is_shutting_down(state):
+        if not hosts or state.paused or state.view.stopping or self._roster.is_shutting_down(state):
             return None
         plan = self._evictions.plan(hosts, self._roster.supply(state, now), now.mono_s)
         self.waiting_for = "" if plan else f"{hosts[0]} leaves once other replicas hold the state"

@@ -20,6 +20,7 @@ coordinators can tell whether it counts, so it does not make the host broken her
 
 import re
 from collections import deque
+from math import inf
 
 from msgspec.structs import replace
 
@@ -36,6 +37,7 @@ DRAIN_ADVISED = "gpu_drain_advised"
 ADAPTER_FAULT = "nic_fatal"
 # A rank meets its GPU's fault at its next call, and the longest steps that we know take 47 s.
 CONTAINED_FOR_S = 60.0
+LINK_EVERY_S = 2.0  # each of a GPU's links logs its own error
 MAX_GAUGES = 64
 MAX_NOTED_CHARS = 500  # it goes into every report
 
@@ -53,7 +55,7 @@ class Hardware:
         self.fatal_slot = memory.fatal_slot
         self.fatal, self.fatal_epoch = memory.fatal, memory.fatal_epoch
         self.deferred = memory.deferred
-        self._link_told_at: int | None = None
+        self._link_told_at_s = -inf
         self.changed = False  # since the core last remembered it
 
     @property
@@ -88,9 +90,11 @@ class Hardware:
         reading, before = clue.reading, self.deferred
         if self._is_stale(clue) or self.fatal_slot is not None:
             return False
-        if reading.kind == LINK_ERROR and self._link_told_at == slot:
+        if reading.kind == LINK_ERROR and clue.at_s - self._link_told_at_s < LINK_EVERY_S:
             return False
         if self._convicts(reading, idle):
+            if reading.kind == LINK_ERROR:
+                self._link_told_at_s = clue.at_s
             return True
         if reading.kind == CONTAINED:
             if not self.is_anothers(reading):
@@ -114,11 +118,9 @@ class Hardware:
         return self.suspect(now_s) if unexplained and self.deferred else None
 
     def convict(self, record: Record, epoch: int) -> None:
-        if record.kind == LINK_ERROR:
-            self._link_told_at = record.slot
-        else:
-            self.fatal, self.fatal_slot = record, record.slot
-        self.fatal_epoch, self.changed = epoch, True
+        if record.kind != LINK_ERROR:
+            self.fatal, self.fatal_slot, self.fatal_epoch = record, record.slot, epoch
+        self.changed = True
         if self.fatal or (self.deferred and self.deferred.kind == LINK_ERROR):
             self.deferred = None
 

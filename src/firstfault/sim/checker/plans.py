@@ -7,9 +7,9 @@ from zlib import crc32
 
 from firstfault.recovery import records
 from firstfault.sim import faults
-from firstfault.sim.checker.run import Judgement, Run
+from firstfault.sim.checker.run import Decision, Judgement, Run
 from firstfault.sim.checker.verdicts import served
-from firstfault.sim.history import Accepted, Chosen, Started
+from firstfault.sim.history import Accepted, Chosen, Exited, Started
 
 # A record that was chosen just before the quorum was lost may reach a client this much later.
 DELIVERY_S = 1.0
@@ -46,8 +46,10 @@ def only_dependents_are_touched(run: Run) -> Iterator[str]:
             if not plan.escalation or not plan.reason:
                 yield f"the full restart of epoch {plan.epoch} has no recorded reason"
             continue
-        judged = (each for each in run.judgements if each.number in plan.incidents)
+        judged = [each for each in run.judgements if each.number in plan.incidents]
         roots = set().union(*(_failed(run, each) for each in judged))
+        if any(found.trouble == "raised" for each in judged for found in each.verdict.findings):
+            roots |= _dead(run, made)  # an error with no root restarts what it has killed
         if isinstance(made.record, records.Evict):
             roots |= served(run, made.before, made.record.hosts)
         roots.update(made.before.parked)
@@ -113,6 +115,13 @@ def _failed(run: Run, judged: Judgement) -> set[int]:
     findings = (found for found in judged.verdict.findings if found.rule == "recurring_error")
     ranks = (rank for found in findings for rank in found.ranks)
     return served(run, judged.before, judged.verdict.hosts) | set(map(run.topology.replica, ranks))
+
+
+def _dead(run: Run, made: Decision) -> set[int]:
+    """The replicas of which a process had really ended before this record."""
+    exits = (each for each in run.history.of(Exited) if each.at_s - run.zero_s < made.at_s)
+    ended = ((run.topology.replica(rank), each.generation) for each in exits for rank in each.ranks)
+    return {replica for replica, born in ended if born == made.before.generation(replica)}
 
 
 def _is_even(partition: faults.CoordPartition, everyone: tuple[str, ...]) -> bool:
