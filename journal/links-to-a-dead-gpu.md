@@ -13,6 +13,9 @@ no longer lets a link's error hide its own GPU's death.
 link error was voided with the first. An independent model tester found both (later-1, later-2). Such exits are now
 told, and an echo is bounded by its stamp.
 
+Any fatal record could also explain a link's error, even a posted one from hours ago (later-5). Now only an agent's
+record of a dead GPU does.
+
 **Test.** `tests/decider/test_echoes.py`, and `test_a_links_error_*` in `tests/agent/test_successors.py`.
 
 **Costs and limits.** This compares two wall clocks, and convicts both hosts if they are far apart. A peer's dead rank

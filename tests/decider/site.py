@@ -48,7 +48,7 @@ class Site(Script):
     def lose_agent(self, host):
         self._hosts.remove(host)
 
-    def post(self, host, slot=None, kind="gpu_off_bus"):
+    def post(self, host, slot=None, kind="gpu_off_bus", by_agent=False):
         """A fatal record, as a monitor posts one."""
         event = self._scene.fault(0, "device")
         event = replace(
@@ -56,7 +56,7 @@ class Site(Script):
             host=host,
             kind=kind,
             incarnation=7,
-            snapshot=None,
+            snapshot=event.snapshot if by_agent else None,
             fault=replace(event.fault, ranks=()),
             slot=self.state.slot if slot is None else slot,
             wall_ns=self._now().wall_ns,

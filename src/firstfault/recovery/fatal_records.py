@@ -26,6 +26,8 @@ MAX_QUOTED_CHARS = 300
 ECHO_NS = 2 * 10**9  # by two hosts' clocks. If they are further apart, both hosts are convicted
 MAX_ROOTS = 64
 
+_OF_A_DEAD_GPU = ("gpu_off_bus", "gsp_", "ecc_uncorrectable", "ecc_uncontained")
+
 
 class FatalRecords:
     def __init__(self, state: JobState) -> None:
@@ -34,7 +36,7 @@ class FatalRecords:
         self._convicting: dict[str, Event] = {}
         self._noting: dict[str, Event] = {}
         self._of_links: dict[str, Event] = {}
-        self._roots: deque[Event] = deque(maxlen=MAX_ROOTS)  # the latest that are of no link
+        self._roots: deque[Event] = deque(maxlen=MAX_ROOTS)  # the latest of dead GPUs
         self._linked_at_s = -inf  # when a link's error was last news
 
     def add(self, event: Event, now_s: float) -> None:
@@ -45,7 +47,9 @@ class FatalRecords:
                 del self._noting[event.host]
         elif event.is_fatal_record:
             _keep_latest(self._convicting, event)
-            self._roots.append(event)
+            # Only an agent's record, which has a snapshot, is stamped as it happens.
+            if event.snapshot and event.kind.startswith(_OF_A_DEAD_GPU):
+                self._roots.append(event)
         elif event.snapshot and event.snapshot.noted:
             if _notes_a_link(event) and event.host not in self._noting:
                 self._linked_at_s = now_s
