@@ -77,7 +77,8 @@ class Loop:
         steps = self.job.steps(recipe.steps if recipe.one_total else end, manual=recipe.manual)
         steps = iter(each for each in steps) if recipe.names_steps else steps
         for step in (each for each in steps) if recipe.wraps_steps else steps:
-            if parts.is_done(step.number) or step.number >= end:  # as after a rerun
+            is_past = recipe.one_total and step.number >= end
+            if parts.is_done(step.number) or is_past:  # as after a rerun
                 break
             seed = None if recipe.reads_in_block else self.read(step)
             with self.noting(step), step:

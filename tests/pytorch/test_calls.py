@@ -56,8 +56,16 @@ def own_files(steps, replica, epochs):
         steps(10 + file // 2 * 10, f"epoch {file // 2}")
 
 
-def tasks(steps, count):
-    for task in "abcd"[:count]:
+def branches(steps, epochs, leads):
+    for epoch in range(epochs):
+        if epoch < leads:
+            steps(10 + 10 * epoch, f"epoch {epoch}")
+        else:
+            steps(10 * epoch + 10, f"epoch {epoch}")
+
+
+def tasks(steps, count, done=0):
+    for task in "abcd"[done:count]:
         steps(1000, task)
 
 
@@ -71,6 +79,8 @@ def tasks(steps, count):
         (one_budget, [0, 4], [0, 9], "epoch 3"),
         (one_budget, [0, 4], [3, 9], "epoch 3"),
         (tasks, [3], [4], "c"),
+        (tasks, [2], [4, 1], "b"),
+        (branches, [3, 9], [5, 1], "epoch 2"),
         (own_files, [0, 3], [1, 5], "epoch 2"),
     ],
 )

@@ -405,6 +405,16 @@ def test_two_schedulers_that_nothing_tells_apart_are_refused_once_they_count():
         state.setup.whole()
 
 
+def test_a_scheduler_that_the_script_has_dropped_is_no_rival_to_its_successor():
+    state = make_state(0)
+    for _ in range(2):
+        schedule = Schedule(state.optimizers[0])
+        schedule.itself = schedule
+        state.setup.find_schedulers()
+        schedule.epochs += 1
+    assert list(state.setup.whole()["counts"].values()) == [{"epochs": 1}]
+
+
 def layered(*groups):
     layers = torch.nn.ParameterList([torch.zeros(2) for _ in range(3)])
     state = State([layers, torch.optim.SGD([{"params": layers[i]} for i in groups])], [])

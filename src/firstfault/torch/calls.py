@@ -25,7 +25,7 @@ class Call(Struct, frozen=True, array_like=True):
     total: int
     phase: int = 0  # how many phases of `Training.phases` the script had begun
     line: int = 0  # a hash of the lines that led to the call; 0 if that was not recorded
-    rounds: int = 0  # a hash of the counters of the `for` statements around it
+    rounds: int = 0  # a hash of the counters and names of the `for` statements around it
 
     @classmethod
     def at(cls, frame: FrameType | None, total: int, phase: int) -> "Call":
@@ -57,6 +57,9 @@ class Search:
     def knows_line(self) -> bool:
         return self.calls[-1].line in self._lines
 
+    def has_followed_latest_line(self) -> bool:
+        return self._latest.line in self._followed
+
     def is_in_another_round(self) -> bool:
         """Whether it is at the latest call's line, and has made none of the job's calls there."""
         return self.calls[-1].line == self._latest.line not in self._followed
@@ -68,7 +71,10 @@ class Search:
             is_alike = self.is_in_another_round() and self._theirs[by_total] == 1
             keys = [exact, by_line, *[by_total] * (is_alike and not was_left_early)]
         else:
-            keys = [] if is_same_script and self._followed else [by_total]
+            # A branch, as on `job.leads`, may lead to the same round's loop by another line.
+            is_same_round = self.calls[-1].rounds == self._latest.rounds != _hash([])
+            is_trusted = is_same_script and self._followed and not is_same_round
+            keys = [] if is_trusted else [by_total]
         latest = _keys(self._latest)
         return any(key in latest and self._ours[key] == self._theirs[key] for key in keys)
 
@@ -88,11 +94,11 @@ def _hash(values: object) -> int:
     return xxhash.xxh32_intdigest(repr(values).encode())
 
 
-def _counters(frame: FrameType) -> list[int]:
+def _counters(frame: FrameType) -> list[int | str]:
     if not (names := list(_loop_variables(frame))):
         return []
     variables = frame.f_locals
-    found = [value for value in map(variables.get, names) if type(value) is int]
+    found = [value for value in map(variables.get, names) if type(value) in (int, str)]
     is_snapshot = type(variables) is dict and frame.f_code.co_flags & inspect.CO_OPTIMIZED
     if is_snapshot and sys.getrefcount(variables) <= _SNAPSHOT_REFERENCES:
         # Before Python 3.13 it would keep the last loop's tensors alive all through the next.

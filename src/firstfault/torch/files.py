@@ -4,6 +4,8 @@ import builtins
 import io
 import os
 import secrets
+import shutil
+import sys
 import tempfile
 import threading
 from collections import Counter
@@ -184,7 +186,8 @@ class Replay:
         if {"w", "b"} <= set(mode) and self._spares(file):
             self._unwritten.add(os.path.abspath(file))
             return tempfile.TemporaryFile()
-        if "r" in mode and _is_a_path(file) and os.path.abspath(file) in self._unwritten:
+        is_read = "r" in mode and sys._getframe(1).f_globals is not vars(shutil)  # and not copied
+        if is_read and _is_a_path(file) and os.path.abspath(file) in self._unwritten:
             raise RefusalError(
                 f"a new process cannot tell whether to write {file} again as it passes loops that "
                 "have ended; loop over job.phases, so that it skips their lines"

@@ -50,8 +50,11 @@ class Setup:
     def find_schedulers(self) -> None:
         """Where the script comes to a loop, since it may build one for each phase."""
         known = {id(each) for each in self._tracked}
-        holders = [each for each in _holders(self._optimizers) if id(each) not in known]
         before = {id(each): first for each, first in (*self._schedulers.values(), *self._namesakes)}
+        self._schedulers, self._namesakes = {}, []  # or one that the script has dropped lives on
+        if before:
+            gc.collect()
+        holders = [each for each in _holders(self._optimizers) if id(each) not in known]
         names = [self._name(each) for each in holders]
         found = [(each, before.get(id(each), _numbers(each))) for each in holders]
         named = list(zip(names, found, strict=True))

@@ -136,7 +136,10 @@ class Start:
         """For a script that has ended, and has entered no loop."""
         course = self._point.course
         is_lost = self._has_passed_untrained or (self._search is not None and not self._is_rerun)
-        is_done = self.may_be_past_latest or (self._is_rerun and course.step >= course.total)
+        has_skipped = not (self._search and self._search.has_followed_latest_line())
+        is_done = (self.may_be_past_latest and has_skipped) or (
+            self._is_rerun and course.step >= course.total
+        )
         if is_lost and not (self._has_met_latest or is_done):
             raise RefusalError(
                 f"the script ended without coming to the loop that the job is in, which is a call "
@@ -179,10 +182,8 @@ class Start:
     def _record(self, call: Call, phases: Phases) -> None:
         """The job's calls become those that its replacements will make."""
         course, search = self._point.course, self._search
-        if search and self._is_rerun:
-            own = {each.line for each in search.calls}
-            kept = [each for each in course.calls if search.knows_line() and each.line not in own]
-            course.calls = (*kept, *search.calls[:-1])
+        if search and self._is_rerun and not search.knows_line():
+            course.calls = tuple(search.calls[:-1])
         elif self._is_at_latest:
             course.calls = course.calls[:-1]
         course.enter(call, phases, is_again=self._is_at_latest)

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, BinaryIO, Literal, TypeVar
 
 import torch
+from msgspec.structs import replace
 
 from firstfault import watch
 from firstfault.config import CONFIG_VARIABLE
@@ -124,7 +125,7 @@ class Training:
         self._is_tracking = False
         self._loop: Loop | None = None  # that the script is in, or that it left in no certain way
         self._left: Loop | None = None  # the last one, until the next begins
-        self._total = self._number = 0  # of the latest loop
+        self._total = self._number = self._phase = 0  # of the latest loop
         self._phases = Phases()
         self._own_moved_early = self._has_skipped = False
         self._exits, self._replay = exits.Exits(), files.Replay(runtime.say)
@@ -234,10 +235,11 @@ class Training:
             # The first lines of the job's own phase may write what its loop reads.
             if self._has_skipped and self._phases.edges + 1 >= self._point.course.phase:
                 self._replay.end()
+                self._has_skipped = not start.may_be_past_latest
         else:
             if self._is_tracking:
                 start.pass_by()
-            if not start.may_be_past_latest:
+            if self._point.course.phase % 2 or not start.may_be_past_latest:
                 self._has_skipped = True
                 self._replay.begin()
         return choice
@@ -277,7 +279,8 @@ class Training:
             raise self._refusal
         point.state.setup.note_first()
         point.state.setup.note_flags(point.state.parameters())
-        if self._loop and call.total == self._total:
+        call = replace(call, phase=self._phases.begun)  # it may be iterated in several
+        if self._loop and (call.total, call.phase) == (self._total, self._phase):
             return self._loop
         self._leave()
         placed = None if point.is_stopped else start.place(call) if start else call
@@ -295,7 +298,8 @@ class Training:
         else:
             self._go_on_to(placed)
         self._pause.end()
-        place = Place(self._number, self._phases.begun)
+        self._phase = call.phase
+        place = Place(self._number, call.phase)
         loop = self._loop = Loop(
             self._runtime, point, self._checkpoints, self._exports, self._exits, place, manual
         )
