@@ -152,6 +152,12 @@ def test_a_process_that_catches_up_never_reads_back_other_data_than_it_wrote(tmp
         replay.end()
 
 
+def test_a_twin_that_leads_after_its_lead_has_written_leaves_that_file(tmp_path):
+    lead, twin, path = writer(tmp_path, FIRST), writer(tmp_path, FIRST), tmp_path / "out/x"
+    assert write(lead, path, 10, b"lead") and not write(twin, path, 10, b"twin")
+    assert [each.read_bytes() for each in path.parent.iterdir()] == [b"lead"]
+
+
 def test_a_rerun_that_never_trains_does_not_shut_the_live_job_out(tmp_path):
     live, rerun, path = writer(tmp_path, FIRST), writer(tmp_path, View(ledger=2)), tmp_path / "x"
     assert write(rerun, path, 10, b"rerun") and write(live, path, 15, b"live")

@@ -94,11 +94,13 @@ def _hash(values: object) -> int:
     return xxhash.xxh32_intdigest(repr(values).encode())
 
 
-def _counters(frame: FrameType) -> list[int | str]:
+def _counters(frame: FrameType) -> list[object]:
     if not (names := list(_loop_variables(frame))):
         return []
     variables = frame.f_locals
-    found = [value for value in map(variables.get, names) if type(value) in (int, str)]
+    found: list[object] = [
+        value for value in map(variables.get, names) if type(value) in (int, str)
+    ]
     is_snapshot = type(variables) is dict and frame.f_code.co_flags & inspect.CO_OPTIMIZED
     if is_snapshot and sys.getrefcount(variables) <= _SNAPSHOT_REFERENCES:
         # Before Python 3.13 it would keep the last loop's tensors alive all through the next.

@@ -62,7 +62,12 @@ class Exports:
         self._stand_ins: list[tuple[int, _Draft]] = []  # each with its lead
 
     def write(self, path: Path, step: int, write: Stream) -> bool:
-        return self._place(self._draft(path, step, write, leads=True))
+        draft = self._draft(path, step, write, leads=True)
+        if draft.turn not in self._marks(path):
+            return self._place(draft)
+        draft.file.unlink(missing_ok=True)  # the lead before this one came to that line first
+        self._finish(path, draft.turn)
+        return False
 
     def stand_in(self, lead: int, path: Path, step: int, write: Stream) -> None:
         self._stand_ins.append((lead, self._draft(path, step, write, leads=False)))

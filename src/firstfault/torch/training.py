@@ -9,7 +9,7 @@ import math
 import os
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sized
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, BinaryIO, Literal, TypeVar
@@ -25,7 +25,7 @@ from firstfault.rank.watch.publisher import publisher
 from firstfault.torch import exits, files, guards
 from firstfault.torch.averaging import Place
 from firstfault.torch.calls import Call
-from firstfault.torch.checkpoints import Checkpoints
+from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
 from firstfault.torch.commit import CommitPoint
 from firstfault.torch.interlude import Interlude
 from firstfault.torch.loop import Loop
@@ -202,6 +202,11 @@ class Training:
 
     def write(self, path: str | os.PathLike[str], write: Callable[[BinaryIO], object]) -> bool:
         """Writes a file in the replica that leads, unless a later one has been written."""
+        # Between loops, twins wait for a write as they do for a checkpoint.
+        with nullcontext() if self._loop else self._runtime.tracker.long_section(CHECKPOINT_S):
+            return self._write(path, write)
+
+    def _write(self, path: str | os.PathLike[str], write: Callable[[BinaryIO], object]) -> bool:
         course, place = self._point.course, Path(path).absolute()
         if self._start and self._start.repeats_lines:
             return False
