@@ -157,7 +157,9 @@ class Start:
             point.metrics = {}  # what it has shared so far is of loops that it passed
             if self._has_checkpoint and self._loaded != self._digest():
                 self._read(point.state.read)
-        movers = point.state.own.moved() if is_next else frozenset()
+        # At an unknown line it may be the same loop, edited, whose set-up has just run again.
+        is_next_round = is_next and self._search is not None and self._search.knows_line()
+        movers = point.state.own.moved() if is_next_round else frozenset()
         self._begin_own(movers)
         size = sum(skeleton.local(each).nbytes for each in point.state.parameters())
         gpus = sorted(point.state.devices(), key=str) if self._world.reduces_over_nccl else []
