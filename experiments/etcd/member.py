@@ -105,8 +105,8 @@ async def serve(name: str, data: Path, client_port: int, ports: dict[str, int]) 
     server = Server(name, data, tuple(ports))
     peers = {member: Address("127.0.0.1", port) for member, port in ports.items()}
     sock = bind(peers.pop(name))
-    server.endpoint.serve_peers(Envelope, server.on_peer, _refuse)
-    server.endpoint.link_to(peers)
+    server.endpoint.serve_peers(Envelope, server.on_peer, Envelope, _refuse)
+    server.endpoint.link_to(peers, ports)
     await server.endpoint.open(sock)
     accepts = {"host": Allowed(Call, COORDINATOR_LIMITS)}
     await server.network.listen(Address("127.0.0.1", client_port), accepts, server.on_call)
