@@ -7,8 +7,11 @@ One cut gave four plans, and both hosts ended in quarantine.
 
 **Cause.** A host returns when it answers a probe. The new rule has a rack's hosts probe each other, and those probes were answered.
 
-**Fix.** It also stays out while any host that is not itself set aside fails to reach it.
+**Fix.** It also stays out while a host that holds a place, and is not itself set aside, fails to reach it.
 
 **Test.** `tests/recovery/test_returns.py`.
 
-**Cost.** A prober that is cut off, and not set aside, can keep a sound host out until its probes lapse.
+**What failed.** The first version heeded any prober. A second tester (last-1 and last-2) cut an idle spare's link, which nothing notices.
+That spare was asked to be a witness again and again, and kept a sound host out for good.
+
+**What is left.** If none of a host's three witnesses holds a place, an answer from its own rack can still bring it back, once the older probes have lapsed.

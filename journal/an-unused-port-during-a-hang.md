@@ -6,9 +6,11 @@
 
 **Cause.** Any stillness of h0's ranks counted as a need for the port, even a wait that h1 explained.
 
-**Fix.** For a host that answers probes, a wait on a rank that is reported elsewhere does not count.
+**Fix.** For a host that answers probes, a wait on a rank that is reported as still, or whose host is silent, does not count.
 
 **Test.** `tests/attribution/test_cuts.py::test_an_unused_port_does_not_convict_a_host_that_waits_for_a_hung_one`.
 
 **What failed.** The first version passed over any wait on another host, even one that had not reported. It then never named a port that had
 really stopped its rank, which an existing test showed.
+
+The second passed over only waits on another host's reported rank. A second tester showed that a wait could run through the host's own next rank, or end at a dead host.

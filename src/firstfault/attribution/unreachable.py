@@ -62,14 +62,13 @@ def ports(case: Case) -> None:
 
 
 def _own_stop_s(case: Case, host: str) -> float:
-    """The longest stillness of its ranks, but for those that another host's is seen to hold up."""
+    """The longest stillness of its ranks, but for those that wait on a still or silent rank."""
     facts, positions = case.facts, case.facts.positions_on(host)
 
     def is_held_up(rank: int) -> bool:
         node = case.graph.node_of[rank]
-        return any(
-            facts.positions[r] and facts.host(r) != host for r in (node.blockers if node else ())
-        )
+        owing = node.blockers if node else ()
+        return any(facts.positions[each] or facts.host(each) in facts.silences for each in owing)
 
     own_s = (each.still_s for each in positions if not is_held_up(each.rank))
     return max(own_s, default=0.0 if positions else inf)

@@ -28,11 +28,12 @@ def next_record(state: JobState, roster: Roster, now_s: float) -> Record | None:
     doubted = (host for host, why in state.aside.items() if why.standing in ("suspect", "held"))
     if cleared := tuple(host for host in doubted if _is_cleared(state, host)):
         return records.Release(cleared, automatic=True)
-    # Hosts that are cut off together still answer each other.
+    # Hosts that are cut off together still answer each other, and an idle one may be cut off too.
     sound = [
         host
         for host in candidates(state, roster, now_s)
-        if roster.answers(host, now_s) and roster.cannot_reach(host, now_s) <= state.aside.keys()
+        if roster.answers(host, now_s)
+        and (roster.cannot_reach(host, now_s) & state.places.keys()) <= state.aside.keys()
     ]
     return records.Return(tuple(sound)) if sound else None
 
