@@ -14,3 +14,4 @@
 really stopped its rank, which an existing test showed.
 
 The second passed over only waits on another host's reported rank. A second tester showed that a wait could run through the host's own next rank, or end at a dead host.
+The third still listed the waiting host as a suspect, which kept the hung one from being named.

@@ -130,7 +130,7 @@ def test_an_unused_port_does_not_convict_a_host_that_waits_for_a_hung_one():
     scene.report(2, enqueued=2)
     scene.others_wait_on_rank_2(probes={"h0": ANSWERED})
     scene.report(0, dp(0), port_down_s=LONG)
-    assert [claim.hosts for claim in examine(scene.bundle()).claims] == [("h2",)]
+    assert [hosts for hosts, _ in examine(scene.bundle()).open_ends()] == [("h2",)]
 
 
 def test_an_unused_port_does_not_convict_a_host_that_waits_for_a_dead_one():

@@ -44,6 +44,8 @@ def ports(case: Case) -> None:
             # It has another way to its peers, which the job may be using. Only a stop shows not.
             down_s = min(down_s, _own_stop_s(case, host))
             case.want_ages.add(host)
+            if not down_s:
+                continue  # to suspect it would hide the rank that it waits on
         # An agent that was down meanwhile times the port only from when it read the record.
         failed = case.reach.witnesses_against(host)
         older = {by: probe for by, probe in failed.items() if probe.for_s > down_s}

@@ -63,12 +63,13 @@ def main():
         signal.signal(signal.SIGTERM, lambda *_: logging.info("will stop after this step"))
     if "loader" in CASE:
         batches = iter(torch.utils.data.DataLoader(range(1000), num_workers=1))
+    timer = None
     for step in range(1, 12):
         size = 4096
         if "dog" in CASE and RANK == 0:
             faulthandler.dump_traceback_later(4, exit=True)
         if "timer" in CASE and RANK == 0:
-            if step > 1:
+            if timer:
                 timer.cancel()
             timer = threading.Timer(4, give_up)
             timer.daemon = True
