@@ -13,5 +13,5 @@
 **What failed.** The first version passed over any wait on another host, even one that had not reported. It then never named a port that had
 really stopped its rank, which an existing test showed.
 
-The second passed over only waits on another host's reported rank. A second tester showed that a wait could run through the host's own next rank, or end at a dead host.
+The second passed over only waits on another host's reported rank. A second tester (last-2) showed that a wait could run through the host's own next rank, or end at a dead host.
 The third still listed the waiting host as a suspect, which kept the hung one from being named.

@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "training"))
-from trial import FOLDER, Run, conclude, need, notes, script
+from trial import FOLDER, Run, conclude, need, script
 
 script("""
     job = firstfault.torch.join("ckpt")
