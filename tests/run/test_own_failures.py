@@ -26,6 +26,7 @@ def with_a_bug(patch):
 
 
 def running(path):
+    psutil.process_iter.cache_clear()  # or else it skips a pid that has been used again
     found = psutil.process_iter(["cmdline"])
     return [process for process in found if str(path) in (process.info["cmdline"] or ())]
 

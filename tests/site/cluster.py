@@ -143,6 +143,7 @@ class Site:
 
     def processes(self, host=None):
         """Those that this site started. Ranks outlive their agents, so they are found by a mark."""
+        psutil.process_iter.cache_clear()  # or else it skips a pid that has been used again
         return [
             process
             for process in psutil.process_iter(["environ"])
