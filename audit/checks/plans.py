@@ -16,14 +16,11 @@ def _dependents(record: Record, entry: Entry) -> set[int]:
     """The replicas with a rank on a host that the plan's verdicts, or its eviction, name.
 
     An error that follows the job has ranks for its roots. `recurrence` checks that it did follow.
-    So has an exception that no twin was seen to pass.
     """
     roots = {host for verdict in _verdicts(record, entry) for host in verdict["hosts"]}
     roots.update(entry.record.get("hosts", ()))
     held = [place for place, host in enumerate(entry.before) if host in roots]
     ranks = [rank for verdict in _verdicts(record, entry) for rank in recurring_ranks(verdict)]
-    findings = (each for verdict in _verdicts(record, entry) for each in verdict["findings"])
-    ranks += [r for each in findings if each["rule"] == "untried_exception" for r in each["ranks"]]
     followed = {replica_of(record.job, rank) for rank in ranks}
     return followed.union(*(replicas_at(record.job, place) for place in held))
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from firstfault.attribution import verifier
 from firstfault.attribution.rules import examine
 from firstfault.job.view import View
-from tests.attribution.scene import LONG, PING, SHORT, Scene, dp
+from tests.attribution.scene import LONG, PING, SHORT, Scene, dp, recv
 
 ANSWERED, JUST_HEALED = ("answered", 5.0), ("answered", 0.1, True)
 RACK, REST = (0, 1), (2, 3, 4, 5)
@@ -139,3 +139,12 @@ def test_an_unused_port_does_not_convict_a_host_that_waits_for_a_dead_one():
     scene.others_wait_on_rank_2(probes={"h0": ANSWERED, "h2": ("silent", LONG)})
     scene.report(0, dp(0), port_down_s=LONG)
     assert [claim.hosts for claim in examine(scene.bundle()).claims] == [("h2",)]
+
+
+def test_a_port_convicts_a_host_that_waits_on_a_rank_which_its_data_never_reached():
+    scene = Scene()
+    scene.report(2, recv(3, 2))
+    scene.report(3, recv(2, 3), done=[recv(3, 2)], port_down_s=LONG)
+    for rank in (0, 4, 1, 5):
+        scene.report(rank, dp(rank % 2), probes={"h2": ANSWERED, "h3": ANSWERED})
+    assert scene.answer() == ("attributed", "h3")

@@ -64,7 +64,10 @@ def ports(case: Case) -> None:
 
 
 def _own_stop_s(case: Case, host: str) -> float:
-    """The longest stillness of its ranks, but for those that wait on a still or silent rank."""
+    """The longest stillness of its ranks, but for those that wait on a still or silent rank.
+
+    That rank may itself be waiting for this host's data, in an operation that all have reached.
+    """
     facts, positions = case.facts, case.facts.positions_on(host)
 
     def is_held_up(rank: int) -> bool:
@@ -72,7 +75,8 @@ def _own_stop_s(case: Case, host: str) -> float:
         owing = node.blockers if node else ()
         return any(facts.positions[each] or facts.host(each) in facts.silences for each in owing)
 
-    own_s = (each.still_s for each in positions if not is_held_up(each.rank))
+    may_owe_data = any(not node.blockers for node in _stuck_between(case, host))
+    own_s = (each.still_s for each in positions if may_owe_data or not is_held_up(each.rank))
     return max(own_s, default=0.0 if positions else inf)
 
 
