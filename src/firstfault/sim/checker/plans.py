@@ -48,7 +48,8 @@ def only_dependents_are_touched(run: Run) -> Iterator[str]:
             continue
         judged = [each for each in run.judgements if each.number in plan.incidents]
         roots = set().union(*(_failed(run, each) for each in judged))
-        if any(found.trouble == "raised" for each in judged for found in each.verdict.findings):
+        findings = (found for each in judged for found in each.verdict.findings)
+        if any(found.trouble == "raised" and not found.hosts for found in findings):
             roots |= _dead(run, made)  # an error with no root restarts what it has killed
         if isinstance(made.record, records.Evict):
             roots |= served(run, made.before, made.record.hosts)
