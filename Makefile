@@ -24,9 +24,9 @@ test: $(VENV)/.installed-test
 	$(BIN)/pytest -q -n auto --maxprocesses 16 -m "not processes and not job and not script"
 	$(BIN)/pytest -q -n $(JOBS) --dist worksteal -m "job and not processes"
 	$(BIN)/pytest -q -m processes
-	$(BIN)/pytest -q -n $(JOBS) --dist worksteal -m open_bug
+	$(BIN)/pytest -q -n $(JOBS) --dist worksteal -m in_ci
 
-# Every script that has shown a bug on real processes. A fixed bug has a quicker test above.
+# Every script that has shown a bug on real processes. Most fixed bugs have a quicker test above.
 test-bugs: $(VENV)/.installed-test
 	$(BIN)/pytest -q -n $(JOBS) --dist worksteal tests/bugs
 

@@ -16,6 +16,7 @@ import pytest
 
 HERE = Path(__file__).parent
 LIMIT_S = 850
+RELEASED = "903aec3"  # a script that names it runs that release too
 ISOLATED = [
     *("env", "--default-signal=INT,QUIT"),
     *("unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"),
@@ -33,7 +34,8 @@ class BugShown(AssertionError):
 
 # Not strict, since some of these bugs are races.
 MARKS = {
-    "open": [pytest.mark.open_bug, pytest.mark.xfail(raises=BugShown, reason="a known issue")],
+    "open": [pytest.mark.in_ci, pytest.mark.xfail(raises=BugShown, reason="a known issue")],
+    "only": [pytest.mark.in_ci],
     "fixed": [],
 }
 
@@ -50,6 +52,11 @@ def cases():
 def why_not_isolated():
     result = subprocess.run([*ISOLATED, "true"], capture_output=True, text=True)
     return f"needs root and iproute2: {result.stderr.strip()}" if result.returncode else ""
+
+
+def has_the_released_commit():
+    command = ["git", "-C", HERE, "cat-file", "-e", RELEASED]
+    return subprocess.run(command, capture_output=True).returncode == 0
 
 
 def run(script, flags):
@@ -79,6 +86,8 @@ def isolation():
 @pytest.mark.script
 @pytest.mark.parametrize(("script", "flags"), list(cases()))
 def test_script(script, flags):
+    if RELEASED in script.read_text() and not has_the_released_commit():
+        pytest.skip(f"needs commit {RELEASED}, which this checkout lacks")
     run(script, flags)
 
 

@@ -26,6 +26,12 @@ def show(bench):
             "the addition",
             lambda: bench.call("firstfault", "coordinators", "add", f"c{n}").returncode == 0,
         )
+        if n == 1:  # a lone coordinator must restart with the new file before a third is added
+            bench.coordinators[0].terminate()
+            bench.coordinators[0].wait()
+            bench.coordinators[0] = bench.start(
+                "c0.log", "firstfault", "coordinator", "--name", "c0"
+            )
     if not CONTROL:
         bench.call("firstfault", "coordinators", "retire", "c0", check=True)
         bench.coordinators[0].terminate()

@@ -33,7 +33,7 @@ script(f"""
             time.sleep(0.4 * (len(step.members) < 2))
             if step.number == 27 and not CONTROL and os.environ["RUN"] == "1":
                 time.sleep(1)
-                ask("power")
+                once("power") and ask("power")
                 time.sleep(30)
             if ONE_TOTAL and job.step == ENDS[TASKS[counts.done]]:
                 break

@@ -1,6 +1,7 @@
 """A script resumes its list of tasks from a tracked count. Each task ends by `break`. A full restart.
 
 --while: epochs under `while counts.done < 4`, with the restart in the last.
+--dicts: each task is a dict of settings.
 --rerun: a power loss and a rerun, in place of the full restart.
 --control: no fault.
 """
@@ -31,7 +32,7 @@ script(f"""
             if step.number == {72 if IS_WHILE else 32} and not CONTROL and not job.generation and os.environ["RUN"] == "1":
                 time.sleep(1)
                 if {IS_RERUN}:
-                    ask("power")
+                    once("power") and ask("power")
                     time.sleep(30)
                 kill()
             if counts.steps == 20:
@@ -41,6 +42,9 @@ script(f"""
     if {IS_WHILE}:
         while counts.done < len(TASKS):
             train(TASKS[counts.done])
+    elif {"--dicts" in sys.argv}:
+        for settings in [dict(name=task) for task in TASKS][counts.done:]:
+            train(settings["name"])
     else:
         for task in TASKS[counts.done:]:
             train(task)
