@@ -11,9 +11,8 @@ member.
 **Fix.** An excusal counts only while its name is on the list. That came with the changes of members, before
 this was looked into. An edit of the file had a second hole: a list that kept under half of the old one could
 lack a decided record. Each disk now records the list that it last caught up under, and serves, or takes a
-`recover`, only with at least half of it. A disk from the last release has no such record until it has caught
-up once, so a list that is cut at the upgrade itself can still fork (ledger-r8). The names in its lives cannot
-stand in: they include those that were rightly removed, and would lock such a site out.
+`recover`, only with at least half of it. A disk from the last release has no such record, which was
+[a further bug](a-list-cut-at-the-upgrade.md).
 
 **Test.** `test_an_excusal_ends_when_its_member_is_taken_off_the_file`, which forks with the old rule put
 back, `test_a_file_that_keeps_under_half_of_the_list_is_refused_with_the_safe_steps` and

@@ -6,6 +6,7 @@ import pytest
 
 from firstfault.coordinator.membership import Membership
 from firstfault.ledger.core import CannotRecover
+from firstfault.ledger.memory import Listed, Served, decode
 from firstfault.recovery.records import Coordinators
 from firstfault.recovery.requests import Refused
 from firstfault.wire.lives import EXCUSAL
@@ -133,9 +134,63 @@ def test_a_file_that_keeps_under_half_of_the_list_is_refused_with_the_safe_steps
     cluster.cut.clear()
     restart(cluster, "c0", members=("c0",))
     assert not cluster.commit("c0", b"b")
-    assert "last ran with the coordinators c0, c1, c2" in quorum(cluster, "c0").waiting_for
+    assert "has run with the coordinators c0, c1, c2" in quorum(cluster, "c0").waiting_for
     restart(cluster, *cluster.names)
     assert agree(cluster, b"a")
+
+
+def as_released_before(cluster):
+    """Stops all, and leaves their disks as 0.2.0.dev1 wrote them: format 1, with no list."""
+    cluster.crash(*cluster.nodes)
+    for name, disk in cluster.disks.items():
+        kept = (each for each in disk if not isinstance(decode(each), Served | Listed))
+        cluster.disks[name] = [b"\1" + each[1:] for each in kept]
+
+
+@pytest.mark.parametrize("volume", [0, 1])
+def test_a_list_that_is_cut_at_the_upgrade_itself_is_refused(volume):
+    cluster = settled(3)
+    assert cluster.commit("c0", b"first")
+    cluster.run(1)
+    isolate(cluster, "c2")
+    assert cluster.commit("c0", b"a")
+    as_released_before(cluster)
+    cluster.cut, cluster._volume = set(), volume  # with volumes, the first start rewrites the log
+    for _ in range(2):
+        restart(cluster, "c2", members=("c2",))
+        assert not cluster.commit("c2", b"b")
+        assert "has run with the coordinators c0, c1, c2" in quorum(cluster, "c2").waiting_for
+    restart(cluster, *cluster.names)
+    assert cluster.run(5, lambda: cluster.values("c2") == [b"first", b"a"])
+
+
+def test_a_site_that_shrank_under_an_earlier_release_gets_back_to_its_list():
+    cluster = settled(3)
+    cluster.crash(*cluster.names)
+    for names in (("c0", "c1"), ("c0",)):
+        restart(cluster, *names, members=names)
+        assert cluster.commit("c0", b"%d" % len(names))
+        cluster.run(1)
+        cluster.crash(*names)
+    as_released_before(cluster)
+    cluster.disks["c1"] = []
+    for names in (("c0", "c1"), ("c0",)):
+        restart(cluster, *names, members=names)
+        assert cluster.commit("c0", b"again %d" % len(names))
+        cluster.run(1)
+        cluster.crash(*names)
+
+
+def test_names_that_were_removed_do_not_keep_an_empty_disk_out():
+    cluster, rest = settled(7), ("c0", "c1", "c2")
+    for names in (cluster.names[:4], rest):
+        cluster.crash(*cluster.nodes)
+        restart(cluster, *names, members=names)
+        assert cluster.commit("c0", b"%d" % len(names))
+        cluster.run(1)
+    cluster.disks["c1"] = []
+    restart(cluster, "c1", members=rest)
+    assert cluster.commit("c1", b"emptied")
 
 
 def test_recover_under_a_shorter_list_needs_half_of_the_last():

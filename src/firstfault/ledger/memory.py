@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from firstfault.ledger.chosen import ChosenValues, Trimming
 from firstfault.ledger.messages import NO_BALLOT, Ballot, Vote
-from firstfault.wire.lives import Lives
+from firstfault.wire.lives import EXCUSAL, Lives
 from firstfault.wire.members import Members
 
 FORMAT = 2  # since the log has been trimmed, which an earlier release would take for damage
@@ -37,7 +37,7 @@ class Listed(_Fact, frozen=True):
 class Served(_Fact, frozen=True):
     """Under this name it caught up with these members, as the cluster's file then listed them."""
 
-    name: str
+    name: str  # "" for an earlier release's disk, whose `names` are all that it ever met
     names: tuple[str, ...]
 
 
@@ -93,7 +93,10 @@ class MemberMemory:
         self.votes: dict[int, Vote] = {}  # only for slots from len(chosen) on
         self._beyond_gap: dict[int, bytes] = {}
         for record in log:
-            self.apply(decode(record))
+            fact = decode(record)
+            if self.apply(fact) and isinstance(fact, Met) and record[0] == OLDEST_FORMAT:
+                # That format has no list. The last one is among the names that it has met.
+                self.served = Served("", tuple(name for name in self.lives if name != EXCUSAL))
 
     def vote(self, slot: int) -> Vote:
         return self.votes.get(slot, _NO_VOTE)

@@ -101,9 +101,9 @@ def describe_outsider(
     """For a process that is yet to be added, or was retired or moved, or has an unsafe list."""
     if not members.number:
         why = (
-            f"{name} last ran with the coordinators {', '.join(served_with)}, and its file lists"
-            " under half of those, so decided records could be lost. Put that list back, start"
-            " those that are lost under their old names on empty disks, and then use"
+            f"{name} has run with the coordinators {', '.join(served_with)}, and its file lists"
+            " under half of those, so decided records could be lost. List at least half of them"
+            " again, each on its own disk, or on an empty one if that is lost. Then use"
             " `firstfault coordinators add` and `retire`."
         )
     elif moved := members.locations.get(name):
