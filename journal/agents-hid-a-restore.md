@@ -14,7 +14,7 @@ one bad host cannot; one is reported.
 `tests/ledger/test_coordinator_core.py`, and `test_a_restarted_agent_says_how_many_records_it_remembers` in
 `tests/agent/test_new_ledger.py`.
 
-If every disk is old and the ledger grows past the agents' slots before any is heard, nothing can tell. The
+A ledger that grew past the agents' slots before any was heard [still hid it](a-ledger-outgrew-its-agents.md). The
 runbook now says to start the agents first, and no longer suggests empty disks without a limit. The first
 version of this fix let a calm heartbeat with the remembered slot be passed over, so its agent could wait for
 orders; one with no job never is now.

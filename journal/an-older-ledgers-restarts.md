@@ -14,5 +14,4 @@ has `max_restarts`.
 `tests/formats/test_older_limits.py`.
 
 Those formats cannot tell a 3 that was asked for from the default, so such a job is held at its next
-fault too. Nor can a 3 that 0.2.0.dev1's `start` copied into format 3 be told from one that was
-asked for. That one stays.
+fault too. A 3 that 0.2.0.dev1's `start` copied was [a further bug](a-copied-limit-of-restarts.md).

@@ -11,7 +11,7 @@ from firstfault.coordinator.core import CoordinatorCore, Forbidden, FromPeer
 from firstfault.coordinator.sifting import sift
 from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import BadBatch, Batch, seal
-from firstfault.evidence.events import Event
+from firstfault.evidence.events import LINK_ERROR, Event, Fault
 from firstfault.job.ledgers import supersedes
 from firstfault.job.spec import Job
 from firstfault.ledger.messages import Write
@@ -74,6 +74,7 @@ class Site:
             held = self.orders
             slot, begun, ledger = (held.slot, held.begun, held.ledger) if held else (0, 0, 0)
             beat = Heartbeat(7, slot, begun * self.hold_job, 0, (), True, ledger=ledger)
+            beat = msgspec.structs.replace(beat, mark=held.mark if held else 0)
             for name, host in itertools.product(NAMES, self.hosts):
                 self.call(name, "on_host", host, beat)
             self._run_until(self.now_s + 0.1)
@@ -363,14 +364,90 @@ def test_a_backup_from_before_an_earlier_recover_is_noticed_too():
         site.start(*NAMES)
 
 
-@pytest.mark.xfail(strict=True, reason="only an agent that is still ahead shows a restore")
-def test_a_restored_ledger_that_outgrew_its_agents_unheard_is_noticed():
+def restored_and_outgrown(heard: tuple[str, ...] = ()) -> Site:
     site = restored_without_two_restarts()
     site.hosts = ()
     site.run(15)
+    site.hosts = heard
     for number in range(3):
-        site.call("c0", "request", records.Pause(), f"pause {number}", "ana")
-        site.run(0.5)
-    site.hosts = JOB.hosts
+        site.call("c0", "request", records.AddSpares((f"s{number}",)), f"add {number}", "ana")
+        site.run(1.5)
+    assert len(site.records("c0")) > 3
+    return site
+
+
+def test_a_restored_ledger_that_outgrew_its_agents_unheard_is_noticed():
+    site = restored_and_outgrown()
+    lost, site.hosts = site.orders, JOB.hosts
+    for _ in range(2):
+        site.run(3)
+        quorum = site.cores["c1"].quorum(site.now)
+        assert quorum.needs_recover and not quorum.has_quorum and site.orders is lost
+        assert "has seen records that the coordinators do not hold" in quorum.waiting_for
+        site.start(*NAMES)
+    site.run(3)
+    site.call("c1", "recover", "ana", "r")
+    site.run(2)
+    site.call("c0", "request", records.Begin(JOB), "start", "ana")
+    site.run(1)
+    assert site.orders.view.epoch > lost.view.epoch and supersedes(site.orders.ledger, lost.ledger)
+    assert not any(core.quorum(site.now).needs_recover for core in site.cores.values())
+
+
+def test_one_agent_that_the_ledger_outgrows_is_given_no_orders_and_is_still_reported():
+    site = restored_and_outgrown(heard=("h0",))
+    quorum = site.cores["c1"].quorum(site.now)
+    assert site.orders.slot == 3 and site.orders.view.epoch == 2
+    assert quorum.has_quorum and "h0 has seen records that" in quorum.warning
+
+
+def test_an_agent_that_missed_every_lost_record_is_only_behind():
+    site = Site()
+    early, backup = site.orders, {name: list(log) for name, log in site.logs.items()}
+    site.call("c0", "request", records.FullRestart("test"), "r", "ana")
+    site.run(0.5)
+    site.logs, site.orders = backup, early
+    site.start(*NAMES)
+    site.run(3)
+    site.call("c0", "request", records.AddSpares(("s0",)), "add", "ana")
+    site.run(1)
+    assert site.orders.slot == 2 and not site.cores["c1"].quorum(site.now).needs_recover
+
+
+def fatal_record(site: Site, seq: int, kind: str = "gpu_off_bus", host: str = "h1") -> None:
+    event = Event(
+        host, 7, "urgent", seq, seq, 0, site.now.wall_ns, 0, site.orders.slot,
+        "hardware", kind, "text", fault=Fault("device"),
+    )  # fmt: skip
+    told = msgspec.structs.replace(seal([event]), ledger=site.orders.ledger)
+    for name in NAMES:
+        site.call(name, "on_host", host, told)
+    site.run(3)
+
+
+def test_a_restore_that_loses_only_a_quarantine_is_noticed():
+    site = Site()
+    site.call("c0", "request", records.StopJob(True), "stop", "ana")
+    site.run(0.5)
+    backup = {name: list(log) for name, log in site.logs.items()}
+    fatal_record(site, 1, LINK_ERROR)
+    assert site.records("c0")[-1] == "SetAside"
+    site.logs, site.batches = backup, {name: [] for name in NAMES}
+    site.start(*NAMES)
     site.run(3)
     assert site.cores["c1"].quorum(site.now).needs_recover
+
+
+def test_a_record_that_bears_a_lost_slot_neither_hides_its_repeat_nor_outlives_a_release():
+    site = restored_without_two_restarts()
+    site.orders = msgspec.structs.replace(site.orders, slot=6)
+    fatal_record(site, 1)
+    site.call("c1", "recover", "ana", "r")
+    site.run(2)
+    fatal_record(site, 2)
+    state = site.cores["c0"].decider.state
+    assert "h1" in state.aside
+    for number, request in enumerate([records.Release(("h1",)), *[records.Note("", "")] * 4]):
+        site.call("c0", "request", request, f"then {number}", "ana")
+        site.run(0.5)
+    assert state.slot > 6 and not state.aside

@@ -155,13 +155,14 @@ class CoordinatorCore:
         return self.post(host, message, now)
 
     def _on_heartbeat(self, host: str, beat: Heartbeat, now: Now) -> list[Effect]:
-        if beat.slot > len(self.entries) or beat.ledger > self.decider.state.ledger:
+        state = self.decider.state
+        if beat.slot > len(self.entries) or beat.ledger > state.ledger or state.contradicts(beat):
             self._rollback.hear(host, beat)
             if not self._rollback.objects:
                 self._activate(now)
         effects = self.decider.on_heartbeat(host, beat, now)
         # Orders take a host from its ledger, which one that is cut off has no standing to do.
-        is_anothers = beat.ledger not in (0, self.decider.state.ledger)
+        is_anothers = beat.ledger not in (0, state.ledger)
         return [] if is_anothers and not self.ledger.has_quorum(now.mono_s) else [*effects]
 
     def post(self, sender: str, batch: Batch, now: Now) -> list[Effect]:
@@ -279,10 +280,9 @@ class CoordinatorCore:
             return quorum
         if not rollback.lost:
             return self._with_stuck_repair(quorum)
-        host, slot = max(rollback.ahead.items(), key=lambda each: each[1])
         lost = (
-            f"{host} has seen {slot} records, and the coordinators hold {quorum.slot}. Restore a"
-            " coordinator's latest data directory, or run `firstfault recover`."
+            f"{rollback.finding}. Restore a coordinator's latest data directory, or run"
+            " `firstfault recover`."
         )
         quorum = replace(quorum, needs_recover=True, risk=LOST_RECORDS_RISK)
         if not rollback.objects:
@@ -354,7 +354,7 @@ class CoordinatorCore:
     def _activate(self, now: Now) -> None:
         member, state = self.ledger.member, self.decider.state
         if member.caught_up:
-            self._rollback.compare(state.slot, state.ledger, len(state.known), now.mono_s)
+            self._rollback.compare(state, now.mono_s)
             self.decider.active = self._rollback.allows(member.rebuilt, now.mono_s)
         else:
             self.decider.active, self._rollback.wake_at = False, math.inf
@@ -378,7 +378,7 @@ class CoordinatorCore:
         if self._recovery and self._recovery.request_id in state.requests:
             self._recovery = None
         if (entry := self._recovery) and (lost := self._rollback.lost):
-            end = records.End("failed", failure=f"the coordinators lost {lost} of its records")
+            end = records.End("failed", failure=f"the coordinators lost up to {lost} records")
             record = end if state.running else entry.record
             wall_ns = max(now.wall_ns, self._rollback.latest_ledger)  # whatever this clock says
             return records.encode(replace(entry, record=record, wall_ns=wall_ns, lost=lost))

@@ -2,8 +2,9 @@
 
 The ledger survives the loss of any minority of disks. If more are lost or rolled back together,
 no coordinator can tell, but the agents can: each heartbeat says how many records its orders came
-from. An agent may also be ahead because this coordinator lags. So records count as *lost* only if
-they are still lacking once a majority has confirmed a read that began after the agent spoke.
+from, with a mark of the last, which tells even once the ledger has outgrown it. An agent may also
+be ahead because this coordinator lags. So records count as *lost* only if they are still lacking
+once a majority has confirmed a read that began after the agent spoke.
 
 For a short while after a start, one agent's word stops all deciding. Later it takes two, unless the
 job has a single host, so that no one host can stop a running ledger.
@@ -12,6 +13,7 @@ job has a single host, so that no one host can stop a running ledger.
 import math
 
 from firstfault.job.ledgers import supersedes
+from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Heartbeat
 
 LISTEN_S = 10.0
@@ -25,6 +27,7 @@ class RollbackCheck:
         self.wake_at = math.inf
         self.ahead: dict[str, int] = {}  # host -> the slot that it names, as of the last `compare`
         self.latest_ledger = 0  # that any of those follows
+        self._outgrown: set[str] = set()  # those of them that have seen other records, not more
         self._ahead_since_s = math.inf
         self._beats: dict[str, Heartbeat] = {}  # that were ahead when they came
         self._compared: tuple[int, int, bool] | None = None  # what `ahead` was worked out for
@@ -34,23 +37,29 @@ class RollbackCheck:
         self._confirmed = 0  # a slot that agents had named before a read that did not reach it
 
     def hear(self, host: str, beat: Heartbeat) -> None:
-        """The heartbeat names more records than this coordinator holds, or a later ledger."""
+        """The heartbeat names records that this coordinator lacks, or a later ledger."""
         known = self._beats.get(host)
-        if known is None or (known.slot, known.ledger) != (beat.slot, beat.ledger):
+        if known is None or _claim(known) != _claim(beat):
             self._beats[host], self._compared = beat, None
 
-    def compare(self, slot: int, ledger: int, known_hosts: int, now_s: float) -> None:
-        self._slot, self._known_hosts = slot, known_hosts
+    def compare(self, state: JobState, now_s: float) -> None:
+        slot, ledger = state.slot, state.ledger
+        self._slot, self._known_hosts = slot, len(state.known)
         if self._compared == (slot, ledger, self.listening):
             return
         self._compared = slot, ledger, self.listening
         self._beats = {
             host: beat
             for host, beat in self._beats.items()
-            if beat.slot > slot or supersedes(beat.ledger, ledger)
+            if beat.slot > slot or supersedes(beat.ledger, ledger) or state.contradicts(beat)
         }
         counted = {host: beat for host, beat in self._beats.items() if self._counts(beat, ledger)}
-        self.ahead = {host: max(beat.slot, slot + 1) for host, beat in counted.items()}
+        self._outgrown = {host for host, beat in counted.items() if beat.slot <= slot}
+        # Where two histories part is not known, so any of such an agent's records may be lost.
+        self.ahead = {
+            host: slot + max(beat.slot, 1) if host in self._outgrown else beat.slot
+            for host, beat in counted.items()
+        }
         self.latest_ledger = max((beat.ledger for beat in counted.values()), default=0)
         if not self.ahead:
             self._ahead_since_s, self._confirmed = math.inf, 0
@@ -77,9 +86,16 @@ class RollbackCheck:
 
     @property
     def lost(self) -> int:
-        """How many records agents have seen and no majority holds."""
+        """How many records, at most, agents have seen and no majority holds."""
         is_lost = self.ahead and self._confirmed > self._slot
         return max(self.ahead.values()) - self._slot if is_lost else 0
+
+    @property
+    def finding(self) -> str:
+        host, slot = max(self.ahead.items(), key=lambda each: each[1])
+        if host in self._outgrown:
+            return f"{host} has seen records that the coordinators do not hold"
+        return f"{host} has seen {slot} records, and the coordinators hold {self._slot}"
 
     @property
     def objects(self) -> bool:
@@ -100,3 +116,7 @@ class RollbackCheck:
         if self._slot > first_slot or now_s >= began_s + LISTEN_S:
             self.listening, self.wake_at = False, math.inf
         return True
+
+
+def _claim(beat: Heartbeat) -> tuple[int, int, int]:
+    return beat.ledger, beat.slot, beat.mark

@@ -55,6 +55,11 @@ class FatalRecords:
                 self._linked_at_s = now_s
             _keep_latest(self._noting, event)
 
+    def forget_after(self, slot: int) -> None:
+        for events in (self._convicting, self._noting, self._of_links):
+            for host in [host for host, event in events.items() if event.slot > slot]:
+                del events[host]
+
     def next_record(self, now: Now) -> records.SetAside | None:
         """It goes before any verdict, which might clear the host's other reasons and place it."""
         state, standings = self._state, self._state.standings

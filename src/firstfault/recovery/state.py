@@ -1,5 +1,6 @@
 """The job's state: a fold over the ledger's records, the same on every coordinator."""
 
+import zlib
 from collections import Counter
 from collections.abc import Iterable
 from typing import Literal
@@ -18,8 +19,10 @@ from firstfault.recovery.packed import PackedList
 from firstfault.recovery.records import Aside, Closing, Entry, Plan
 from firstfault.recovery.standing import Reason, Standings, cleared_by
 from firstfault.recovery.upgrade import upgraded
+from firstfault.wire.messages import Heartbeat
 
 MAX_SKIPPED_EPOCHS = 1 << 20
+MARK_BYTES = 4
 PACK_EVERY = 256  # records, while incidents are open; otherwise after any
 ENDED_FIRST = "the job ended before it was settled"
 
@@ -62,6 +65,8 @@ class JobState:
     def __init__(self) -> None:
         self.slot = 0  # records applied
         self.ledger = 0  # its identity: when its first entry was proposed, or it started anew
+        self._marks = bytearray(MARK_BYTES)  # for each value that `slot` has had
+        self.has_old_default = False  # the job was stored with restarts that nobody asked for
         self._trained_lineage = -1
         self.begun = 0  # `slot` when the current job began; 0 before any
         self.job = Job(hosts=())
@@ -140,6 +145,15 @@ class JobState:
         is_echo = record.is_link_record and record.wall_ns <= self.echoed.get(record.host, -1)
         return is_echo or record.slot < self.released.get(record.host, 0)
 
+    def mark(self, slot: int) -> int:
+        """A checksum of when the record before that slot was proposed; 0 if there is none."""
+        return int.from_bytes(self._marks[MARK_BYTES * slot : MARK_BYTES * (slot + 1)], "big")
+
+    def contradicts(self, beat: Heartbeat) -> bool:
+        """Whether its agent was told of a record in whose slot this ledger holds another."""
+        is_comparable = beat.ledger == self.ledger and beat.mark and beat.slot <= self.slot
+        return bool(is_comparable) and beat.mark != self.mark(beat.slot)
+
     def slot_of(self, incident: int) -> int:
         """Where its verdict is in the ledger, or will be if it is only a draft."""
         return self.incidents[incident - 1].slot if incident <= len(self.incidents) else self.slot
@@ -170,10 +184,12 @@ class JobState:
         if entry.request_id:
             self.requests[entry.request_id] = self.slot
         self.slot += 1
+        self._marks += zlib.crc32(b"%d" % entry.wall_ns).to_bytes(MARK_BYTES, "big")
         self.ledger = self.ledger or entry.wall_ns
         record = upgraded(entry, self)
         match record:
             case records.Begin():
+                self.has_old_default = record is not entry.record
                 self._begin(record)
             case records.Ruling():
                 self._rule(record, entry.wall_ns)

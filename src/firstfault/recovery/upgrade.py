@@ -1,6 +1,7 @@
 """Brings an older ledger record up to date as it is applied. The stored bytes never change.
 
-Formats 1 and 2 gave every job three restarts by default. An unchanged script must now ask.
+Formats 1 and 2 gave every job three restarts by default. An unchanged script must now ask. Under
+format 3, a `start` of the last job copied that default.
 
 Format 1 had no closings: what a verdict meant for its hosts followed from the verdict alone. Its
 findings had no `trouble` either.
@@ -36,11 +37,13 @@ _TROUBLE: dict[str, Trouble] = {
 
 def upgraded(entry: records.Entry, state: JobState) -> Record:
     record = entry.record
-    if entry.format <= 2 and isinstance(record, records.Begin):
+    if entry.format <= 3 and isinstance(record, records.Begin):
         policy = record.job.policy
         if not record.job.elastic and policy.max_restarts is None and policy.max_full_restarts == 3:
             job = replace(record.job, policy=replace(policy, max_full_restarts=0))
-            return replace(record, job=job)
+            is_copy = state.has_old_default and job == replace(state.job, spares=job.spares)
+            if entry.format <= 2 or is_copy:
+                return replace(record, job=job)
     return _from_format_1(record, state) if entry.format == 1 else record
 
 

@@ -113,6 +113,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     calm: int = 0
     leaving: bool = False  # its launcher has been told to end, and is ending its ranks
     knocked: tuple[str, ...] = ()  # hosts whose kernels answer its knocks
+    mark: int = 0  # `Orders.mark` at `slot`; 0 if it is not known
 
 
 class PackedJob(Struct, frozen=True, array_like=True):
@@ -156,6 +157,9 @@ class Orders(Struct, frozen=True, array_like=True, gc=False, tag="orders"):
     # If set, `released` and the view's GROWING tables have only what has changed since this
     # slot. They grow with every swap, and every host is sent them at each record.
     amends: int = 0
+    # Host -> the stamp up to which its links' errors are another's. In an amendment, the new ones.
+    echoed: dict[str, int] = {}
+    mark: int = 0  # tells the record before `slot` from one that takes its place after a restore
 
     def after(self, held: "Orders | None") -> "Orders | None":
         """These orders in full, or None if they amend what their receiver does not hold."""

@@ -103,7 +103,7 @@ class Agent:
             settings, self._supervisor, self._recorder, self._vitals, self._prober, self._knocker,
             self._ports, now.mono_s,
         )  # fmt: skip
-        self._pulse.ledger = memory.ledger
+        self._pulse.ledger, self._pulse.mark = memory.ledger, memory.mark
         self._said = self._last_words()  # as they were last remembered
         self._sync_at_s = inf
         self.wake_at = now.mono_s
@@ -366,7 +366,7 @@ class Agent:
         released, is_first = self.is_released_by(orders), self._recorder.slot == 0
         if any(p.generation < orders.view.generation(p.replica) for p in self._supervisor.current):
             self._reporter.record_last_positions(self._view.epoch, now)
-        self._pulse.ledger = orders.ledger
+        self._pulse.ledger, self._pulse.mark = orders.ledger, orders.mark
         self._supervisor.changed |= (
             orders.view.regroup != self._view.regroup
         )  # a successor needs it
@@ -383,8 +383,10 @@ class Agent:
             for event in list(self._recorder.faults) if released else ():
                 if event.incarnation == self._recorder.incarnation and event.is_fatal_record:
                     self._triage.convict(event.kind, event.text, now)
-        if not held and (fatal := self._hardware.fatal) and not self._recorder.faults:
-            self._triage.repeat(fatal, now)  # a power loss may have taken its event
+        self._hardware.forget_echoes(orders.echoed.get(self._settings.host, -1))
+        fatal = self._hardware.fatal or next(iter(self._hardware.links), None)
+        if not held and fatal and not self._recorder.faults:
+            self._triage.repeat(fatal, now)  # a power loss or a restore may have taken its event
         self._obey(now)
         return True
 
@@ -455,6 +457,7 @@ class Agent:
             started=self._supervisor.started(),
             ports_down_at_s=self._ports.down_at_s,
             ledger=self.ledger,
+            mark=self._pulse.mark,
             from_first_release=self._from_first_release,
         )
         self._out.append(Remember(self._hardware.remembered(memory), sync))

@@ -59,6 +59,7 @@ class Record(Struct, frozen=True, array_like=True):
     kind: str
     line: str
     slot: int
+    wall_ns: int = 0  # of its event, if it has had one
 
 
 class Gauge(Struct, frozen=True, array_like=True):
@@ -97,6 +98,8 @@ class Memory(Struct, frozen=True, kw_only=True):
     fatal_epoch: int | None = None
     contained: Clue | None = None
     gauges: tuple[Gauge, ...] = ()
+    links: tuple[Record, ...] = ()  # the first and last errors of links that may be this host's
+    mark: int = 0  # `Orders.mark` at `slot`
 
 
 class Ping(Struct, frozen=True, array_like=True, gc=False, tag="ping"):

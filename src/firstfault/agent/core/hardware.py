@@ -15,7 +15,8 @@ ranks run. A contained error leaves the GPU fit for use: unless it names a rank'
 explain a CUDA error for a minute, and is then forgotten.
 
 A link's error may come from the GPU at its other end. It is told like any other, but only the
-coordinators can tell whether it counts, so it does not make the host broken here.
+coordinators can tell whether it counts, so it does not make the host broken here. It is kept
+until they put it down to another host, so that it can be told again.
 """
 
 import re
@@ -54,7 +55,7 @@ class Hardware:
         # Each slot is how many ledger records the agent knew of, so a later release clears it.
         self.fatal_slot = memory.fatal_slot
         self.fatal, self.fatal_epoch = memory.fatal, memory.fatal_epoch
-        self.deferred = memory.deferred
+        self.deferred, self.links = memory.deferred, memory.links
         self._link_told_at_s = -inf
         self.changed = False  # since the core last remembered it
 
@@ -74,6 +75,7 @@ class Hardware:
             fatal=self.fatal,
             fatal_epoch=self.fatal_epoch,
             deferred=self.deferred,
+            links=self.links,
             contained=self._contained,
             gauges=tuple(self._gauges),
         )
@@ -118,7 +120,9 @@ class Hardware:
         return self.suspect(now_s) if unexplained and self.deferred else None
 
     def convict(self, record: Record, epoch: int) -> None:
-        if record.kind != LINK_ERROR:
+        if record.kind == LINK_ERROR:
+            self.links = (*self.links[:1], record)
+        else:
             self.fatal, self.fatal_slot, self.fatal_epoch = record, record.slot, epoch
         self.changed = True
         if self.fatal or (self.deferred and self.deferred.kind == LINK_ERROR):
@@ -132,7 +136,13 @@ class Hardware:
             self.fatal_epoch = None
         if self.deferred and slot > self.deferred.slot:
             self.deferred = None
+        self.links = tuple(each for each in self.links if slot <= each.slot)
         self._contained, self.changed = None, True
+
+    def forget_echoes(self, to_ns: int) -> None:
+        """Another host's dead GPU explains the errors of links up to this stamp."""
+        before, self.links = self.links, tuple(each for each in self.links if each.wall_ns > to_ns)
+        self.changed |= self.links != before
 
     def is_anothers(self, reading: Reading) -> bool:
         """Whether the record names a process that is known not to be the job's."""

@@ -37,7 +37,7 @@ class Pulse:
         self.duties: tuple[Duty, ...] = ()
         self.period_s = settings.timing.heartbeat_s
         self.due_at_s = now_s
-        self.ledger = 0
+        self.ledger = self.mark = 0
         self.broken = self.leaving = False
         self.untold: Untold = ""
 
@@ -98,6 +98,7 @@ class Pulse:
             ),
             unanswered=self._knocker.unanswered,
             knocked=self._knocker.answered,
+            mark=self.mark,
         )
         return [Broadcast(self._recorder.coordinators, self._numbered_if_calm(heartbeat))]
 

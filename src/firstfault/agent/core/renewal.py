@@ -15,4 +15,7 @@ def with_hardware_of(old: Memory, new: Memory, slot: int) -> Memory:
         for record in (old.fatal, old.deferred)
     )
     fatal_slot = None if old.fatal_slot is None else min(old.fatal_slot, slot)
-    return replace(new, fatal=fatal, fatal_slot=fatal_slot, deferred=deferred, gauges=old.gauges)
+    links = tuple(replace(record, slot=min(record.slot, slot)) for record in old.links)
+    return replace(
+        new, fatal=fatal, fatal_slot=fatal_slot, deferred=deferred, links=links, gauges=old.gauges
+    )

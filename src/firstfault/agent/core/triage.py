@@ -118,12 +118,14 @@ class Triage:
 
     def convict(self, kind: str, line: str, now: Now, ranks: tuple[int, ...] = ()) -> None:
         """Records the host's fatal record. `ranks` are those that have died of it."""
-        self._hardware.convict(Record(kind, line, self._recorder.slot), self._recorder.epoch)
+        record = Record(kind, line, self._recorder.slot, now.wall_ns)
+        self._hardware.convict(record, self._recorder.epoch)
         self._record_with_snapshot(kind, line, now, Fault("device", ranks))
 
     def repeat(self, record: Record, now: Now) -> None:
-        """Tells of a fatal record again. Coordinators count it once."""
-        self._record_with_snapshot(record.kind, record.line, now, Fault("device"))
+        """Tells of a fatal record again. It counts once, and its time shows if it is an echo."""
+        then = Now(now.mono_s, record.wall_ns or now.wall_ns)
+        self._record_with_snapshot(record.kind, record.line, then, Fault("device"))
 
     def release(self, slot: int) -> None:
         self._hardware.release(slot)

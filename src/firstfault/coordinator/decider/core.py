@@ -145,6 +145,9 @@ class Decider:
         state, roster, entry = self.state, self._roster, records.decode(value)
         before = state.view
         state.apply(entry)
+        if entry.lost:  # their hosts tell of them again, under the slots that the ledger now has
+            self._open_evidence.forget_faults_after(state.slot)
+            self._drafter.fatal_records.forget_after(state.slot)
         self._drafter.bookkeeper.apply(entry)
         self._drafter.laggards.apply(entry)
         self._drafter.forget_recorded_requests()

@@ -63,6 +63,12 @@ class OpenEvidence:
         self._ended_at_s = {host: self._ended_at_s.get(host, now_s) for host in hosts}
         return {host: now_s - at_s for host, at_s in self._ended_at_s.items()}
 
+    def forget_faults_after(self, slot: int) -> None:
+        for host, faults in list(self._faults.items()):
+            self._faults[host] = {key: each for key, each in faults.items() if each.slot <= slot}
+            if not self._faults[host]:
+                del self._faults[host]
+
     def _add_fault(self, event: Event) -> bool:
         if event.fault and len(self._faults.get(event.host, ())) >= MAX_FAULTS_PER_HOST:
             self._make_room(self._faults[event.host], event)

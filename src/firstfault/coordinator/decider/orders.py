@@ -6,6 +6,9 @@ had. An agent that holds nothing as recent ignores them, and its next heartbeat 
 An agent may have lost its disk, so it cannot be the one to know whether a rank has started. Its
 first orders let it start only ranks that have not trained, by the ledger, and that its host has not
 been heard to run. A coordinator that was not there to hear that lets the others answer first.
+
+An agent that has seen records which this ledger lacks gets no orders, or it would forget them, and
+nothing else can show a restore.
 """
 
 from collections import deque
@@ -36,7 +39,6 @@ _NOT_FOR_AGENTS = (
     | records.Note
     | records.FollowUp
     | records.Coordinators
-    | records.SetAside
 )
 
 
@@ -52,6 +54,8 @@ class Dispatcher:
         self._packed: dict[int, PackedJob] = {}  # by the slot at which the job began
         self._ran: dict[str, set[tuple[int, int]]] = {}  # by host: replicas, with generations
         self._blank: dict[str, tuple[int, float]] = {}  # an agent with no memory, and its wait
+        self._echoed_at: dict[str, int] = {}  # host -> the slot at its latest echo
+        self._doubted: dict[str, Heartbeat] = {}  # of agents that may have seen such records
 
     def start_afresh(self) -> None:
         """The state has come from a snapshot, so there are no recent orders to amend."""
@@ -61,15 +65,23 @@ class Dispatcher:
 
     def hear(self, host: str, beat: Heartbeat) -> None:
         state = self._state
+        if beat.slot > state.slot or state.contradicts(beat):
+            self._doubted[host] = beat
+        elif self._doubted:
+            self._doubted.pop(host, None)
         if beat.duties and beat.begun == state.begun:
             self._ran[host] = {(duty.replica, duty.generation) for duty in beat.duties}
 
     def announce(self, record: Record, hosts: list[str], now_s: float) -> list[Send | Broadcast]:
         if isinstance(record, _NOT_FOR_AGENTS):
             return []
+        state = self._state
+        if astray := {host for host, beat in self._doubted.items() if state.contradicts(beat)}:
+            hosts = [host for host in hosts if host not in astray]
         if isinstance(record, records.Checkpointed):
             return self._tell_the_writer(hosts)
-        state = self._state
+        if isinstance(record, records.SetAside):
+            self._echoed_at.update(dict.fromkeys(record.echoes, state.slot))
         self.changed_at_slot = state.slot
         self._delivered_by_s = now_s + max(IN_FLIGHT_S, IN_FLIGHT_S_PER_HOST * len(hosts))
         before = self._recent[-1][1] if self._recent else state.view
@@ -89,7 +101,7 @@ class Dispatcher:
         state = self._state
         lacks_job = beat.begun < state.begun or beat.ledger not in (0, state.ledger)
         behind = lacks_job or beat.slot < self.changed_at_slot
-        if not behind or not state.begun or now_s < self._delivered_by_s:
+        if not behind or not state.begun or now_s < self._delivered_by_s or state.contradicts(beat):
             return []
         if lacks_job or beat.slot < self._recent[0][0]:
             return self._whole_orders(host, beat, lacks_job, now_s)
@@ -131,6 +143,9 @@ class Dispatcher:
                 view=replace(view, **tables),
                 released={host: slot for host, slot in whole.released.items() if slot > since},
                 amends=since,
+                echoed={
+                    h: ns for h, ns in whole.echoed.items() if self._echoed_at.get(h, 0) > since
+                },
             )
             self._amendment = amendment if len(self._recent) > 1 else whole
         return replace(self._amendment, hlc=self.hlc)
@@ -164,6 +179,8 @@ class Dispatcher:
             released=dict(state.released),
             hlc=self.hlc,
             ledger=state.ledger,
+            echoed=dict(state.echoed),
+            mark=state.mark(state.slot),
         )
 
 
