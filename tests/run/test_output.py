@@ -1,8 +1,10 @@
 """What a script prints reaches the console whole and in order."""
 
+import json
 import os
 import pty
 import resource
+import socket
 import subprocess
 import time
 from contextlib import suppress
@@ -17,8 +19,8 @@ from tests.run.conftest import PATIENCE_S, script, until
 
 @pytest.mark.job
 def test_a_pipe_gets_every_byte_of_a_last_burst_however_slowly_it_reads(run, tmp_path):
-    odd = b"\n\na\tb\xc2\xa0\xff\x00\x1b[1m\r" + b"x" * 200_000 + b"\n"
-    written = odd + b"".join(b"result %d\n" % n for n in range(400_000)) + b"no end"
+    odd = b"\n\na\tb\xc2\xa0\xff\r" + b"x" * 200_000 + b"\n"
+    written = odd + b"".join(b"result %d\n" % n for n in range(400_000)) + b"no end\xc2"
     (tmp_path / "data").write_bytes(written)
     job = run("--no-python", "cat", tmp_path / "data", stdout=subprocess.PIPE)
     until(lambda: list(job.folder.glob("*/coordinator.log")))
@@ -66,6 +68,19 @@ def test_a_terminal_gets_no_control_sequence(run, tmp_path):
 
 
 @pytest.mark.job
+def test_nor_does_a_pipe_which_may_end_at_a_terminal(run, tmp_path):
+    text = r"""
+        import json
+        print('a\x1b]0;title\x07 \x1b[31mb\0')
+        print(json.dumps('\x9b\x7f\u202e\x1b', ensure_ascii=False))
+        """
+    job = run(script(tmp_path, text), stdout=subprocess.PIPE)
+    plain, data = job.process.communicate(timeout=PATIENCE_S)[0].splitlines()
+    assert plain == b"a\\x1b]0;title\\x07 b\\x00"
+    assert data.isascii() and json.loads(data) == "\x9b\x7f\u202e\x1b"
+
+
+@pytest.mark.job
 def test_output_that_cannot_be_written_is_a_failure(run):
     with open("/dev/full", "wb") as full:
         job = run("--no-python", "echo", "results", stdout=full)
@@ -92,6 +107,7 @@ def test_the_console_does_not_depend_on_the_log(run, tmp_path, harm):
         children = psutil.Process(job.process.pid).children()
         (parent,) = (each for each in children if waiter.__file__ in each.cmdline())
         os.truncate(log, 1 << 20)
+        log.with_suffix(".log.1").mkdir()  # so that it cannot be rotated
         parent.rlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
     else:
         subprocess.run([*harm.split(), log], check=True)
@@ -102,26 +118,75 @@ def test_the_console_does_not_depend_on_the_log(run, tmp_path, harm):
     assert job.wait() == 0
 
 
+def numbered(count):
+    """A command, and what it prints: lines of 1,000 bytes."""
+    return f"seq -f %0999.0f {count}", b"".join(b"%0999d\n" % n for n in range(1, count + 1))
+
+
 @pytest.mark.job
-def test_a_rank_waits_for_a_reader_that_is_far_behind_and_not_for_one_that_has_gone(run, tmp_path):
-    size = 2 * waiter.MAX_UNSHOWN_BYTES
-    text = f"yes {'x' * 999} | head -c {size}; touch {tmp_path}/done"
-    job = run("--no-python", "sh", "-c", text, stdout=subprocess.PIPE)
-    until(lambda: sum(log.stat().st_size for log in job.folder.rglob("rank-0-*.log")) > size / 2.1)
-    time.sleep(2)
-    assert not (tmp_path / "done").exists()
+@pytest.mark.parametrize("returns", [True, False])
+def test_no_rank_waits_for_a_reader_that_has_stalled(run, tmp_path, returns):
+    command, written = numbered(140_000)
+    job = run(
+        "--no-python", "sh", "-c", f"{command}; touch {tmp_path}/done", stdout=subprocess.PIPE
+    )
+    until((tmp_path / "done").exists)
+    if returns:
+        assert (job.process.stdout.read() == written) is True
     job.process.stdout.close()
-    assert job.wait() == 0 and (tmp_path / "done").exists()
+    assert job.wait() == 0 and not job.told("Verdict")
 
 
 @pytest.mark.job
-def test_a_limit_on_file_size_ends_no_job_and_the_cut_is_told(run):
+def test_a_limit_on_file_size_cuts_neither_the_output_nor_a_ranks_last_words(run, tmp_path):
     limit = partial(resource.setrlimit, resource.RLIMIT_FSIZE, (20 << 20, 20 << 20))
-    text = f"yes {'x' * 999} | head -c {24 << 20}"
-    job = run("--no-python", "sh", "-c", text, stdout=subprocess.DEVNULL, preexec_fn=limit)
-    assert job.wait() == 1
-    assert job.told("the job has finished") and job.told("rank 0's output was cut")
+    command, written = numbered(24_000)
+    text = f"import os; os.system({command!r}); raise ValueError('its last words')"
+    job = run(script(tmp_path, text), stdout=subprocess.PIPE, preexec_fn=limit)
+    shown = job.process.communicate(timeout=PATIENCE_S)[0]
+    assert shown.startswith(written) and shown.endswith(b"ValueError: its last words\n")
+    assert any("ValueError: its last words" in line for line in job.told())
     assert not job.told("an agent failed")
+
+
+@pytest.mark.job
+@pytest.mark.parametrize("flags", [(), ("--elastic",)])
+def test_syncing_the_output_syncs_the_log(run, tmp_path, flags):
+    text = """
+        import json, os, sys
+        log = json.loads(os.environ["FIRSTFAULT_SEAT"])["log_path"]
+        for n in range(200):
+            print("loss", n)
+            os.fsync(sys.stdout.fileno()) if n % 2 else os.fdatasync(sys.stderr)
+            assert open(log).read().endswith(f"loss {n}\\n")
+        try:
+            os.fsync(os.pipe()[1])
+        except OSError:
+            print("another pipe cannot be synced")
+        """
+    job = run(*flags, script(tmp_path, text))
+    until(lambda: "another pipe cannot be synced\n" in job.output or "Traceback" in job.output)
+    assert "Traceback" not in job.output
+
+
+def test_with_no_disk_to_spare_a_backlog_is_bounded_and_loses_nothing(tmp_path, monkeypatch):
+    monkeypatch.setattr(waiter, "MEMORY_PART_BYTES", 4)
+    console, waiters_end = socket.socketpair()
+    with console, waiters_end:
+        backlog = waiter.Backlog(waiters_end.fileno(), str(tmp_path / "gone"))
+        backlog.write(b"0123456789abcdef")
+        assert backlog.is_full()
+        backlog.write(b"last")  # as the rank exits
+        parts = [socket.recv_fds(console, 1, 1)[1][0] for _ in range(5)]
+        assert b"".join(os.pread(part, 9, 0) for part in parts) == b"0123456789abcdeflast"
+        for part in parts:
+            os.ftruncate(part, 0)
+            os.close(part)
+        assert not backlog.is_full()
+        backlog.write(b"x" * 16)
+        assert backlog.is_full()
+        console.close()
+        assert not backlog.is_full()
 
 
 def test_a_full_disk_holds_output_back_and_counts_what_it_cannot_hold(tmp_path, monkeypatch):

@@ -80,7 +80,7 @@ class Subprocesses:
     ) -> None:
         """`first_port` is MASTER_PORT for as long as it need not change.
 
-        `console` gives the file, if any, that gets a copy of what goes to a rank's log.
+        `console` gives the socket, if any, that gets a copy of what goes to a rank's log.
         """
         self._shutdown_s, self._stdin = shutdown_s, stdin
         self._expand, self._first_port, self._console = expand, first_port, console
@@ -231,13 +231,12 @@ class Subprocesses:
         if copier := self._copiers.pop(assignment, None):
             copier.copy()
             asyncio.get_running_loop().remove_reader(copier.pipe)
-            os.close(copier.pipe)
-            os.close(copier.log)
+            copier.close()
 
     def _torch_variables(
         self, assignment: Assignment, job: Job, view: View, port: int
     ) -> dict[str, str]:
-        """What torchrun gives its workers, and for an unchanged script, the way to watch it."""
+        """What torchrun gives its workers, and the hook that each Python runs as it starts."""
         given, first = self._environment, assignment.rank - assignment.local_rank
         holders = (view.holder(job, place) for place in range(len(job.hosts)))
         cap = job.policy.max_restarts
@@ -259,10 +258,10 @@ class Subprocesses:
             "TORCHELASTIC_MAX_RESTARTS": job.policy.max_full_restarts if cap is None else cap,
             "TORCHELASTIC_USE_AGENT_STORE": rendezvous.agent_has_store(job),
             "TORCH_NCCL_ASYNC_ERROR_HANDLING": given.get("TORCH_NCCL_ASYNC_ERROR_HANDLING", 1),
+            "PYTHONPATH": with_hook(given.get("PYTHONPATH", "")),
         }
         if not job.elastic:
             variables[files.STORE_VARIABLE] = port
-            variables["PYTHONPATH"] = with_hook(given.get("PYTHONPATH", ""))
         return {name: str(value) for name, value in variables.items()}
 
 

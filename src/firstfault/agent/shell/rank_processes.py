@@ -258,6 +258,7 @@ class RankProcesses:
             with suppress(OSError):  # someone else is clearing up, or the disk is failing
                 for path in sorted(old, key=os.path.getmtime)[:-MAX_OLD_LOGS]:
                     path.unlink(missing_ok=True)
+                    path.with_suffix(".log.1").unlink(missing_ok=True)
 
     def trim_logs(self) -> None:
         unread = {key for key, _ in self._stretches}

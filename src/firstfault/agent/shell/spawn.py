@@ -92,8 +92,8 @@ def spawn(
             log = opened.enter_context(open_private(Path(assignment.log_path), "ab"))
             output, kept = _open_output(assignment.path("out"), opened)
             streams = (kept, log.fileno(), log.fileno() if console is None else console)
-            flags = (fenced_whole, console is not None)
-            arguments = (str(assignment.path("exit")), *(str(int(flag)) for flag in flags))
+            flags = (str(int(flag)) for flag in (fenced_whole, console is not None))
+            arguments = (str(assignment.path("exit")), assignment.log_path, *flags)
             child = subprocess.Popen(
                 command,
                 env=environment,
@@ -162,13 +162,13 @@ def open_files(pid: int) -> Iterator[tuple[Path, str]]:
 def take_over_output(
     assignment: Assignment, rank: Pid, console: int | None
 ) -> waiter.Copier | None:
-    """For a rank whose waiter was killed. The caller closes the copier's pipe and log."""
+    """For a rank whose waiter was killed. The caller closes the copier."""
     pipe = str(assignment.path("out").resolve())
     for path, name in open_files(rank.number):
         if name.removesuffix(" (deleted)") == pipe:
             with suppress(OSError), open_private(Path(assignment.log_path), "ab") as log:
                 reading = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
-                return waiter.Copier(reading, os.dup(log.fileno()), console)
+                return waiter.Copier(reading, os.dup(log.fileno()), assignment.log_path, console)
     return None
 
 

@@ -4,52 +4,164 @@ Only a process's parent learns its exit status, and a restarted agent is nobody'
 writes to a pipe: had it the log itself, opening /dev/stderr would empty that, and a full disk would
 fail its prints. This file runs as a script, once for each rank, with that pipe as its standard
 input and the log as its standard output. So it imports little. Under `firstfault run` its standard
-error is the console's copy, which no trouble with the log can touch.
+error is a socket to the console, which no trouble with the log can touch.
 """
 
+import ctypes
 import errno
+import fcntl
 import os
+import resource
 import select
 import signal
+import socket
 import sys
 import time
+from contextlib import suppress
 
 INHERITED_DESCRIPTORS = 1024
 PIPE_BYTES = 1 << 20  # the most that a pipe can be made to hold, so one read empties it
 MAX_HELD_BYTES = 16 << 20  # of output, while the disk is full
-MAX_UNSHOWN_BYTES = 64 << 20  # beyond this the rank waits for the console's reader
+MEMORY_PART_BYTES, MAX_MEMORY_PARTS = 16 << 20, 4
+MAX_DISK_PART_BYTES = 1 << 30
+DISK_SHARE = 16  # a part takes so much less than is to spare, since each rank has its own
+DISK_RESERVE_BYTES = 1 << 30  # or a tenth of a smaller disk
 RETRY_S = 0.05
 LAST_RETRY_S = 600.0  # after the last writer has gone
+_MFD_CLOEXEC = 1  # from linux/memfd.h
+
+
+class Backlog:
+    """What the console has yet to show, as a row of nameless files that are passed to it.
+
+    The console empties each when it has shown it. They are in memory while it keeps up, and beyond
+    that on disk, so that no rank waits for a reader. None is longer than `ulimit -f` allows.
+    """
+
+    def __init__(self, console: int, folder: str) -> None:
+        self._console, self._folder = socket.socket(fileno=os.dup(console)), folder
+        self._in_memory: list[int] = []
+        self._part: int | None = None
+        self._room = 0
+        self._disk_refuses = False
+        self._is_read = True
+
+    def is_full(self) -> bool:
+        """Even so, it takes whatever is written."""
+        if self._is_read and select.select([self._console], [], [], 0)[0]:
+            self.close()
+        return self._is_read and not (self._room or self._begin_part())
+
+    def write(self, data: bytes) -> None:
+        while data and self._is_read:
+            if not self._room:
+                self._begin_part(must=True)
+            elif self._part is not None:
+                try:
+                    size = os.write(self._part, data[: self._room])
+                    data, self._room = data[size:], self._room - size
+                except OSError:
+                    if self._part in self._in_memory:
+                        raise
+                    self._room, self._disk_refuses = 0, True
+
+    def close(self) -> None:
+        self._end_part()
+        while self._in_memory:
+            os.close(self._in_memory.pop())
+        self._is_read = False
+        self._console.close()
+
+    def _end_part(self) -> None:
+        if self._part is not None and self._part not in self._in_memory:
+            os.close(self._part)
+        self._part = None
+
+    def _begin_part(self, must: bool = False) -> bool:
+        self._end_part()
+        for shown in [part for part in self._in_memory if not os.fstat(part).st_size]:
+            self._in_memory.remove(shown)
+            os.close(shown)
+        if not (must or select.select([], [self._console], [], 0)[1]):
+            return False
+        if len(self._in_memory) < MAX_MEMORY_PARTS:
+            self._disk_refuses = False
+        elif not self._disk_refuses:
+            self._part, size = self._on_disk()
+        if self._part is None:
+            if len(self._in_memory) >= MAX_MEMORY_PARTS and not must:
+                return False
+            self._part, size = _in_memory(), MEMORY_PART_BYTES
+            self._in_memory.append(self._part)
+        limit = resource.getrlimit(resource.RLIMIT_FSIZE)[0]
+        self._room = min(size, limit) if limit > 0 else size
+        try:
+            socket.send_fds(self._console, [b"."], [self._part])
+        except ConnectionError:
+            self.close()
+        return True
+
+    def _on_disk(self) -> tuple[int | None, int]:
+        import tempfile
+
+        try:
+            disk = os.statvfs(self._folder)
+            reserve = min(DISK_RESERVE_BYTES, disk.f_blocks * disk.f_frsize // 10)
+            size = (disk.f_bavail * disk.f_frsize - reserve) // DISK_SHARE
+            if size >= PIPE_BYTES:
+                with tempfile.TemporaryFile(dir=self._folder) as file:
+                    return os.dup(file.fileno()), min(size, MAX_DISK_PART_BYTES)
+        except OSError:
+            pass
+        return None, 0
+
+
+def _in_memory() -> int:
+    """Some builds of Python have no `os.memfd_create`."""
+    part: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"firstfault", _MFD_CLOEXEC)
+    if part < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return part
 
 
 class Copier:
     """From a pipe that does not block, to a log. What the disk refuses is held, or else counted."""
 
-    def __init__(self, pipe: int, log: int, console: int | None = None) -> None:
-        """`console` is a file in memory. Its reader holds a lock on it, and frees what it shows."""
-        self.pipe, self.log, self._console = pipe, log, console
+    def __init__(self, pipe: int, log: int, path: str = "", console: int | None = None) -> None:
+        """`path` is the log's."""
+        self.pipe, self.log, self._path = pipe, log, path
+        self._backlog = None if console is None else Backlog(console, os.path.dirname(path))
         self.has_writers = True
         self.held = bytearray()
         self._lost = 0
 
     def wait(self, *others: int) -> list[int]:
         """Until there may be something to copy. Returns those descriptors that are readable."""
-        is_behind = self._console_is_behind()
-        sources = [*others, self.pipe] if self.has_writers and not is_behind else others
-        return select.select(sources, [], [], RETRY_S if self.held or is_behind else None)[0]
+        is_full = self._backlog and self._backlog.is_full()
+        sources = [*others, self.pipe] if self.has_writers and not is_full else others
+        return select.select(sources, [], [], RETRY_S if self.held or is_full else None)[0]
 
     def copy(self, read: bool = True) -> None:
+        """A rank that syncs its output waits for the pipe's lock, so that none is on its way."""
+        with suppress(BlockingIOError):  # that rank may be suspended
+            fcntl.flock(self.pipe, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        self._copy(read)
+        fcntl.flock(self.pipe, fcntl.LOCK_UN)
+
+    def close(self) -> None:
+        os.close(self.pipe)
+        os.close(self.log)
+        if self._backlog:
+            self._backlog.close()
+
+    def _copy(self, read: bool) -> None:
         try:
             data = os.read(self.pipe, PIPE_BYTES) if read else b""
             self.has_writers = bool(data) if read else self.has_writers
         except BlockingIOError:
             data = b""
-        if self._console is not None:
-            try:
-                os.write(self._console, data)
-            except OSError as error:
-                if error.errno != errno.EFBIG:  # its reader sees the limit too, and says so
-                    raise
+        if self._backlog:
+            self._backlog.write(data)
         self._flush()
         if len(self.held) >= MAX_HELD_BYTES:
             self._lost += len(data)
@@ -57,33 +169,38 @@ class Copier:
             self.held += data
             self._flush()
 
-    def _console_is_behind(self) -> bool:
-        if self._console is None:
-            return False
-        try:
-            os.lockf(self._console, os.F_TEST, 0)
-        except OSError:
-            return os.fstat(self._console).st_blocks * 512 > MAX_UNSHOWN_BYTES
-        self._console = None  # its reader has gone
-        return False
-
     def _flush(self) -> None:
         try:
             while self.held:
-                del self.held[: os.write(self.log, self.held)]
+                del self.held[: self._log(self.held)]
                 if self._lost:
                     self.held += b"\nfirstfault: the log's disk refused %d bytes\n" % self._lost
                     self._lost = 0
         except OSError:
             pass
 
+    def _log(self, data: bytearray) -> int:
+        """At the limit that `ulimit -f` sets, the log is rotated, or last words would be lost."""
+        try:
+            return os.write(self.log, data)
+        except OSError as error:
+            if error.errno != errno.EFBIG or not os.path.samestat(
+                os.stat(self._path), os.fstat(self.log)
+            ):
+                raise  # the name may be a later rank's by now
+        os.replace(self._path, f"{self._path}.1")
+        fresh = os.open(self._path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        os.dup2(fresh, self.log, inheritable=False)
+        os.close(fresh)
+        return os.write(self.log, data)
 
-def wait(pid: int, path: str, fenced_whole: bool, has_console: bool) -> None:
+
+def wait(pid: int, path: str, log_path: str, fenced_whole: bool, has_console: bool) -> None:
     """Writes the status to `path` as one line. It is negative for a signal."""
     os.closerange(3, INHERITED_DESCRIPTORS)
     draft = f"{path}.new"
     _write(draft, b"\n")  # takes the room now, in case there is none later
-    output = Copier(0, 1, 2 if has_console else None)
+    output = Copier(0, 1, log_path, 2 if has_console else None)
     failed = _copy_until_exit(pid, output)
     try:
         if fenced_whole and failed:
@@ -132,6 +249,6 @@ def _write(path: str, line: bytes, then_at: str = "") -> None:
 
 if __name__ == "__main__":
     try:
-        wait(int(sys.argv[1]), sys.argv[2], sys.argv[3] == "1", sys.argv[4] == "1")
+        wait(int(sys.argv[1]), sys.argv[2], sys.argv[3], sys.argv[4] == "1", sys.argv[5] == "1")
     finally:
         os._exit(0)  # at once, and with no traceback, which would be read as the rank's own

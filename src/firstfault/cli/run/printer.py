@@ -1,16 +1,15 @@
 """Shows the ranks' output, from a thread: a terminal that stops reading must not stop an agent.
 
-Each rank's waiter writes a copy for it to a file in memory. So it shows all, in order, whatever
-becomes of the log and the evidence. A rank that was adopted has no copy, so its log is read.
-A file or a pipe gets the bytes as they were written. A terminal gets no control sequence.
+Each rank's waiter passes it a copy, as a row of files (`waiter.Backlog`). So it shows all, in
+order, whatever becomes of the log and the evidence. A rank that was adopted has no copy, so its log
+is read. A pipe or a file may end at a terminal, so none gets a control character that acts there.
 """
 
 import codecs
-import ctypes
 import os
 import re
-import resource
 import select
+import socket
 import threading
 import time
 from collections import deque
@@ -29,27 +28,43 @@ CHUNK_BYTES = 1 << 20
 MAX_LINE_BYTES = 64 << 20  # a longer one is shown in pieces, with other ranks' lines between them
 UNFINISHED_S = 0.5  # a line that has no end by then, such as a prompt, is shown without
 MAX_LIVES = 4  # of a rank, whose children may still be printing
-_MFD_CLOEXEC, _PUNCH_HOLE = 1, 3  # from linux/memfd.h and linux/falloc.h
-
-_libc = ctypes.CDLL(None, use_errno=True)  # some builds of Python have no `os.memfd_create`
 
 # What the library tells the agent through the log.
 _OWN_LINES = re.compile(rf"\n{EPOCH_PREFIX}[0-9]+\n|{METRIC_PREFIX}.*\n".encode())
+_CONTROL = re.compile("[\0-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069]")
 
 
-class _Log:
-    def __init__(self, rank: int, descriptor: int, offset: int, is_copy: bool) -> None:
-        self.rank, self.descriptor, self.offset, self.is_copy = rank, descriptor, offset, is_copy
+def _spelled(control: re.Match[str]) -> str:
+    """Those that JSON may hold as they are keep their meaning there."""
+    code = ord(control[0])
+    return f"\\x{code:02x}" if code < ord(" ") else f"\\u{code:04x}"
+
+
+class _Output:
+    """One rank's, as a row of files. Only the last may still grow."""
+
+    def __init__(self, rank: int) -> None:
+        self.rank, self.offset = rank, 0
+        self.files: deque[int] = deque()
         self.is_retired = False
         self._unfinished = bytearray()
         self._since_s = 0.0
 
+    def look(self) -> None:
+        """Adds the files that have been begun since."""
+
+    def next_file(self) -> None:
+        os.close(self.files.popleft())
+        self.offset = 0
+
+    def close(self) -> None:
+        while self.files:
+            os.close(self.files.pop())
+
     def take(self, end: int) -> bytes:
         """The next whole lines."""
-        data = os.pread(self.descriptor, min(CHUNK_BYTES, end - self.offset), self.offset)
+        data = os.pread(self.files[0], min(CHUNK_BYTES, end - self.offset), self.offset)
         self.offset = self.offset + len(data) if data else end
-        if self.is_copy:
-            _libc.fallocate(self.descriptor, _PUNCH_HOLE, *map(ctypes.c_int64, (0, self.offset)))
         if cut := max(data.rfind(b"\n"), data.rfind(b"\r")) + 1:
             self._unfinished += data[:cut]
         lines = self.take_rest() if cut or len(self._unfinished) > MAX_LINE_BYTES else b""
@@ -64,36 +79,71 @@ class _Log:
         return _OWN_LINES.sub(b"", rest)
 
 
+class _Copy(_Output):
+    def __init__(self, rank: int) -> None:
+        super().__init__(rank)
+        self._own_end, self.waiters_end = socket.socketpair()
+        self._own_end.setblocking(False)
+
+    def look(self) -> None:
+        with suppress(BlockingIOError):
+            while True:
+                if not (parts := socket.recv_fds(self._own_end, 1, 1)[1]):
+                    raise OSError("too many open files")
+                os.set_inheritable(parts[0], False)
+                self.files += parts
+
+    def next_file(self) -> None:
+        os.ftruncate(self.files[0], 0)  # which tells the waiter that it has been shown
+        super().next_file()
+
+    def close(self) -> None:
+        super().close()
+        self._own_end.close()
+        self.waiters_end.close()
+
+
+class _Log(_Output):
+    def __init__(self, rank: int, path: Path, offset: int) -> None:
+        super().__init__(rank)
+        self._path, self.offset = path, offset
+        self.files.append(os.open(path, os.O_RDONLY))
+
+    def look(self) -> None:
+        last = os.fstat(self.files[-1])
+        with suppress(FileNotFoundError):
+            if os.path.samestat(os.stat(f"{self._path}.1"), last):  # its waiter has rotated it
+                self.files.append(os.open(self._path, os.O_RDONLY))
+
+
 class Printer:
     def __init__(self) -> None:
         self.failed = False  # some output could not be written, though it had a reader
-        self._logs: dict[Path, _Log] = {}  # oldest first
+        self._logs: dict[Path, _Output] = {}  # oldest first
         self._messages: deque[str] = deque()
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._print_all, daemon=True)
-        self._terminal = codecs.getincrementaldecoder("utf-8")("backslashreplace")
+        self._decoder = codecs.getincrementaldecoder("utf-8")("surrogateescape")
         self._is_terminal = os.isatty(STDOUT)
         self._is_read = True
         self._in_a_line = False
 
     def copy_for(self, rank: int, path: Path) -> int | None:
-        """The file for a copy of what goes to this log; None if it reads the log itself."""
+        """The socket for a copy of what goes to this log; None if it reads the log itself."""
         if path not in self._logs:
-            if (descriptor := _libc.memfd_create(b"firstfault", _MFD_CLOEXEC)) < 0:
-                raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-            os.lockf(descriptor, os.F_LOCK, 0)
-            self._add(path, _Log(rank, descriptor, 0, is_copy=True))
-        return self._logs[path].descriptor if self._logs[path].is_copy else None
+            self._add(path, _Copy(rank))
+        log = self._logs.get(path)
+        return log.waiters_end.fileno() if isinstance(log, _Copy) else None
 
     def follow(self, rank: int, path: Path, offset: int) -> None:
         """One that it shows already goes on from where it is."""
         if path not in self._logs:
             with suppress(FileNotFoundError):
-                self._add(path, _Log(rank, os.open(path, os.O_RDONLY), offset, is_copy=False))
+                self._add(path, _Log(rank, path, offset))
 
     def shown_to(self, path: Path) -> int | None:
         log = self._logs.get(path)
-        return log.offset if log and not log.is_copy else None
+        return log.offset if isinstance(log, _Log) else None
 
     def say(self, text: str) -> None:
         """On standard error, after all that the ranks have written so far."""
@@ -106,7 +156,7 @@ class Printer:
         if self._thread.ident is not None:
             self._thread.join(timeout_s)
 
-    def _add(self, path: Path, log: _Log) -> None:
+    def _add(self, path: Path, log: _Output) -> None:
         self._logs[path] = log
         for old in [each for each in list(self._logs.values()) if each.rank == log.rank][
             :-MAX_LIVES
@@ -127,27 +177,31 @@ class Printer:
                     self._show(key, log, last)
                 except OSError as error:
                     self._fail(f"cannot read a rank's log: {error}")
-                    os.close(self._logs.pop(key).descriptor)
+                    self._logs.pop(key).close()
+            self._write(b"", last)
             for _ in range(messages):
                 self._tell(self._messages.popleft())
 
-    def _show(self, key: Path, log: _Log, last: bool) -> None:
-        done, size = last or log.is_retired, os.fstat(log.descriptor).st_size
-        if size < log.offset:  # somebody has emptied it
-            log.offset = 0
-        while log.offset < size:
-            self._write(log.take(size))
-        if done or os.fstat(log.descriptor).st_size == log.offset:
+    def _show(self, key: Path, log: _Output, last: bool) -> None:
+        done = last or log.is_retired
+        log.look()
+        while log.files:
+            if (size := os.fstat(log.files[0]).st_size) < log.offset:  # somebody has emptied it
+                log.offset = 0
+            while log.offset < size:
+                self._write(log.take(size))
+            if len(log.files) == 1:
+                break
+            log.next_file()
+        log.look()
+        if done or (len(log.files) == 1 and os.fstat(log.files[0]).st_size == log.offset):
             self._write(log.take_rest(0.0 if done else UNFINISHED_S))
-        if done and log.is_copy and 0 <= resource.getrlimit(resource.RLIMIT_FSIZE)[0] <= size:
-            self._fail(f"rank {log.rank}'s output was cut at the limit that `ulimit -f` sets")
         if done:
-            os.close(self._logs.pop(key).descriptor)
+            self._logs.pop(key).close()
 
-    def _write(self, data: bytes) -> None:
-        if self._is_terminal:
-            text = click.unstyle(self._terminal.decode(data))
-            data = re.sub(r"\S+", lambda word: inert(word[0]), text).encode()
+    def _write(self, data: bytes, last: bool = False) -> None:
+        text = _CONTROL.sub(_spelled, click.unstyle(self._decoder.decode(data, last)))
+        data = text.encode("utf-8", "surrogateescape")
         left = memoryview(data)
         while left and self._is_read:
             try:

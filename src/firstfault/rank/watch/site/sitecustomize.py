@@ -1,14 +1,20 @@
-"""Runs as Python starts, in every process of a watched rank. See firstfault.rank.watch.
+"""Runs as Python starts, in every process of a rank. See firstfault.rank.watch.
 
 It imports nothing heavy and not torch, so a script can still set variables before it does.
 """
 
+import errno
 import os
 import sys
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
+from functools import partial, wraps
 from importlib.machinery import ModuleSpec, PathFinder
 from importlib.util import find_spec, module_from_spec
 from types import ModuleType
+from typing import Any
+
+_DRAIN_S = 10.0  # other processes may keep the pipe from ever being empty
 
 
 class _AfterTorch:
@@ -46,6 +52,43 @@ def _watch() -> None:
         install()
 
 
+def _sync(plain: Callable[[Any], None], fd: Any) -> None:
+    """A rank's output is a pipe, which the kernel cannot sync. So the log behind it is synced."""
+    try:
+        return plain(fd)
+    except OSError as error:
+        pipe = fd if isinstance(fd, int) else fd.fileno()
+        if error.errno != errno.EINVAL or not (log := _log_behind(pipe)):
+            raise
+    import fcntl
+    import select
+
+    is_unread, deadline_s = select.poll(), time.monotonic() + _DRAIN_S
+    with open(f"/proc/self/fd/{pipe}", "rb", buffering=0) as own:
+        is_unread.register(own, select.POLLIN)
+        while time.monotonic() < deadline_s:
+            try:
+                if not is_unread.poll(0):
+                    fcntl.flock(own, fcntl.LOCK_EX | fcntl.LOCK_NB)  # the waiter's, as it copies
+                    break
+            except BlockingIOError:
+                pass
+            time.sleep(0.001)
+    try:
+        with open(log, "rb") as file:
+            plain(file)
+    except OSError:
+        pass  # no trouble with the log fails a script
+
+
+def _log_behind(pipe: int) -> str:
+    import json
+
+    log: str = json.loads(os.environ.get("FIRSTFAULT_SEAT", "{}")).get("log_path", "")
+    name = os.path.basename(os.readlink(f"/proc/self/fd/{pipe}")).removesuffix(" (deleted)")
+    return log if name == os.path.basename(log).removesuffix(".log") + ".out" else ""
+
+
 def _run_the_sites_own() -> None:
     """This file hides any other of its name."""
     here = os.path.dirname(__file__)
@@ -54,5 +97,9 @@ def _run_the_sites_own() -> None:
         spec.loader.exec_module(module_from_spec(spec))
 
 
-sys.meta_path.insert(0, _AfterTorch())
+for _name in ("fsync", "fdatasync"):
+    _plain = getattr(os, _name)
+    setattr(os, _name, wraps(_plain)(partial(_sync, _plain)))
+if "FIRSTFAULT_STORE_PORT" in os.environ:  # an elastic script begins the watch itself
+    sys.meta_path.insert(0, _AfterTorch())
 _run_the_sites_own()

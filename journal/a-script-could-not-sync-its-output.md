@@ -1,0 +1,20 @@
+# A script could not sync its output
+
+**Found by** an independent model tester (run-r3).
+
+**How it showed.** `os.fsync(sys.stdout.fileno())` raised EINVAL under `run > file`. The job failed,
+and the rank's host was named. It works under torchrun, and worked in 0.2.0.dev1.
+
+**Cause.** A rank's output had become a pipe, so that `>/dev/stderr` would not empty its log.
+
+**What does not work.** No kind of descriptor both syncs and survives being opened with `O_TRUNC`.
+A sealed file in memory fails the open, and a lease leaves a gap between the last read and the
+truncation. A seccomp filter would break setuid children, and skip real syncs of descriptor 1.
+
+**Fix.** The start-up hook, which elastic ranks now get too, wraps `os.fsync` and `os.fdatasync`. On
+the rank's own pipe they wait until the waiter has copied it, and sync the log. Any other descriptor
+behaves as before.
+
+**Limit.** The system call itself still fails, for a program that is not Python or that skips `site`.
+
+**Test.** `test_syncing_the_output_syncs_the_log` in `tests/run/test_output.py`.
