@@ -425,7 +425,6 @@ def a_ray_worker_raises():
     return {"driver.log": _ray_workers() + lines + failed}, "10.9.0.3"
 
 
-@incident
 def a_ray_worker_is_killed():
     died = "(raylet) A worker died or was killed while executing a task by an unexpected system error. Worker ID: 7b Node ID: ab1 Worker IP address: 10.9.0.2 Worker port: 10004 Worker PID: 91 Worker exit type: SYSTEM_ERROR"
     driver = raised(

@@ -12,6 +12,7 @@ from tests.analyze.collected import (
     BOOT,
     HOSTS,
     INCIDENTS,
+    a_ray_worker_is_killed,
     nccl,
     raised,
     reset,
@@ -37,6 +38,12 @@ def test_the_host_at_fault_is_named_and_no_other(tmp_path, name):
     verdict = analyze(saved(tmp_path, files)).verdict
     expected = ("attributed", (culprit,)) if culprit else ("unattributed", ())
     assert (verdict.outcome, verdict.hosts) == expected, verdict.summary
+
+
+def test_a_worker_that_ray_lost_for_no_known_reason_is_the_only_candidate(tmp_path):
+    files, culprit = a_ray_worker_is_killed()
+    verdict = analyze(saved(tmp_path, files)).verdict
+    assert (verdict.outcome, verdict.hosts) == ("ambiguous", (culprit,))
 
 
 def run(*arguments):

@@ -118,6 +118,12 @@ def test_the_odd_operation_out(tmp_path):
     assert named(tmp_path) == ("attributed", {2})
 
 
+@pytest.mark.xfail(strict=True, reason="both ends' dumps show the transfer begun, and no more")
+def test_a_gpu_that_dies_in_a_send_is_told_from_the_other_end(tmp_path):
+    Run(SHAPE, dead={4: call(SHAPE, 4, "pp")}).write(tmp_path)
+    assert named(tmp_path) == ("attributed", {4})
+
+
 def test_a_healthy_job_blames_nobody(tmp_path):
     Run(SHAPE).write(tmp_path)
     assert named(tmp_path) == ("unattributed", set())
@@ -125,9 +131,7 @@ def test_a_healthy_job_blames_nobody(tmp_path):
 
 @pytest.mark.parametrize("lost", [4, 9])
 @pytest.mark.parametrize("keep_bytes", [None, 0, 700])
-def test_a_lost_dump_changes_nothing_unless_it_is_the_culprits_and_damaged(
-    tmp_path, lost, keep_bytes
-):
+def test_a_lost_dump_changes_nothing_unless_it_is_the_culprits(tmp_path, lost, keep_bytes):
     Run(SHAPE, hung={4: call(SHAPE, 4, "tp")}).write(tmp_path)
     path = tmp_path / f"trace_{lost}"
     path.write_bytes(path.read_bytes()[:keep_bytes])
@@ -138,7 +142,8 @@ def test_a_lost_dump_changes_nothing_unless_it_is_the_culprits_and_damaged(
         assert (report.verdict.outcome, report.verdict.ranks) == ("unattributed", ())
         assert report.verdict.summary == "nothing shows how rank 4 ended: trace_4 could not be read"
     else:
-        assert (report.verdict.outcome, report.verdict.ranks) == ("attributed", (4,))
+        outcome = "ambiguous" if lost == 4 else "attributed"
+        assert (report.verdict.outcome, report.verdict.ranks) == (outcome, (4,))
     assert report.ranks_without_files == [lost]
     assert [each.path for each in report.skipped] == ([] if keep_bytes is None else [path.name])
 
@@ -151,7 +156,7 @@ def test_a_dump_that_an_earlier_failure_left_is_not_read(tmp_path, steps):
         entry["time_created_ns"] -= 3600 * 10**9
     save(tmp_path, {4: stale})
     report = analyze(tmp_path)
-    assert (report.verdict.outcome, report.verdict.ranks) == ("attributed", (4,))
+    assert (report.verdict.outcome, report.verdict.ranks) == ("ambiguous", (4,))
     assert "another run" in report.skipped[0].why
 
 

@@ -206,6 +206,45 @@ def test_a_waiter_that_its_own_watchdog_ends_is_not_convicted(tmp_path, said, co
     assert outcome != "attributed" or hosts == (BROKEN,)
 
 
+ENDS_OF_A_WAITER = {
+    "faulthandler": ["Timeout (0:00:04)!", *torchrun(1, 0, 1)],
+    "an alarm": torchrun(1, 0, -14),
+    "a handler": ["ERROR entrenamiento fallido", *torchrun(1, 0, 1)],
+    "an abort": torchrun(1, 0, -6),
+    "its own SIGTERM": torchrun(1, 0, -15),
+    "its own SIGKILL": ["guard: no progress for 300 s", *torchrun(1, 0, -9)],
+    "a clean exit": ["WARNING step timed out, so stopping here"],
+    "its own words": dies("RuntimeError: the step took too long", 1),
+    "an error after them": ["step 505 seems stuck", *dies("Halt: by the guard", 1)],
+}
+
+
+@pytest.mark.parametrize("end", ENDS_OF_A_WAITER)
+@pytest.mark.parametrize("stepping", [range(4), [0]])
+@pytest.mark.parametrize("rest", ["lose a peer", "lose that host", "time out"])
+def test_an_end_that_shows_no_fault_convicts_nobody(tmp_path, end, stepping, rest):
+    """The host that it waited for was only late, and so ends as the rest do."""
+
+    def others(place):
+        address = "10.9.0.2" if rest == "lose that host" else "10.200.0.9"
+        lost = [line.replace("10.200.0.9", address) for line in lost_a_peer(place)]
+        return waited(place) if rest == "time out" else lost
+
+    assert judged(tmp_path, logs({1: ENDS_OF_A_WAITER[end]}, others, stepping))[0] != "attributed"
+
+
+def test_a_word_of_a_wait_that_the_job_stepped_on_from_excuses_nothing(tmp_path):
+    files, name = logs({2: dies("KeyError: 1")}), f"{BROKEN}/train.log"
+    files[name] = ["metrics upload timed out", *files[name]]
+    assert judged(tmp_path, files) == ("attributed", (BROKEN,))
+
+
+def test_the_verdict_quotes_the_end_that_it_cannot_explain(tmp_path):
+    verdict = analyze(saved(tmp_path, logs({1: torchrun(1, 0, 1)}, lost_a_peer))).verdict
+    assert (verdict.outcome, verdict.hosts) == ("ambiguous", (SOUND,))
+    assert any("may have given up a wait" in link.text for link in verdict.findings[0].chain)
+
+
 # ---- clocks
 
 
@@ -241,6 +280,20 @@ def test_an_earlier_run_in_a_file_with_no_steps_is_not_judged(tmp_path):
 
     second = {at: timed_out(2 * at) + torchrun(at, 0, -6) for at in range(4)}
     second[2] = dies("EOFError: Ran out of input")
+    files = {f"{host}.err": at_hour(7, first(at)) + second[at] for at, host in enumerate(HOSTS)}
+    assert judged(tmp_path, files) == ("attributed", (BROKEN,))
+
+
+@pytest.mark.parametrize("stopped", [True, False], ids=["told to stop", "killed"])
+@pytest.mark.parametrize("code", [-9, 1])
+def test_nor_is_one_after_which_its_host_reported_no_second_failure(tmp_path, stopped, code):
+    def first(place):
+        own = raised("KeyError: 1", 2) * (code == 1) + torchrun(1, 0, code)
+        ended = own if place == 1 else reset(2 * place) + torchrun(place, 0, 1)
+        return [x.replace("pid: 7", "pid: 5").replace("process 7", "process 5") for x in ended]
+
+    told = "W0504 09:10:55.100000 6 api.py:704] Received Signals.SIGTERM death signal"
+    second = dict.fromkeys(range(4), [told] * stopped) | {2: torchrun(2, 0, -11)}
     files = {f"{host}.err": at_hour(7, first(at)) + second[at] for at, host in enumerate(HOSTS)}
     assert judged(tmp_path, files) == ("attributed", (BROKEN,))
 
@@ -334,6 +387,14 @@ def test_peers_lose_a_host_whose_log_cannot_be_read(tmp_path):
     assert judged(tmp_path) == NOBODY
 
 
+@pytest.mark.parametrize("first", [0, 1])
+def test_files_that_are_named_after_the_run_name_no_host(tmp_path, first):
+    files = {f"llama3-{first + rank}.log": steps() + timed_out(rank) for rank in (0, 2)}
+    files[f"llama3-{first + 1}.log"] = steps() + raised("KeyError: 1", 1)
+    verdict = analyze(saved(tmp_path, files)).verdict
+    assert (verdict.hosts, verdict.ranks) == ((), (1,))
+
+
 # ---- dumps
 
 
@@ -359,6 +420,12 @@ def test_a_collective_that_gloo_gave_up_was_not_completed(tmp_path):
     assert analyze(tmp_path).verdict.ranks == (1,)
 
 
+def test_a_rank_whose_dump_was_not_collected_is_not_convicted(tmp_path):
+    for rank in (0, 2, 3):
+        gloo_dump(tmp_path, rank, retired=False)
+    assert judged(tmp_path)[0] == "ambiguous"
+
+
 def test_a_dump_from_a_host_whose_clock_is_off_is_of_this_run(tmp_path):
     for rank in range(4):
         gloo_dump(tmp_path, rank, retired=False, at_s=-900 * (rank == 1))
@@ -374,7 +441,12 @@ def test_an_old_record_that_the_kernel_logs_zone_moves_to_the_stall(tmp_path):
     assert judged(tmp_path, logs({}) | {f"{SOUND}/dmesg": [xid()]})[0] != "attributed"
 
 
-@pytest.mark.xfail(strict=True, reason="a run's name and a host's look alike")
-def test_files_that_are_named_after_the_run_name_no_host(tmp_path):
-    files = {f"llama3-{rank}.log": steps() + timed_out(rank) for rank in (0, 2)}
-    assert judged(tmp_path, files | {"llama3-1.log": steps() + raised("KeyError: 1", 1)})[1] == ()
+@pytest.mark.xfail(strict=True, reason="a dead host leaves the very same log")
+def test_a_log_that_was_cut_at_the_last_step(tmp_path):
+    assert judged(tmp_path, logs({1: []}))[0] != "attributed"
+
+
+@pytest.mark.xfail(strict=True, reason="a sound host leaves the very same log")
+def test_a_second_faulty_host_that_only_waited(tmp_path):
+    """The second host's GPU has hung too, with no record."""
+    assert set(judged(tmp_path, logs({2: dies("KeyError: 1")}))[1]) == {HOSTS[1], BROKEN}

@@ -170,7 +170,9 @@ def test_only_the_launcher_tells_of_the_end(tmp_path, launcher):
             f"(Worker pid={x.split(':')[1]}, ip=10.9.0.{n // 4 + 1}) {x}"
             for n, x in enumerate(begun)
         ]
-    assert blamed(tmp_path, {"job.out": begun + steps() + LAUNCHERS[launcher]}) == (BROKEN,)
+    verdict = analyze(saved(tmp_path, {"job.out": begun + steps() + LAUNCHERS[launcher]})).verdict
+    outcome = "ambiguous" if launcher == "Ray" else "attributed"  # Ray does not say of what it died
+    assert (verdict.outcome, verdict.hosts) == (outcome, (BROKEN,))
 
 
 @pytest.mark.parametrize("between", ",;\t")

@@ -23,6 +23,8 @@ class Clocks:
         usual = Counter(line.number("step") for line, _ in dated).most_common(1)
         alike = {x.who.host: stamp for x, stamp in dated if x.number("step") == usual[0][0]}
         self._ahead_s = _ahead_s(alike, self.last_step_at)
+        self._ran_again: set[str] = set()
+        self._failed_once: set[str] = set()
 
     def line_up(self, waits: Mapping[str, Stamp]) -> None:
         """Takes when each host began the wait that timed out, for those that date no step."""
@@ -48,20 +50,29 @@ class Clocks:
         return found.union(x for x in undated if (x.log.path, x.note.who.pid) in exits)
 
     def _earlier_runs(self, errors: Sequence[Line]) -> set[Line]:
-        """In files with no steps. torchrun reports one failure a run, so two are of two runs."""
+        """In files with no steps. torchrun ends a run by reporting one failure.
+
+        So whatever a rank of that host does well after that, or has done to it, is of a later run.
+        """
         stepping = {path for _, path in self._step_lines}
         by_file: dict[tuple[str, str], list[Line]] = defaultdict(list)
         for line in errors:
             if line.who.host and line.log.path not in stepping:
                 by_file[line.who.host, line.log.path].append(line)
         found: set[Line] = set()
-        for lines in by_file.values():
-            exits = [(x, x.stamp) for x in lines if x.stamp and "local_rank" in x.fields]
-            exits = [(line, at) for line, at in exits if line.note.is_exit]
-            ended = [x for x, at in exits if exits[-1][1].since(at) > CLOCK_SLACK_S]
+        for (host, _), lines in by_file.items():
+            dated = [(x, x.stamp) for x in lines if x.stamp and _is_of_a_run(x)]
+            exits = [(x, at) for x, at in dated if x.note.is_exit and "local_rank" in x.fields]
+            ended = [x for x, at in exits if dated[-1][1].since(at) > CLOCK_SLACK_S]
             end = max((line.note.last for line in ended), default=0)
             found.update(line for line in lines if line.note.last <= end)
+            if exits:
+                (self._ran_again if ended else self._failed_once).add(host)
         return found
+
+    def may_be_of_an_earlier_run(self, host: str) -> bool:
+        """Whether its file shows one failure, where other hosts' show a later run too."""
+        return bool(self._ran_again) and host in self._failed_once - self._ran_again
 
     def _before_last_step(self, errors: Sequence[Line]) -> set[Line]:
         early = {line for line in errors if self._is_early(line)}
@@ -91,6 +102,13 @@ class Clocks:
             return False  # the order of one host's lines outweighs their dates
         last = self._own_steps.get(host, self.last_step_at)
         return last is not None and stamp is not None and last.since(stamp) > CLOCK_SLACK_S
+
+
+def _is_of_a_run(line: Line) -> bool:
+    """A scheduler or a wrapper script may speak of one long after it has ended."""
+    if line.note.is_exit:
+        return "local_rank" in line.fields or (line.kind == "sigterm" and "pid" in line.fields)
+    return line.note.who.rank is not None or line.kind == "sigterm"
 
 
 def _followed_by_later_trouble(lines: Sequence[Line], early: set[Line]) -> list[Line]:

@@ -12,7 +12,7 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from firstfault.analyze import records, rivals
+from firstfault.analyze import giving_up, records, rivals
 from firstfault.analyze.identities import Line
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.logfile import Log
@@ -28,13 +28,6 @@ LATE_LINK_ERROR_S = 60.0  # after the first error, so it is about a peer that ha
 _OF_THE_NETWORK = frozenset(("port_down", "nic_fatal", "gid_changed"))
 _LOOPBACK = re.compile(r"localhost|127\.|::1$")
 _TIME_OUT = re.compile(r"[Tt]ime(?:d )?[Oo]ut")
-# How any library tells of a wait that failed, and the waits that are on no other rank.
-_OF_A_WAIT = re.compile(
-    r"time(?:d | )?out|deadline|heartbeat|unreachable|\bpeers?\b|broken ?pipe"
-    r"|connection ?(?:was )?(?:reset|refused|closed|lost|aborted)",
-    re.IGNORECASE,
-)
-_OUTSIDE_THE_JOB = re.compile(r"dataloader|http|url|boto|subprocess|queue", re.IGNORECASE)
 _MENTIONED, _RAISED, _FATAL = range(3)
 _MAY_BE_CAUGHT = frozenset(("exception", "cuda_oom"))
 
@@ -93,12 +86,12 @@ def select(
     # Those that their own hosts bear out come first, since they leave the others less to explain.
     signs.suspects.update([r.host for r in weighed if r.grade == "timely" and signs.shows(r)])
     faults = [record for record in weighed if signs.bear_out(record)]
-    faults = faults or [
-        record for record in _lone_exit(stories) if signs.is_on_every_path(record.host)
-    ]
     faults += _alike_in_teardown(stories, faults) + _alike_last_words(stories, faults, weighed)
     faults = rivals.settle(stories, faults, silent)
-    return faults, [] if faults or signs.suspects else list(filter(signs.leave_open, weighed))
+    if faults or signs.suspects:
+        return faults, []
+    exits = [record for record in _lone_exit(stories) if signs.is_on_every_path(record.host)]
+    return [], [*filter(signs.leave_open, weighed), *exits]
 
 
 def _own_errors(stories: Stories) -> Iterator[Record]:
@@ -203,20 +196,19 @@ def _odd_networks(stories: Stories) -> list[Record]:
 def _lone_exit(stories: Stories) -> list[Record]:
     """The processes that failed without a word, if all are on one host and nothing came before.
 
-    A waiter's own watchdog ends it in the same way, so no other host may be unaccounted for.
+    A waiter's own watchdog ends it in the same way, so this is only a lead.
     """
     spoke = {who.host for who, story in stories.all.items() if story.lines}
-    timed = {w.host for w, s in stories.all.items() if s.first(frozenset(("own_watchdog",)))}
     exits = [
-        Record(who.host, structs.replace(line, role="software", kind="exited"), "firm", who.rank)
+        Record(
+            who.host, structs.replace(line, role="software", kind="exited"), "doubtful", who.rank
+        )
         for who, story in stories.all.items()
         if (line := story.failing_exit) and not story.lines
-        if who.host not in (spoke if who.rank is None else timed)
+        if who.rank is not None or who.host not in spoke
     ]
     hosts = {record.host for record in exits}
     if len(hosts) != 1 or not spoke.union(stories.launcher, stories.job_logs) - hosts - {""}:
-        return []
-    if _has_a_rival(stories, *hosts):
         return []
     first = min((record.line for record in exits), key=lambda line: line.note.first)
     timed_out = filter(None, (story.first(TIMED_OUT) for story in stories.all.values()))
@@ -268,10 +260,12 @@ def _without_shifted(weighed: list[Record], signs: "_Signs") -> list[Record]:
     ]
 
 
-def _may_be_a_wait(error: Line) -> bool:
+def _may_be_a_wait(stories: Stories, error: Line) -> bool:
     """On a peer, in the script's own code or in a library that no pattern knows."""
-    words = f"{error.text('exception')} {error.text('message')}" * (error.kind == "exception")
-    return bool(_OF_A_WAIT.search(words)) and not _OUTSIDE_THE_JOB.search(words)
+    if error.kind not in ("exception", "killed"):
+        return False
+    words = f"{error.text('exception')} {error.text('message')}"
+    return giving_up.is_in_error(words) or stories.follows_a_wait(error)
 
 
 def _may_be_noise(stories: Stories, host: str, error: Line) -> bool:
@@ -290,7 +284,9 @@ def _grade_error(stories: Stories, story: Story, error: Line, ran_out: bool) -> 
     if error.note.of_a_thread or (story.joined_after(error) and not story.failing_exit):
         return "plausible"
     host = story.who.host
-    if _may_be_a_wait(error) or (
+    if stories.clocks.may_be_of_an_earlier_run(host):
+        return "doubtful"
+    if _may_be_a_wait(stories, error) or (
         _may_be_noise(stories, host, error) and _has_a_rival(stories, host)
     ):
         return "doubtful"
@@ -312,6 +308,7 @@ class _Signs:
         weighed: list[Record],
         ran_out: bool,
     ) -> None:
+        self._stories = stories
         host, idle = stories.layout.host, [p for p in positions.values() if not p.pending]
         self.suspects = {host(p.rank) for p in idle if p.state == "running"}
         self._quiet = {host(p.rank) for p in idle if p.state != "running"}
@@ -356,7 +353,7 @@ class _Signs:
             return True
         if not self._heard:
             return record.grade != "doubtful" and not record.ended
-        if _may_be_a_wait(record.line):
+        if _may_be_a_wait(self._stories, record.line):
             return False
         if record.grade == "doubtful":
             return self._waited and self._quiet == {host} and not (self.suspects or self._accused)

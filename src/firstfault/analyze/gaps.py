@@ -2,7 +2,8 @@
 
 A rank is silent only in a file that was read to its end, and is of the kind in which other ranks
 tell of their waits. A file that is *missing* is still a lead, since nothing can be collected from a
-dead host. One that is there and is *unread* is not even that.
+dead host. One that is there and is *unread* is not even that. Nor is a rank silent if its host's
+end is *unexplained*: it ended by itself, perhaps after a wait, and showed no fault.
 """
 
 import re
@@ -22,7 +23,7 @@ _DIGITS = re.compile(r"\d+")
 
 @dataclass(frozen=True)
 class Gap:
-    kind: Literal["missing", "unread"]
+    kind: Literal["missing", "unread", "unexplained"]
     text: str
 
 
@@ -34,7 +35,15 @@ def find(collected: Collected, stories: Stories, names: Names) -> dict[int, Gap]
         if rank not in collected.dumps
         if not ((story := stories.of_rank.get(rank)) and _tells_its_end(story))
     )
-    return {rank: gap for rank, story in unheard if (gap := files.gap(rank, story))}
+    found = {rank: gap for rank, story in unheard if (gap := files.gap(rank, story))}
+    for host in list(stories.on_host):
+        if line := stories.may_have_given_up(host):
+            where = f"{line.log.path}:{line.note.last}: {line.note.text}"
+            gap = Gap("unexplained", f"it shows no fault, and may have given up a wait: {where}")
+            undumped = (r for r in stories.layout.ranks_on(host) if r not in collected.dumps)
+            for rank in undumped:
+                found.setdefault(rank, gap)
+    return found
 
 
 def _tells_its_end(story: Story) -> bool:
@@ -44,6 +53,7 @@ def _tells_its_end(story: Story) -> bool:
 class _Files:
     def __init__(self, collected: Collected, stories: Stories, names: Names) -> None:
         self._stories, self._names, self._has_dumps = stories, names, bool(collected.dumps)
+        self._dumped = set(map(stories.layout.host, collected.dumps))
         writers: dict[str, set[str]] = defaultdict(set)  # by path
         self._users: dict[str, set[str]] = defaultdict(set)  # by form
         for host, logs in stories.job_logs.items():
@@ -87,8 +97,11 @@ class _Files:
         like_the_rest = self._telling and all(len(self._users[form]) > 1 for form in forms)
         if like_the_rest and not (lacks or has_errors_log):
             lacks = f"rank {rank} has no log of the kind that holds the other ranks' errors"
-        # A rank that dies or hangs writes no dump, and its peers' dumps show what it never did.
-        return Gap("missing", lacks) if lacks and not self._has_dumps else None
+        if lacks and self._has_dumps:
+            # A launcher stops a waiter's siblings before they can write theirs.
+            kind: Literal["missing", "unread"] = "unread" if host in self._dumped else "missing"
+            return Gap(kind, f"no dump of rank {rank} was found, nor a whole log")
+        return Gap("missing", lacks) if lacks else None
 
     def _form(self, path: str) -> str:
         """Equal for the same file of two hosts or ranks."""

@@ -12,6 +12,7 @@ from operator import itemgetter
 
 from msgspec import Struct
 
+from firstfault.analyze import giving_up
 from firstfault.analyze.repeats import Again, Repeats
 from firstfault.analyze.restarts import Restarts
 from firstfault.analyze.who import NOBODY, Labels, Who, of_joined_file, said_in
@@ -47,7 +48,7 @@ _OF_LATER_LINES = _OUTLIVED | {"next_file", "summary_row", "relayed", "chained_e
 _FIELDS_KEPT = frozenset(("address", "bus_id", "group_size", "world_size", "adapters", "network"))
 _KINDS_KEPT = frozenset(
     {"progress", "port_up", "driver_load", "started", "launched", "placement", "introduction"}
-    | {"drive_error", "other_device_error"}
+    | {"drive_error", "other_device_error", "word_of_a_wait"}
     | _OF_LATER_LINES
 )
 _REPEATED = frozenset(("remote_error", "nccl_error", "abort"))
@@ -310,6 +311,9 @@ def condense(lines: Iterable[str], log: Log, classifier: Classifier, labels: Lab
                 condenser.last_frame = number
                 raised_by = number + LINES_OF_A_FRAME if 'File "' in line else 0
                 continue
+            is_prose = reading.kind == "unknown" and number > raised_by  # and no line of source
+            if is_prose and giving_up.is_in_line(line[:MAX_LINE_CHARS]):
+                reading, form = Reading("benign", "word_of_a_wait", reading.fields), None
             if not _is_kept(reading):
                 if form and number > STAMPED_WITHIN_LINES:
                     repeats.ignore(form)

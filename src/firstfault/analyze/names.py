@@ -1,8 +1,9 @@
 """The hosts' names, and which host each file is from.
 
 A name is never invented. It is a host's if the job file lists it, if a log's own text gives it as
-one, or if it is what varies between paths that are otherwise alike, as in dmesg/NAME.txt. One host
-may go by several: a short and a long one, a pod's or a container's, and a file's.
+one, or if it is what varies between paths that are otherwise alike, as in dmesg/NAME.txt. Logs that
+are only counted off show no host. One host may go by several names: a short and a long one, a pod's
+or a container's, and a file's.
 """
 
 import re
@@ -117,7 +118,7 @@ class Names:
     def _add_from_paths(self, files: Iterable[str], ranked: set[str]) -> None:
         shapes = {_DIGITS.sub("0", name) for name in self._spellings if _DIGITS.search(name)}
         families: dict[str, set[str]] = defaultdict(set)
-        new = set()
+        new, of_machines = set(), set()
         for file in files:
             if self.in_path(file):
                 continue
@@ -131,7 +132,10 @@ class Names:
                         new.add(name)
                     elif of_a_machine or holds_ranks or _DIGITS.search(name):
                         families[_DIGITS.sub("", path.replace(name, "*"))].add(name)
-        self._add(new.union(*(names for names in families.values() if len(names) > 1)))
+                        if of_a_machine or at < len(parts) - 1:
+                            of_machines.add(name)
+        alike = (names for names in families.values() if len(names) > 1)
+        self._add(new.union(*(x for x in alike if x & of_machines or not _are_counted(x))))
 
     def in_path(self, path: str) -> str:
         """The known host that a path is named after, or ""."""
@@ -168,6 +172,13 @@ class Names:
         self._merge(pair for pair in pairs if not self._listed.issuperset(pair))
         for name in unused.difference(self._of_file.values()):
             self._spellings.pop(name, None)
+
+
+def _are_counted(names: set[str]) -> bool:
+    """As a run's files are, by rank or by node: llama3-0.log, llama3-1.log and so on."""
+    numbers = sorted(int(name[len(name.rstrip(string.digits)) :][:9] or -1) for name in names)
+    first = min(max(numbers[0], 0), 1)
+    return numbers == [*range(first, first + len(names))]
 
 
 def _speakers(log: Log) -> set[str]:

@@ -27,7 +27,6 @@ _SUMMARIES = {
     "node_failure": "{host} was reported lost by the job's scheduler or launcher",
     "gid_changed": "{host} changed its RDMA address, and every failed path leads to or from it",
     "odd_network": "{host} fell back to sockets, while its peers chose a faster network",
-    "exited": "{ranks} on {host} exited without a word, while the others were sound",
     "segfault": "{ranks} on {host} crashed with a segmentation fault",
 }
 _Named = TypeVar("_Named", Verdict, Finding)

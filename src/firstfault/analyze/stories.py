@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from firstfault.analyze import paths
+from firstfault.analyze import giving_up, paths
 from firstfault.analyze.clocks import Clocks
 from firstfault.analyze.identities import Identities, Line
 from firstfault.analyze.layout import UNNAMED
@@ -30,6 +30,7 @@ _OF_THE_HOST = frozenset(
 )
 _OF_THE_LAUNCHER = frozenset(("cancelled", "launcher_summary", "node_slow", "unkillable_task"))
 _FAILING_EXITS = frozenset(("worker_exit", "abort"))  # a victim's, or the sequel to an own error
+_OF_GIVING_UP = frozenset(("own_watchdog", "word_of_a_wait"))
 _KERNELS = ("process", "xid", "pci")  # fields that a process does not print of its own crash
 
 
@@ -154,6 +155,10 @@ class Stories:
             self.on_host[who.host].append(story)
         for host, here in self.on_host.items():
             _share_unsigned_waits(here, len(self.layout.ranks_on(host)))
+        self._words_of_waits: dict[str, list[Line]] = defaultdict(list)  # by host
+        for line in _told_of_giving_up(identities.lines):
+            if not (self._is_stepped_past(line) or self._follows_a_stop(line)):
+                self._words_of_waits[line.who.host].append(line)
         self.clocks.line_up(self._waits_began())
         self.stalled_at = self._date_stall()
 
@@ -165,6 +170,28 @@ class Stories:
     def ran_out(self) -> bool:
         """Whether the scheduler gave a reason of its own for ending the job."""
         return any(line.text("reason") for lines in self.launcher.values() for line in lines)
+
+    def follows_a_wait(self, error: Line) -> bool:
+        """Whether its own process, or for all that the file shows any, had just told of one."""
+        return any(
+            x.log is error.log and x.note.first < error.note.last
+            for x in self._words_of_waits.get(error.who.host or "?", ())
+            if x.who.rank in (None, error.who.rank)
+        )
+
+    def may_have_given_up(self, host: str) -> Line | None:
+        """The line that shows it, for a host on which no rank is seen to wait or to fail."""
+        here = self.on_host.get(host, ())
+        if not host or any(story.blocked or story.own_error for story in here):
+            return None
+        firsts = (story.exits[0] for story in here if story.exits and not story.lines)
+        ended = (line for line in firsts if self._ended_by_itself(line))
+        return next(iter(self._words_of_waits.get(host, ())), None) or next(ended, None)
+
+    def _ended_by_itself(self, exited: Line) -> bool:
+        if exited.kind in _FAILING_EXITS:
+            return exited.number("exit_code") != 0
+        return bool(exited.number("exit_code")) and not self._follows_a_stop(exited)
 
     def peer(self, line: Line) -> str:
         """The host that a line names as its peer, if only one answers to that address."""
@@ -397,6 +424,14 @@ def _share_unsigned_waits(here: Sequence[Story], ranks: int) -> None:
         ]
         if said and (not story.lines or said[0].note.repeats >= ranks):
             story.lines += [replace(line, who=story.who) for line in said]
+
+
+def _told_of_giving_up(lines: Sequence[Line]) -> list[Line]:
+    """A line such as "step 7 timed out" is read as a step. Words that most steps have are not."""
+    steps = [line for line in lines if line.kind == "progress"]
+    odd = [line for line in steps if giving_up.is_in_line(line.note.text)]
+    told = [x for x in lines if x.kind in _OF_GIVING_UP and not paths.is_a_kernel_log(x.log.path)]
+    return told + odd if len(odd) <= max(2, len(steps) // 2) else told
 
 
 def _tells_of_a_wait(line: Line) -> bool:

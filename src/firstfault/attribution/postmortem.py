@@ -37,6 +37,7 @@ from firstfault.job import channels
 _ONE_SIDED = frozenset(("broadcast", "reduce", "gather", "scatter", "coalesced", "operation"))
 _ROLL_CALLS = ("peer_lost", "stall_warning")
 _COLLECT = "Collect the missing logs, or Flight Recorder dumps."
+_FIND_CAUSE = "Read its last lines. If it had waited, dumps would show for whom."
 _CHECK_SHARED = "Nothing singles out a host. Check the job's code, configuration, data and storage."
 ALIKE, UNALIKE = "alike", "unalike"  # the signatures of errors that came together on several hosts
 
@@ -172,7 +173,8 @@ def failed_link(case: Case) -> None:
     else:
         other = hosts[1] if len(hosts) == 2 else "a peer whose address no log ties to a host"
         summary = f"the path between {hosts[0]} and {other} failed"
-    case.claim(
+    _claim_unless_it_gave_up(
+        case,
         Claim(
             rule="unreachable_host" if unreachable else "dead_path",
             outcome="attributed" if unreachable else "ambiguous",
@@ -182,7 +184,7 @@ def failed_link(case: Case) -> None:
             links=[Link("record", e.host, e.text, (e.id,)) for e in list(paths.values())[:3]],
             ends=[rank for host in hosts for rank in case.facts.ranks_on(host)],
             check="" if unreachable else "No end logs a fault. Check the cables and switches.",
-        )
+        ),
     )
 
 
@@ -200,7 +202,8 @@ def lost_peer(case: Case) -> None:
     gaps = [e for e in _gaps(case).values() if e.host == hosts[0] and e.kind == "unread"]
     if gaps:  # it may have given up on another, and said so
         return
-    case.claim(
+    _claim_unless_it_gave_up(
+        case,
         Claim(
             rule="lost_peer",
             summary=f"its peers lost {hosts[0]}, which logged no trouble of its own",
@@ -209,8 +212,17 @@ def lost_peer(case: Case) -> None:
             proof=Proof("unseen_stall", events=tuple(event.id for event in losses[:3])),
             links=[Link("record", event.host, event.text, (event.id,)) for event in losses[:3]],
             ends=case.facts.ranks_on(hosts[0]),
-        )
+        ),
     )
+
+
+def _claim_unless_it_gave_up(case: Case, claim: Claim) -> None:
+    """Peers lose the first host to give up a wait, just as they lose a broken one."""
+    gaps = [e for e in _gaps(case).values() if e.host in claim.hosts and e.kind == "unexplained"]
+    if gaps and claim.outcome == "attributed":
+        link = Link("absence", gaps[0].host, gaps[0].text, (gaps[0].id,))
+        claim = replace(claim, outcome="ambiguous", links=[*claim.links, link], check=_FIND_CAUSE)
+    case.claim(claim)
 
 
 def no_last_words(case: Case) -> None:
@@ -239,6 +251,7 @@ def no_last_words(case: Case) -> None:
             return
         outcome = "ambiguous" if outcome == "attributed" else outcome
     named = outcome != "unattributed"
+    check = _FIND_CAUSE if any(gap.kind == "unexplained" for gap in gaps) else _COLLECT
     proof = Proof("unseen_stall", events=_cited(leads.values()), waiter=_waiter(case, ranks))
     text = f"rank {ranks[0]} shows no error and no pending operation"
     if len(gaps) == len(ranks):
@@ -258,7 +271,7 @@ def no_last_words(case: Case) -> None:
                 *leads.values(),
             ],
             ends=ranks if named else (),
-            check="" if outcome == "attributed" else _COLLECT,
+            check="" if outcome == "attributed" else check,
         )
     )
 
@@ -320,7 +333,7 @@ def _leads(case: Case) -> dict[str, Link]:
 
 def _gaps(case: Case) -> dict[int, Event]:
     """By rank: why the files would not hold its last words."""
-    return {e.rank: e for e in case.facts.events if e.kind in ("missing", "unread")}
+    return {e.rank: e for e in case.facts.events if e.kind in ("missing", "unread", "unexplained")}
 
 
 def _unread(ranks: list[int], gap: Event) -> Claim:
@@ -329,7 +342,7 @@ def _unread(ranks: list[int], gap: Event) -> Claim:
         outcome="unattributed",
         summary=f"nothing shows how {name_ranks(ranks)} ended: {gap.text}",
         proof=NOBODY,
-        check="Collect that log whole, as plain text, and analyze again.",
+        check="Collect its log whole and as plain text, or its dump, and analyze again.",
     )
 
 
