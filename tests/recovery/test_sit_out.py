@@ -171,7 +171,7 @@ def test_a_host_whose_kernel_answers_neither_of_two_others_sits_out_with_nobody_
 def test_probes_that_failed_while_an_agent_stalled_count_only_if_they_outlast_that(for_s, out):
     site = Site()
     beat = site.beats.pop("h2")
-    site.probes("h2", "silent")
+    site.probes("h2", "silent", by=list(site.beats))
     assert site.after(2.0) == ()
     site.beats["h2"] = beat
     site.rank(3, HERE, "inside", for_s=1.0)
@@ -226,6 +226,9 @@ def test_one_end_of_a_dead_path_sits_out_once_all_wait():
     assert site.after() == ()  # either end may be cut off from everyone
     site.probes("h0", "answered")
     site.probes("h2", "answered")
+    assert site.after() == ()  # so may either, with the two that reach it
+    site.probes("h0", "answered", by=["h5", "h7"])
+    site.probes("h2", "answered", by=["h5", "h7"])
     assert site.after() == (1,)
 
 

@@ -22,6 +22,7 @@ from firstfault.job.spec import MAX_SETTLING_S
 
 MAX_ALL_PAIRS_HOSTS = 256  # a larger group is probed only where its ranks say they wait
 MAX_TESTED_SIDE = 128  # hosts; a larger side is not asked to show that it is enclosed
+MAX_FULLY_PROBED_JOB = 32  # hosts; in a larger job, a host's side is looked for in its rack
 MAX_HOSTS_SHOWN = 2  # in a chain, which stays within ten lines. The bundle has them all
 APART_BEATS = 3  # hosts whose last heartbeats were this close fell silent together
 AGENTLESS_S = 1.0  # more, since an agent may have died just before, with no stand-in yet
@@ -199,11 +200,24 @@ def _judge_host(case: Case, host: str, failed: dict[str, Probe]) -> None:
         case.want_ages.update(witnesses)
         case.want_witnesses.add(host)  # those that have probed it so far may be the ones cut off
         case.probe(witnesses, witnesses)
+        _look_for_company(case, host)
         case.suspect([host], "no probe reaches it", is_timed=True)
         return
     summary = f"no host can reach {host} on the training network"
     events, links = case.facts.cite(*sorted(failed)), [_probe_link(case, host, failed)]
     case.claim(_absent(case, "unreachable_host", summary, [host], window_s, events, links))
+
+
+def _look_for_company(case: Case, host: str) -> None:
+    """Hosts that are cut off with it may not be waiting on the cut, and so not be probed."""
+    facts, place = case.facts, case.facts.places.get(host)
+    if place is None or host in facts.silences:
+        return
+    count = len(facts.job.hosts)
+    size = min(facts.job.hosts_per_rack, MAX_TESTED_SIDE) if count > MAX_FULLY_PROBED_JOB else count
+    first = place - place % size
+    near = range(first, min(first + size, count))
+    case.probe([host], (facts.view.holder(facts.job, each) for each in near))
 
 
 def _judge_sides(case: Case, sides: Sides, shut: list[tuple[str, ...]]) -> set[str]:
@@ -214,6 +228,7 @@ def _judge_sides(case: Case, sides: Sides, shut: list[tuple[str, ...]]) -> set[s
     enclosed: set[str] = set()
     for side, seed in {sides.of(seed): seed for seed in seeds}.items():
         if len(side) <= MAX_TESTED_SIDE:
+            _look_for_company(case, seed)
             case.probe(side, sides.beyond(seed)[:WITNESSES_NEEDED])
         if not sides.untested(side):
             _judge_side(case, sides, side)

@@ -4,8 +4,12 @@ A missed heartbeat proves nothing: the agent may be dead, or cut off from the co
 coordinator may be behind. It only makes other hosts probe that one. A host is *cut off* if
 
 - it says that a port of its is down; or
-- two hosts' probes of it go unanswered, and no host's is answered or refused; or
+- it is not heard, two hosts' probes of it go unanswered, and none is answered or refused; or
+- it is heard, and most of a *panel* of hosts from all over the job cannot reach it; or
 - it is the chosen end of a dead path between two hosts that exchange data.
+
+Probes fail from both sides of a cut, and whoever happened to probe a host may all be on the other
+one. So a host that is heard is judged only by its panel, and a path only once both ends' have told.
 
 A stalled agent is silent on both networks too, and a port may be one that the job does not use. So
 none of these shows that the ranks are cut off, until some are late for want of them. And an unheard
@@ -18,6 +22,7 @@ from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import filterfalse, islice
 from math import inf
+from typing import NamedTuple
 from zlib import crc32
 
 from firstfault.effects import Send
@@ -29,6 +34,7 @@ from firstfault.wire.messages import Ask, Heartbeat
 OVERDUE_BEATS = 1.5  # probing starts this many periods after a host's last heartbeat
 WITNESSES = 3  # one more than are needed
 WITNESSES_NEEDED = 2  # one failed probe may be one dead path
+PANEL = 16  # witnesses of a host that is heard; in a small job, that is all the others
 MAX_TARGETS = 256  # at a time; more would bury a coordinator that is merely behind
 MAX_TRIES = 64  # hosts looked at for each witness
 STEPS_TO_SERVE = 2  # the first may have been decided before the host fell silent
@@ -58,6 +64,31 @@ class _Slack:
     def relax(self, period_s: float, now_s: float) -> None:
         if now_s - self._changed_at_s > SLACK_HALF_LIFE_S:
             self.extra_s, self._changed_at_s = max(0.0, (self.extra_s - period_s) / 2), now_s
+
+
+class _Poll(NamedTuple):
+    """What a host's panel has told so far."""
+
+    size: int
+    side: frozenset[str]  # the host, and those that reach it
+    against: int
+
+    @property
+    def is_lost(self) -> bool:
+        return self.against >= WITNESSES_NEEDED and 2 * self.against > self.size + 1
+
+    @property
+    def is_won(self) -> bool:
+        return 2 * len(self.side) > self.size + 1
+
+    @property
+    def is_over(self) -> bool:
+        return self.is_won or len(self.side) + self.against > self.size
+
+    @property
+    def weakness(self) -> tuple[bool, str]:
+        """It is the same for all the hosts on one side of an even split."""
+        return not self.is_won, "" if self.is_won else min(self.side)
 
 
 class Reach:
@@ -147,7 +178,8 @@ class Reach:
             self.reached = set()
             self.in_doubt = False
             return []
-        failed, reached = self._results()
+        failed, passed = self._results()
+        reached = set(passed)
         self.reached, step, trains = reached, self._roster.step, self._trains
         for host, since in self._unheard.items():
             if host in reached or since > step or not trains(host):
@@ -160,20 +192,33 @@ class Reach:
             cut.setdefault(host, "it has gone silent on both networks")
         needed = min(WITNESSES_NEEDED, len(self._heard_at_s))
         for host, probers in failed.items():
-            if host not in reached and host not in served and trains(host):
-                if not self.is_heard(host) and len(probers) >= needed:
-                    cut.setdefault(host, "it has gone silent on both networks")
-                elif len(probers) >= WITNESSES_NEEDED:
-                    cut.setdefault(host, "no probe reaches it")
+            is_silent = not (self.is_heard(host) or host in reached or host in served)
+            if is_silent and trains(host) and len(probers) >= needed:
+                cut.setdefault(host, "it has gone silent on both networks")
+        doubted = [h for h in failed if h not in cut and trains(h) and self.is_heard(h)]
+        polls = self._polls(doubted, failed, passed)
+        for host in (host for host, poll in polls.items() if poll.is_lost):
+            cut[host] = "most hosts cannot reach it" if host in reached else "no probe reaches it"
         paths = list(self._dead_paths(failed, reached, cut))
-        self.away, self.cut_off = list(cut), cut | self._ends_of(paths)
         open_ends = [host for ends, _ in paths for host in ends]
-        self.in_doubt = bool(paths or set(unheard) - reached - served)
+        polls |= self._polls([host for host in open_ends if host not in polls], failed, passed)
+        self.away, self.cut_off = list(cut), cut | self._ends_of(paths, polls)
+        is_polling = not all(poll.is_over or poll.is_lost for poll in polls.values())
+        self.in_doubt = bool(paths or is_polling or set(unheard) - reached - served)
         first = self._one_of_each_replica(unheard, reached)
         unplugged = filter(trains, self._unplugged)
-        probed = {*open_ends, *unheard}
-        targets = list(dict.fromkeys([*first, *unplugged, *open_ends, *unheard]))
-        return self._ask(targets, probed, now_s)
+        targets = list(dict.fromkeys([*first, *unplugged, *polls, *open_ends, *unheard]))
+        return self._ask(targets, {*open_ends, *unheard}, polls, now_s)
+
+    def _polls(
+        self, hosts: list[str], failed: dict[str, dict[str, float]], passed: dict[str, set[str]]
+    ) -> dict[str, _Poll]:
+        known, polls = list(self._state.known) if hosts else [], {}
+        for host in islice(dict.fromkeys(hosts), MAX_TARGETS):
+            panel = set(self._witnesses(host, known, PANEL))
+            side = frozenset({host, *panel.intersection(passed.get(host, ()))})
+            polls[host] = _Poll(len(panel), side, len(panel.intersection(failed.get(host, ()))))
+        return polls
 
     def _gone(self, suspects: set[str]) -> set[str]:
         knocks = Counter(host for hosts in self._unanswered.values() for host in hosts)
@@ -183,17 +228,17 @@ class Reach:
         state = self._state
         return host in state.places and any(map(state.view.trains, state.replicas_on([host])))
 
-    def _results(self) -> tuple[dict[str, dict[str, float]], set[str]]:
-        """Each host's failed probes, by prober, with their ages; and the hosts that responded."""
+    def _results(self) -> tuple[dict[str, dict[str, float]], dict[str, set[str]]]:
+        """Each host's failed probes, by prober, with their ages; and who has reached it."""
         failed: dict[str, dict[str, float]] = {}
-        reached = set()
+        passed: dict[str, set[str]] = {}
         for prober, probes in self._probes.items():
             for probe in probes:
                 if probe.result != "silent":
-                    reached.add(probe.host)
+                    passed.setdefault(probe.host, set()).add(prober)
                 elif prober not in self._unplugged and probe.host not in self._back_at_s:
                     failed.setdefault(probe.host, {})[prober] = probe.for_s
-        return failed, reached
+        return failed, passed
 
     def _dead_paths(
         self, failed: dict[str, dict[str, float]], reached: set[str], cut: dict[str, str]
@@ -220,14 +265,20 @@ class Reach:
             for axis in (topology.replica, topology.shard)
         )
 
-    def _ends_of(self, paths: list[tuple[tuple[str, str], bool]]) -> dict[str, str]:
-        """One end of each is enough: an unheard one, or else the one that is on more paths."""
-        known = sorted({(min(ends), max(ends)) for ends, is_known in paths if is_known})
+    def _ends_of(
+        self, paths: list[tuple[tuple[str, str], bool]], polls: dict[str, _Poll]
+    ) -> dict[str, str]:
+        """One end of each is enough: on the weaker side, or unheard, or else on more paths."""
+        told = {host: poll.weakness for host, poll in polls.items() if poll.is_over}
+        settled = (ends for ends, is_known in paths if is_known and told.keys() >= set(ends))
+        known = sorted({(min(ends), max(ends)) for ends in settled})
         count = Counter(host for ends in known for host in ends)
         chosen: dict[str, str] = {}
         for one, other in known:
             if one not in chosen and other not in chosen:
-                far, end = sorted((one, other), key=lambda h: (not self.is_heard(h), count[h]))
+                far, end = sorted(
+                    (one, other), key=lambda h: (told[h], not self.is_heard(h), count[h])
+                )
                 chosen[end] = f"no probe passes between it and {far}"
         return chosen
 
@@ -241,17 +292,21 @@ class Reach:
                 chosen.append(host)
         return chosen
 
-    def _ask(self, targets: list[str], probed: set[str], now_s: float) -> list[Send]:
+    def _ask(
+        self, targets: list[str], probed: set[str], polls: dict[str, _Poll], now_s: float
+    ) -> list[Send]:
         asked_at_s, again_s = self._asked_at_s, self._roster.timing.settle_s / 2
         self._asked_at_s = {host: asked_at_s.get(host, -inf) for host in targets[:MAX_TARGETS]}
         due = [host for host, at_s in self._asked_at_s.items() if now_s - at_s >= again_s]
         hosts = list(self._state.known) if due else []
         checks, knocks = defaultdict[str, list[str]](list), defaultdict[str, list[str]](list)
         for target in due:
-            witnesses = list(islice(self._witnesses(target, hosts), WITNESSES))
+            for witness in self._witnesses(target, hosts, PANEL) if target in polls else ():
+                checks[witness].append(target)
+            witnesses = list(self._witnesses(target, hosts, WITNESSES))
             for witness, control in zip(witnesses, witnesses[1:] + witnesses[:1], strict=True):
-                checks[witness] += [target] if target in probed else []
-                if control != witness and target not in self.reached:
+                checks[witness] += [target] if target in probed and target not in polls else []
+                if control != witness and target not in self.reached and target not in polls:
                     knocks[witness] += [control, target]
                 self._asked_at_s[target] = now_s
         return [
@@ -259,13 +314,15 @@ class Reach:
             for witness in checks
         ]
 
-    def _witnesses(self, target: str, hosts: list[str]) -> Iterator[str]:
+    def _witnesses(self, target: str, hosts: list[str], count: int) -> Iterator[str]:
         """They are spread over the job, and every coordinator picks the same ones."""
-        start, stride = crc32(target.encode()), len(hosts) // WITNESSES
-        offsets = (leg * stride + n for n in range(MAX_TRIES) for leg in range(WITNESSES))
+        start, stride = crc32(target.encode()), max(1, len(hosts) // count)
+        offsets = (leg * stride + n for n in range(MAX_TRIES) for leg in range(count))
         taken = {target}
         for host in (hosts[(start + offset) % len(hosts)] for offset in offsets):
             unfit = host in self.cut_off or host in self._unplugged or host in self._state.aside
             if host not in taken and self.is_heard(host) and not unfit:
                 taken.add(host)
                 yield host
+                if len(taken) > min(count, len(hosts) - 1):
+                    return
