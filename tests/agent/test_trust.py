@@ -67,7 +67,8 @@ def test_a_rank_cannot_print_a_port_back_up():
     ("printed", "code", "cause"),
     [
         ([*TRACEBACK, ECC, "Compile with `TORCH_USE_CUDA_DSA` to enable it."], 1, "device"),
-        ([ECC], 1, "device"),
+        ([ECC], 1, "exception"),
+        ([ECC], -6, "device"),
         (["  what():  CUDA error: uncorrectable ECC error encountered", "frame #0: f"], -6, "device"),
         (
             [*TRACEBACK, "torch.distributed.DistBackendError: NCCL error in: a.cpp", "Last error:",

@@ -99,7 +99,10 @@ class Process:
         if device and error and error.reading.kind in _OF_CUDA:
             return Ending("crashed", device.reading.kind, device.line, "device")
         if error and error.reading.role == "hardware":
-            if code in _UNCAUGHT and (error.site or words.raised_symptom_at_s <= error.at_s):
+            # An exit flushes whatever text the script had printed last. An abort does not.
+            is_real = error.site or "what():" in error.line or code == -SIGABRT or device
+            is_last = error.site or words.raised_symptom_at_s <= error.at_s
+            if code in _UNCAUGHT and is_real and is_last:
                 return Ending("crashed", error.reading.kind, error.line, "device")
             error = None
         signalled = code is not None and code < 0 and code != -SIGABRT
