@@ -38,7 +38,7 @@ def has_run(position: Position, step: int) -> bool:
     return not position.joining and position.step >= step
 
 
-def _completed(position: Position) -> tuple[int, int]:
+def completed(position: Position) -> tuple[int, int]:
     return position.step, position.enqueued - len(position.pending)
 
 
@@ -137,7 +137,7 @@ class Controls:
         if has_twins or at.state != "running" or not _is_first_stage(at):
             return False
         members = self._seen(rank for group in self._groups(at) for rank in group)
-        if any(_is_first_stage(each) and _completed(each) > _completed(at) for each in members):
+        if any(_is_first_stage(each) and completed(each) > completed(at) for each in members):
             return False
         waiter = self.waiter(at.rank)
         return not any(map(self.twin_has_done_more, filter(None, (at, waiter))))
@@ -146,7 +146,7 @@ class Controls:
         """Ranks that wait at one point may have enqueued more or less, so only the rest counts."""
         self.ask(self.twins(at.rank))
         twins = filter(self._has_survived, self._seen(self.twins(at.rank)))
-        return any(_completed(twin) > _completed(at) for twin in twins)
+        return any(completed(twin) > completed(at) for twin in twins)
 
     def _groups(self, at: Position) -> list[Sequence[int]]:
         """Those in which it has completed an operation. Before its first, an elastic job's own."""

@@ -4,11 +4,13 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
 from itertools import islice
+from operator import attrgetter
 
 from msgspec import structs
 
 from firstfault.attribution.case import NOBODY, Case, Claim, name_hosts, name_ranks, outcome_for
 from firstfault.attribution.graph import Node
+from firstfault.attribution.recurrence import MISMATCH, unless_recurring
 from firstfault.attribution.verdict import Proof
 from firstfault.evidence.positions import Position
 
@@ -34,7 +36,7 @@ def mismatches(case: Case) -> None:
             claim = _claim(case, "mismatch", what, odd, [node], majority)
             peers = islice((waiter for waiter in node.waiters if waiter not in odd), 1)
             shown = [structs.replace(case.entered(peer, "entered"), kind="twin") for peer in peers]
-            case.claim(replace(claim, links=[*claim.links, *shown]))
+            _claim_unless_recurring(case, replace(claim, links=[*claim.links, *shown]), odd)
 
 
 def _is_in_doubt(case: Case, node: Node, usual: str) -> bool:
@@ -62,7 +64,15 @@ def cycles(case: Case, circle: int) -> None:
     outnumbered = [w for n in cycle if len(n.waiters) < len(n.blockers) for w in n.waiters]
     decided = len(facts.hosts(waiter.rank for waiter in outnumbered)) == 1
     named = outnumbered if decided else waiters
-    case.claim(_claim(case, "wait_cycle", "entered operations out of order", named, cycle, decided))
+    claim = _claim(case, "wait_cycle", "entered operations out of order", named, cycle, decided)
+    _claim_unless_recurring(case, claim, named)
+
+
+def _claim_unless_recurring(case: Case, claim: Claim, odd: list[Position]) -> None:
+    """A rank that is the odd one on a second host follows its code, or was right all along."""
+    if claim.outcome == "attributed" and len(claim.hosts) == 1 and not case.facts.bundle.final:
+        claim = unless_recurring(case.facts, claim, min(odd, key=attrgetter("rank")), MISMATCH)
+    case.claim(claim)
 
 
 def _claim(

@@ -273,15 +273,19 @@ def _lost_connections(case: Case, nodes: Sequence[Node]) -> bool:
 
 
 def _uncorroborated(case: Case, nodes: Sequence[Node]) -> Sequence[Node]:
-    """The waits that all come down to one host's word, and to one GPU there.
+    """The waits that one dead GPU, the waiter's own, would explain.
 
     Other replicas wait for whatever stops this one. Ranks that stopped alike bear each other out.
+    A wait in another operation does not: the unseen rank may be held up short of it.
     """
     facts = case.facts
     first = [n for n in nodes if len(set(map(facts.topology.replica, n.members))) == 1] or nodes
-    waiters = [waiter for node in first for waiter in node.waiters]
-    are_alike = len(waiters) > 1 and len({(node.op.name, node.op.seq) for node in first}) == 1
-    return () if are_alike or len(facts.hosts(w.rank for w in waiters)) > 1 else first
+    alike: dict[tuple[str, int, int], list[Node]] = {}
+    for node in first:
+        alike.setdefault((node.op.name, node.op.seq, node.lowest - node.blockers[0]), []).append(
+            node
+        )
+    return [node for node, *others in alike.values() if not others and len(node.waiters) == 1]
 
 
 def _may_be_at_fault(case: Case, node: Node, is_uncorroborated: bool) -> bool:
@@ -368,8 +372,10 @@ def _has_waited_out(case: Case, waiter: Position, ends: Sequence[int]) -> bool:
     excused_s = waiter.allowed_s + max(0.0, paused_s - waiter.usual_s)
     # They meet this often. A sound host can take twice as long over it, and still be working.
     round_s = waiter.apart_s - waiter.still_s + waiter.usual_s
-    due_s = max(limit_s, UNSEEN_DEADLINE_S, SETTLED_FACTOR * round_s + timing.settle_s)
-    return waiter.still_s - excused_s >= limit_s or waiter.apart_s - excused_s >= due_s
+    apart_s = max(waiter.still_s, waiter.apart_s) - excused_s
+    if apart_s < SETTLED_FACTOR * round_s + timing.settle_s:
+        return False
+    return waiter.still_s - excused_s >= limit_s or apart_s >= max(limit_s, UNSEEN_DEADLINE_S)
 
 
 def _paused_s(position: Position, with_waits: bool) -> float:

@@ -18,7 +18,7 @@ from firstfault.attribution.case import (
     name_ranks,
     outcome_for,
 )
-from firstfault.attribution.controls import LATEST_S, progress
+from firstfault.attribution.controls import LATEST_S, completed, progress
 from firstfault.attribution.facts import position_in
 from firstfault.attribution.recurrence import failure_of
 from firstfault.attribution.verdict import Link, Proof, Trouble
@@ -179,9 +179,11 @@ def _survivor(case: Case, dead: Position, known_s: float) -> Position | None:
         waits_for_it = graph.node_of[theirs.rank] in behind
         is_level = progress(theirs) == progress(dead) and theirs.between_steps == dead.between_steps
         outlived = theirs.state == "running" and facts.past_limit(min(known_s, theirs.still_s))
-        if is_level and facts.past_limit(known_s):
+        # Ranks that wait in one operation may have enqueued more or less behind it.
+        waits_alike = theirs.pending and dead.pending and completed(theirs) == completed(dead)
+        if (is_level or waits_alike) and facts.past_limit(known_s):
             case.want_ages.add(facts.host(theirs.rank))
-        as_far = is_level and ((theirs.pending and dead.pending) or outlived)
+        as_far = (is_level or waits_alike) if outlived else (is_level and waits_alike)
         # Nothing of firstfault's makes an unchanged script's ranks catch up with each other.
         blocked = graph.node_of[theirs.rank] or (theirs.state == "loading" and not theirs.done)
         goes_on = not (facts.job.elastic or blocked)

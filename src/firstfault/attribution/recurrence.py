@@ -6,9 +6,10 @@ job from host to host. A failure *repeats* an earlier one with the same signatur
 - in the same rank, which has not trained in between; or
 - in another replica, at the step that failed then or at the next, which is given the lost batch.
 
-It is the job's once it has repeated on a second host. An exception says more than a kill or a hang
-does, so in the same rank it is the job's whatever came between. All hangs look alike, and two hosts
-do hang together, so a batch is blamed for hangs only on the third host, and never for a signal.
+It is the job's once it has repeated on a second host. An exception or a wrong operation says more
+than a kill or a hang does, so in the same rank it is the job's whatever came between. All hangs
+look alike, and two hosts do hang together, so a batch is blamed for hangs only on the third host,
+and never for a signal or a wrong operation.
 """
 
 import dataclasses
@@ -22,7 +23,8 @@ from firstfault.attribution.verdict import Failure, Link
 from firstfault.evidence.events import Event
 from firstfault.evidence.positions import Position
 
-HANG = "hang"  # the signature of every one
+HANG, MISMATCH = "hang", "mismatch"  # the signature of every one
+OF_LIVE_RANKS = (HANG, MISMATCH)  # no event tells of these, and no process has ended
 _MAY_COME_OF_A_BATCH = ("oom_kill", "segfault", HANG)
 MAX_QUOTED_CHARS = 300
 MAX_CLEARED = 16  # any before those were cleared by an earlier verdict
@@ -59,17 +61,20 @@ def job_error(case: Case) -> None:
         case.claim(claim)
 
 
-def unless_recurring(facts: Facts, hung: Claim, at: Position) -> Claim:
-    """The claim against a hung host, or the one that clears it."""
-    if hung.trouble != "stuck" or not (at.state == "running" or at.warming_up):
+def unless_recurring(facts: Facts, hung: Claim, at: Position, signature: str = HANG) -> Claim:
+    """The claim against a host whose rank has stopped, or the one that clears it."""
+    is_in_a_step = at.state == "running" or at.warming_up or signature == MISMATCH
+    if hung.trouble != "stuck" or not is_in_a_step:
         return hung
     healing = at.warming_up
     view = facts.view.number if healing else at.view
-    failure = Failure(hung.hosts[0], at.rank, HANG, at.step, at.enqueued, view, healing, False)
-    failure = _counted(facts, replace(failure, warming_up=at.warming_up))
-    if recurring := _came_back(facts, failure, hung.links[0]):
+    failure = Failure(hung.hosts[0], at.rank, signature, at.step, at.enqueued, view, healing, False)
+    failure = replace(failure, warming_up=at.warming_up)
+    counted = _counted(facts, failure)
+    if recurring := _came_back(facts, counted, hung.links[0]):
         return dataclasses.replace(recurring, may_resume=hung.may_resume)
-    return dataclasses.replace(hung, failure=failure)
+    # A host that keeps entering the wrong operation is at fault each time.
+    return dataclasses.replace(hung, failure=counted if signature == HANG else failure)
 
 
 def _counted(facts: Facts, failure: Failure) -> Failure:
@@ -82,7 +87,7 @@ def _counted(facts: Facts, failure: Failure) -> Failure:
 def _came_back(facts: Facts, failure: Failure, evidence: Link) -> Claim | None:
     repeated = _repeated(facts, failure)
     before = repeated + (_repeated(facts, repeated[-1].failure) if repeated else [])
-    if failure.raised:
+    if failure.raised or failure.signature == MISMATCH:
         before += [each for each in _alike(facts, failure) if each.failure.rank == failure.rank]
     elsewhere = [each for each in before if each.failure.host != failure.host]
     cleared = {n for each in elsewhere for n in (each.incident, *each.failure.earlier)}
@@ -90,7 +95,7 @@ def _came_back(facts: Facts, failure: Failure, evidence: Link) -> Claim | None:
     if len(cleared) < (2 if failure.signature == HANG and not followed_rank else 1):
         return None
     hosts = name_hosts(list(dict.fromkeys([*(e.failure.host for e in elsewhere), failure.host])))
-    what = "hang" if failure.signature == HANG else "error"
+    what = failure.signature if failure.signature in OF_LIVE_RANKS else "error"
     if followed_rank:
         shared, check = f"each ran rank {failure.rank}", "what that rank alone does or reads"
     else:

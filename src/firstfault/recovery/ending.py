@@ -11,7 +11,7 @@ so. But ending is decided from exits alone, so that a job never idles for want o
 from collections import Counter
 from collections.abc import Callable, Container, Iterable
 
-from firstfault.attribution.recurrence import HANG
+from firstfault.attribution.recurrence import OF_LIVE_RANKS
 from firstfault.job import hostlist
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import End, Replan
@@ -175,7 +175,7 @@ def _replaced_failures(state: JobState) -> dict[int, tuple[str, int]]:
         if (plan := incident.plan) and plan.epoch > state.view.lineage:
             for failure in incident.failures():
                 replica = state.topology.replica(failure.rank)
-                exited = failure.signature != HANG and not failure.healing
+                exited = failure.signature not in OF_LIVE_RANKS and not failure.healing
                 if exited and replica in state.unproven and replica not in out:
                     found[replica] = failure.host, failure.step
             out.update(plan.replicas)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from firstfault.attribution import bundle as bundles
 from firstfault.attribution.case import Case
-from firstfault.attribution.recurrence import HANG
+from firstfault.attribution.recurrence import OF_LIVE_RANKS
 from firstfault.attribution.rules import conclude
 from firstfault.attribution.verdict import Finding, Verdict
 from firstfault.effects import Now
@@ -78,7 +78,7 @@ class Incidents:
     def precedents(self, events: list[Event]) -> tuple[bundles.Precedent, ...]:
         """Earlier process failures that were like one of these."""
         state = self._state
-        signatures = {HANG, *(event.fault.signature for event in events if event.fault)}
+        signatures = {*OF_LIVE_RANKS, *(event.fault.signature for event in events if event.fault)}
         return tuple(
             bundles.Precedent(
                 each.number, failure, each.slot >= state.begun, failure.rank in each.trained

@@ -1,0 +1,16 @@
+# A mismatch that followed its rank convicted one spare after another
+
+**Found by.** The developers, while testing K34.
+
+**How it showed.** Two faulty members of three outvoted the sound one. Each restart named that rank's new
+host, until six sound spares were set aside. A branch that only one rank takes does the same.
+
+**Cause.** Exceptions, kills and hangs were compared with earlier incidents, but mismatches were not.
+
+**Fix.** A rank that is the odd one on a second host makes the failure the job's. The new verdict names
+nobody, and clears the first host.
+
+**Test.** `tests/virtual/test_innocents.py`, the rank that is the odd one on a second host.
+
+**What remains.** The first verdict still names the outvoted host, if none of the members has done that
+operation before. One fault and two alike then leave the same reports, and one is far likelier.

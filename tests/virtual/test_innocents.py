@@ -1,0 +1,79 @@
+"""Scenarios in which a sound host looks guilty. A blind host has neither agent nor stand-in."""
+
+import pytest
+
+from firstfault.recovery.records import SitOut
+from firstfault.sim.checker.run import Run
+from firstfault.sim.virtual.run import run
+from tests.virtual.scenes import fault, outcome_of, scene
+
+REAL = {"step_s": 10.0, "collective_timeout_s": 600.0, "resync_s": 30.0}
+
+
+def blind(host, at_s, for_s):
+    return fault("reporter_crash", host, id=host, stand_in=False, at_s=at_s, for_s=for_s)
+
+
+def answers(scenario):
+    return [(each.outcome, *sorted(each.hosts)) for each in outcome_of(scenario).verdicts]
+
+
+@pytest.mark.parametrize("elastic", [True, False])
+@pytest.mark.parametrize("dead", ["h0", "h2"])
+def test_a_blind_stage_is_not_convicted_for_a_gpu_that_died_in_its_send_or_receive(dead, elastic):
+    scenario = scene(
+        blind("h1", 0.1, 25),
+        fault("gpu_fatal", dead, at_s=5.11, report_delay_s=15),
+        job={"tp": 1, "pp": 4, "dp": 1, "elastic": elastic, "spares": 4},
+        duration_s=12,
+    )
+    assert answers(scenario)[0] == ("ambiguous", "h0", "h1", "h2")
+
+
+@pytest.mark.parametrize(("pp", "dp"), [(1, 4), (2, 2)])
+def test_a_blind_host_at_half_speed_in_long_passes_is_not_named(pp, dp):
+    scenario = scene(
+        blind("h1", 190, 250),
+        fault("straggler", "h1", at_s=200, factor=2, for_s=200),
+        job={"pp": pp, "dp": dp, "elastic": False},
+        timing=REAL | {"step_s": 45.0, "pass_s": 15.0},
+        duration_s=340,
+    )
+    assert answers(scenario) == []
+
+
+def outvoted():
+    faults = (fault("collective_mismatch", host, id=host, on="launch") for host in ("h0", "h1"))
+    job = {"tp": 1, "pp": 1, "dp": 3, "elastic": False, "spares": 6}
+    return scene(*faults, job=job, duration_s=30)
+
+
+def test_a_rank_that_is_the_odd_one_on_a_second_host_clears_the_first():
+    judged = Run(outvoted(), run(outvoted()))
+    rules = [each.verdict.findings[0].rule for each in judged.judgements]
+    assert rules[0] == "mismatch" and set(rules[1:]) == {"recurring_error"}
+    assert not judged.state.aside
+
+
+@pytest.mark.parametrize(
+    ("pp", "dp", "rack", "at_s", "out"),
+    [
+        (1, 5, ["h0", "h1"], 5.0, {0, 1}),
+        (2, 4, ["h0", "h1", "h2"], 5.0, {0, 1}),
+        (3, 2, ["h0", "h1"], 5.9, {0}),
+        (3, 2, ["h4", "h5"], 5.0, {1}),
+    ],
+)
+def test_a_rack_that_loses_its_uplink_sits_out_and_is_named_whole(pp, dp, rack, at_s, out):
+    hosts = [f"h{n}" for n in range(pp * dp)] + [f"spare{n}" for n in range(4)]
+    paths = ((one, other) for one in rack for other in hosts if other not in rack)
+    scenario = scene(
+        *(fault("path_blackhole", *ends, id="".join(ends), at_s=at_s) for ends in paths),
+        job={"tp": 1, "pp": pp, "dp": dp, "spares": 4},
+        timing={"step_s": 2.0, "collective_timeout_s": 20.0, "resync_s": 3.0},
+        duration_s=34,
+    )
+    judged = Run(scenario, run(scenario))
+    sit_outs = (made.record for made in judged.decisions if isinstance(made.record, SitOut))
+    assert {replica for each in sit_outs for replica in each.replicas} == out
+    assert {host for each in judged.judgements for host in each.verdict.hosts} == set(rack)
