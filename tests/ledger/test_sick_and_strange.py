@@ -6,7 +6,7 @@ import pytest
 
 from firstfault.coordinator.membership import Membership
 from firstfault.ledger.core import CannotRecover
-from firstfault.ledger.memory import Listed, Served, decode
+from firstfault.ledger.memory import Listed, Served, Whole, decode
 from firstfault.recovery.records import Coordinators
 from firstfault.recovery.requests import Refused
 from firstfault.wire.lives import EXCUSAL
@@ -143,7 +143,7 @@ def as_released_before(cluster):
     """Stops all, and leaves their disks as 0.2.0.dev1 wrote them: format 1, with no list."""
     cluster.crash(*cluster.nodes)
     for name, disk in cluster.disks.items():
-        kept = (each for each in disk if not isinstance(decode(each), Served | Listed))
+        kept = (each for each in disk if not isinstance(decode(each), Served | Listed | Whole))
         cluster.disks[name] = [b"\1" + each[1:] for each in kept]
 
 

@@ -245,9 +245,13 @@ def restart(
 
 
 @click.command()
+@click.option(
+    "--absent-lost", is_flag=True,
+    help="Go on over a new or damaged disk, and give up what only the absent coordinators hold.",
+)  # fmt: skip
 @_yes_option
 @with_client
-def recover(client: Client, yes: bool, as_json: bool) -> None:
+def recover(client: Client, absent_lost: bool, yes: bool, as_json: bool) -> None:
     """Resume deciding after a majority of coordinators was down together, or restored.
 
     Bringing every coordinator back is the safe way. Use this only if some cannot return.
@@ -256,7 +260,7 @@ def recover(client: Client, yes: bool, as_json: bool) -> None:
     if quorum is None or (quorum.has_quorum and not quorum.needs_recover):
         raise Rejected("the coordinators have a quorum, so there is nothing to recover")
     _confirm(f"{quorum.waiting_for or quorum.warning} {quorum.risk}", yes)
-    found = client.recover(actor())
+    found = client.recover(actor(), absent_lost)
     if as_json:
         print_json(found)
     else:

@@ -52,7 +52,7 @@ class CallServer:
                 )
                 self._answer(question, "done", status)
             elif isinstance(call, calls.Recover):
-                effects = core.recover(call.actor, call.request_id, now)
+                effects = core.recover(call.actor, call.request_id, now, call.absent_lost)
                 self._answer(question, "done", None)
             elif not core.ledger.member.is_member and not isinstance(call, calls.Entries):
                 self._answer(question, "no_quorum", core.quorum(now).waiting_for)  # it never will

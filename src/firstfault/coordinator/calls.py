@@ -107,6 +107,7 @@ class Submit(_Call, frozen=True):
 class Recover(_Call, frozen=True):
     actor: str
     request_id: str
+    absent_lost: bool
 
 
 Call = Look | Entries | Barrier | Submit | Recover

@@ -27,11 +27,11 @@ from firstfault.evidence.batch import BadBatch, Batch
 from firstfault.evidence.events import Lane
 from firstfault.job.spec import Job
 from firstfault.ledger.chosen import Trimming, Volume
-from firstfault.ledger.core import Ledger
+from firstfault.ledger.core import CannotRecover, Ledger
 from firstfault.ledger.member import Member
 from firstfault.ledger.messages import Envelope, PeerPing, Recall, StateReport, Write
 from firstfault.ledger.snapshot import StateSnapshot
-from firstfault.ledger.status import Quorum
+from firstfault.ledger.status import Quorum, describe_loss
 from firstfault.recovery import records
 from firstfault.store.core import EvidenceStore, LoadPage, Store
 from firstfault.store.holdings import Holdings, Inventory
@@ -254,16 +254,20 @@ class CoordinatorCore:
     def end_read(self, ticket: int) -> None:
         self.ledger.end_read(ticket)
 
-    def recover(self, actor: str, request_id: str, now: Now) -> list[Effect]:
+    def recover(
+        self, actor: str, request_id: str, now: Now, absent_lost: bool = False
+    ) -> list[Effect]:
         """Goes on without absent coordinators or lost records. Raises CannotRecover."""
         if request_id in self.decider.state.requests:
             return []
         quorum = self.quorum(now)
         effects: list[Effect] = []
         if quorum.risk == LOST_EVENTS_RISK:
+            if not (self.ledger.began_whole or absent_lost):
+                raise CannotRecover(describe_loss([self.name]))
             effects += self.ledger.waive_absent(now)
         elif quorum.risk != LOST_RECORDS_RISK:
-            effects += self.ledger.recover(now)
+            effects += self.ledger.recover(now, absent_lost)
         note = f"An operator ran `recover`. {quorum.waiting_for or quorum.warning}"
         self._recovery = records.Entry(
             record=records.Note("recover", note),

@@ -21,6 +21,7 @@ import structlog
 import zstandard
 
 from firstfault.ledger.chosen import SlotMark, Volume
+from firstfault.ledger.memory import Whole, encode
 from firstfault.ledger.messages import Write
 from firstfault.ledger.snapshot import StateSnapshot
 from firstfault.store.disk import REAL_DISK, Disk, make_folder
@@ -109,6 +110,16 @@ class LedgerFiles:
         self.log = LogFile(data / LEDGER_FILE, LEDGER_KIND, disk)
         if self.log.damage != "none":
             _log.warning("the ledger's log is damaged", damage=self.log.damage)
+
+    def recover(self) -> tuple[list[bytes], SlotMark]:
+        """The log's facts, with a word of any damage, and where the volumes end. Call it once."""
+        facts, archived = self.log.take_recovered(), self.volumes.end()
+        if self.volumes.is_damaged_at(archived):
+            _log.warning("a volume of the ledger is damaged", slot=archived.slot)
+            facts.append(encode(Whole(False)))
+        elif self.log.holes:
+            facts.insert(self.log.holes[-1], encode(Whole(False)))
+        return facts, archived
 
     def write(self, write: Write) -> None:
         if not write.volumes:

@@ -62,8 +62,8 @@ class LocalClient:
         """The index of the entry that records it. Raises Refused or NoQuorum."""
         return int(await self._ask(calls.Submit(request, request_id, actor), timeout_s, int))
 
-    async def recover(self, actor: str, request_id: str) -> None:
-        await self._ask(calls.Recover(actor, request_id), 0.0, None)
+    async def recover(self, actor: str, request_id: str, absent_lost: bool) -> None:
+        await self._ask(calls.Recover(actor, request_id, absent_lost), 0.0, None)
 
     async def post(self, batch: Batch, timeout_s: float) -> None:
         """Returns once a majority has synced it. Raises NoQuorum."""

@@ -60,15 +60,14 @@ class Server:
             config.retention.keep_hours * 3600,
             machine.disk,
         )
-        if files.volumes.is_damaged_at(archived := files.volumes.end()):
-            _log.warning("a volume of the ledger is damaged", slot=archived.slot)
+        facts, archived = files.recover()
         self._core = CoordinatorCore(
             name,
             config.names,
             config.job_spec(),
             machine.now(),
             nonce=secrets.randbits(62),
-            log=files.log.take_recovered(),
+            log=facts,
             urgent=segments.recover(),
             locations=config.locations,
             release=version("firstfault"),

@@ -18,7 +18,14 @@ from firstfault.ledger.chosen import Trimming, Volume
 from firstfault.ledger.member import EvidenceToCopy, Member
 from firstfault.ledger.memory import MemberMemory, MembersIn
 from firstfault.ledger.messages import Envelope, Write
-from firstfault.ledger.status import STRANGER, Quorum, Standing, describe, describe_outsider
+from firstfault.ledger.status import (
+    STRANGER,
+    Quorum,
+    Standing,
+    describe,
+    describe_loss,
+    describe_outsider,
+)
 from firstfault.ledger.write_ahead import Effect
 from firstfault.wire.lives import NONCE_BITS, Lives, excused
 from firstfault.wire.members import Location
@@ -87,6 +94,7 @@ class Ledger:
         memory = MemberMemory(members, log, members_in, trimming)
         self.member = member(name, memory, evidence, life, self._in_file.get(name))
         self._release = release
+        self.began_whole = memory.is_whole
         self.chosen = self.member.memory.chosen
         self.wake_at = self._listed_at_s = now.mono_s
         self._members = self.member.members
@@ -142,7 +150,7 @@ class Ledger:
     def end_read(self, ticket: int) -> None:
         self._reads.discard(ticket)
 
-    def recover(self, now: Now) -> list[Effect]:
+    def recover(self, now: Now, absent_lost: bool = False) -> list[Effect]:
         """Lets the members that are up go on without the rest. They must be a majority."""
         quorum = self.quorum(now)
         if quorum.has_quorum:
@@ -154,12 +162,25 @@ class Ledger:
                 f"`recover` would not help. {quorum.waiting_for} A coordinator that is lost for"
                 " good can be started under its old name with an empty data directory."
             )
+        if (known_loss := self._known_loss(quorum)) and not absent_lost:
+            raise CannotRecover(known_loss)
         return self.waive_absent(now)
+
+    def _known_loss(self, quorum: Quorum) -> str:
+        """Why `recover` is unsafe, unless the whole disks that are up meet every majority."""
+        member = self.member
+        whole = {member.name} if member.memory.is_whole else set()
+        for peer, seen in self._seen.items():
+            if seen.ping.is_whole and member.is_current(peer, seen.life):
+                whole.add(peer)
+        present = _present(quorum)
+        if len(whole.intersection(present)) + self._members.majority > len(self._members.names):
+            return ""
+        return describe_loss(name for name in present if name not in whole)
 
     def waive_absent(self, now: Now) -> list[Effect]:
         """Raises CannotRecover."""
-        member = self.member
-        present = [s.name for s in self.quorum(now).members if s.state in ("voting", "catching_up")]
+        member, present = self.member, _present(self.quorum(now))
         if not member.keeps_enough(present):
             raise CannotRecover(
                 f"the file's list has changed, and {', '.join(present)} are under half of the last"
@@ -361,7 +382,7 @@ class Ledger:
             member.caught_up, bool(member.attempt), self._trouble(now_s), member.waivers,
             member.covers, self._misses(now_s), member.name in member.settled, self._release,
             self._strangers, self.store_trouble, self._names_in_file,
-            self.hosts_unheard_s < HEARS_HOSTS_S,
+            self.hosts_unheard_s < HEARS_HOSTS_S, member.memory.is_whole,
         )  # fmt: skip
 
     def _hold_back(self, now: Now, wait_s: float) -> None:
@@ -423,7 +444,12 @@ class Ledger:
         )  # fmt: skip
         hearing = (seen[name].ping.hears_hosts for name in names if self._is_up(name, now_s))
         is_deaf = self.hosts_unheard_s >= DEAF_S and any(hearing)
-        return replace(quorum, caught_up=member.caught_up, is_deaf=is_deaf)
+        risk = quorum.risk and (self._known_loss(quorum) or quorum.risk)
+        return replace(quorum, caught_up=member.caught_up, is_deaf=is_deaf, risk=risk)
+
+
+def _present(quorum: Quorum) -> list[str]:
+    return [each.name for each in quorum.members if each.state in ("voting", "catching_up")]
 
 
 def _standing(name: str, seen: _Sighting, now_s: float) -> Standing:

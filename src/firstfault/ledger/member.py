@@ -40,6 +40,7 @@ from firstfault.ledger.memory import (
     Met,
     Served,
     Voted,
+    Whole,
     encode,
 )
 from firstfault.ledger.messages import Ballot, Envelope, Vote
@@ -409,6 +410,8 @@ class Member:
         if not self.caught_up and (present := self._met_waiver(copied)):
             self.caught_up = self.rebuilt = True
             self.waived = tuple(peer for peer in self.peers if peer not in present)
+        if self.caught_up:
+            self._note(Whole(True))
         if self.caught_up and members.number == 0:
             self._note(Served(self.name, members.names))
         if self.caught_up and (members.number == 0 or 1 + len(sound) >= members.majority):

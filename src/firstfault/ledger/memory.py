@@ -1,7 +1,7 @@
 """What a member keeps on disk: a fold over facts.
 
-Facts only ever raise what is known, so the fold gives the same result when a failed write is
-repeated, and a lower but still true one when a damaged log has holes.
+Facts that are written only ever raise what is known, so the fold gives the same result when a
+failed write is repeated, and a lower but still true one when a damaged log has holes.
 """
 
 from collections.abc import Callable, Iterable
@@ -41,6 +41,12 @@ class Served(_Fact, frozen=True):
     names: tuple[str, ...]
 
 
+class Whole(_Fact, frozen=True):
+    """It has caught up on this disk. A start puts the opposite in the place of any damage."""
+
+    is_whole: bool
+
+
 class Voted(_Fact, frozen=True):
     slot: int
     vote: Vote  # a promise leaves out the value that is on disk already
@@ -58,7 +64,7 @@ class Learned(_Fact, frozen=True):
     value: bytes
 
 
-Fact = Met | Listed | Served | Voted | Confirmed | Learned
+Fact = Met | Listed | Served | Whole | Voted | Confirmed | Learned
 MembersIn = Callable[[bytes], Members | None]  # the new list that a value holds, if any
 
 _decoder: msgspec.msgpack.Decoder[Fact] = msgspec.msgpack.Decoder(Fact)
@@ -89,11 +95,13 @@ class MemberMemory:
         self.lives: Lives = {}
         self.origin = b""  # the digest of the first value, which tells ledgers apart, once known
         self.served: Served | None = None  # the latest
+        self.is_whole = False  # if so, the disk may still be old
         self.chosen = ChosenValues(trimming)
         self.votes: dict[int, Vote] = {}  # only for slots from len(chosen) on
         self._beyond_gap: dict[int, bytes] = {}
-        for record in log:
+        for at, record in enumerate(log):
             fact = decode(record)
+            self.is_whole |= at == 0 and record[0] == OLDEST_FORMAT  # which did not say
             if self.apply(fact) and isinstance(fact, Met) and record[0] == OLDEST_FORMAT:
                 # That format has no list. The last one is among the names that it has met.
                 self.served = Served("", tuple(name for name in self.lives if name != EXCUSAL))
@@ -122,6 +130,7 @@ class MemberMemory:
         return [
             Met(self.lives),
             Listed(self.members, self.origin),
+            Whole(self.is_whole),
             *([self.served] if self.served else ()),
             *(Learned(*each) for each in (values | self._beyond_gap).items()),
             *(Voted(*each) for each in self.votes.items()),
@@ -142,6 +151,9 @@ class MemberMemory:
         if isinstance(fact, Served):
             before, self.served = self.served, fact
             return fact != before
+        if isinstance(fact, Whole):
+            was_whole, self.is_whole = self.is_whole, fact.is_whole
+            return was_whole != fact.is_whole
         if fact.slot < len(self.chosen):
             return False
         old = self.vote(fact.slot)

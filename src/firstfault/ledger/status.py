@@ -1,5 +1,6 @@
 """The quorum as one member sees it, in words for an operator."""
 
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct
@@ -7,7 +8,7 @@ from msgspec import Struct
 from firstfault.wire.members import Location, Members
 
 RECOVER_RISK = (
-    "If a disk among the coordinators that are up is old, empty or damaged, a verdict, a plan or"
+    "If a disk among the coordinators that are up is an old copy, a verdict, a plan or"
     " acknowledged evidence that only the absent ones still hold is lost, and a contradicting plan"
     " may follow. With intact disks nothing is lost."
 )
@@ -92,6 +93,14 @@ def describe(
         proposer=proposer if has_quorum else "",
         members=members,
         excused=excused,
+    )
+
+
+def describe_loss(names: Iterable[str]) -> str:
+    return (
+        f"{', '.join(names)} started on a new or damaged disk, so records or acknowledged events"
+        " may be held only by the absent coordinators. Bring those back. Only if their disks are"
+        " lost for good, run `firstfault recover --absent-lost`."
     )
 
 

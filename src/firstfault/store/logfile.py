@@ -126,6 +126,9 @@ class LogFile:
         found = scan(path, kind) if path.exists() else Scan([], "none", b"")
         self.damage = found.damage
         self.recovered = [record.body for record in found.records]
+        ends = [HEADER_BYTES, *(record.end for record in found.records)]
+        # For each hole among those, how many of them come before it.
+        self.holes = [at for at, record in enumerate(found.records) if record.start != ends[at]]
         self._marker = found.marker or os.urandom(8)
         self.size_bytes = found.records[-1].end if found.records else HEADER_BYTES
         self.was_cut_back = False  # past whole records, which a reader may have seen

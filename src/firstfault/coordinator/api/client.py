@@ -126,9 +126,9 @@ class Client:
                 return found
         return first
 
-    def recover(self, actor: str) -> models.Status:
+    def recover(self, actor: str, absent_lost: bool = False) -> models.Status:
         self.status_for_recover()
-        action = models.Action(actor=actor, request_id=uuid.uuid4().hex)
+        action = models.Action(actor=actor, request_id=uuid.uuid4().hex, absent_lost=absent_lost)
         return self._send("/v1/recover", action, models.Status)
 
     def _get(self, path: str, kind: type[_T], **params: Any) -> _T:

@@ -315,6 +315,7 @@ class Action(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     job: dict[str, Any] | None = None
     now: bool = False  # for `stop`: with no new checkpoint
     fresh: bool = False  # for `start`: from step 0 instead of the latest checkpoint
+    absent_lost: bool = False  # for `recover`: give up what only the absent coordinators hold
 
 
 class Change(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -236,7 +236,7 @@ class Service:
     async def recover(self, action: Action) -> Status:
         """Returns once the coordinators decide again."""
         request_id = f"recover/{action.request_id or uuid.uuid4().hex}"
-        await self.local.recover(action.actor or "api", request_id)
+        await self.local.recover(action.actor or "api", request_id, action.absent_lost)
         deadline_s = time.monotonic() + REQUEST_TIMEOUT_S
         await self._be_current()
         while request_id not in self.state.requests:

@@ -1,0 +1,24 @@
+# `recover` over an empty or damaged disk lost a record
+
+**Found by.** The project's own list of known bugs (K13).
+
+**How it showed.** Two of three decide a record. One goes down, and the other comes back on an empty disk. `status` offered
+`recover`, which gave that slot a second value, although only one disk was lost.
+
+**Cause.** `recover` took every disk that was up for intact, and left it to the operator to know better.
+
+**Fix.** A disk records that it has caught up, and damage that is found at a start cancels that. `recover` is refused unless
+the whole disks that are up meet every majority. `--absent-lost` is for when the absent ones' disks are gone too, so that the
+record is lost already. Starting those on empty disks does the same, but their machines may not exist.
+
+**Test.** `tests/ledger/test_recover.py`.
+
+**Cost.** A first start that lacks a coordinator needs that flag, since a new disk looks like a lost one.
+
+## What cannot be fixed
+
+An old copy of a disk is a disk that was once intact. Let b restart beside a, with c away. In one world b's disk is intact, and
+c is gone for good. In another, b and c then decided a record that nobody else heard of, and b was put back. Both a and b see
+the same bytes in both, so either `recover` never works, or it loses that record. A log that has lost only its end is the same
+case, since a power loss leaves one too. If an agent was told of the record, the loss [is noticed](a-ledger-outgrew-its-agents.md).
+`test_recover_over_an_old_copy_of_a_disk_loses_nothing` is marked as expected to fail.
