@@ -146,6 +146,16 @@ def test_a_voting_coordinator_is_not_healthy_until_repaired(http, ledger):
     assert http.get("/v1/events?cursor=end").json()["missing"] == 0
 
 
+def test_past_the_limit_on_posts_only_a_fatal_record_is_taken(http, ledger):
+    def post(line):
+        return http.post("/v1/events", json={"id": "a", "host": "h1", "lines": [line]})
+
+    ledger.stores = (StoreStatus(folder="bulk-0", streams=1_000_000),)
+    until(lambda: http.get("/v1/status") and post("a line").status_code == 429)
+    assert "1,000,000 posts" in post("a line").json()["detail"]
+    assert post("NVRM: Xid (PCI:0000:3b:00): 79, GPU has fallen off the bus.").status_code == 200
+
+
 def test_nobody_is_told_to_wait_for_the_repair_of_a_coordinator_that_is_down():
     states = {"c0": "unreachable", "c1": "voting", "c2": "voting", "c3": "catching_up"}
     quorum = SimpleNamespace(members=[Standing(n, state, 0, None) for n, state in states.items()])

@@ -4,7 +4,9 @@ import time
 
 import pytest
 
+from firstfault.store.core import EvidenceStore
 from firstfault.store.disk import Disk
+from firstfault.store.holdings import Holdings
 from firstfault.store.reader import EvidenceReader, ForeignCursor, Query
 from firstfault.store.segments import Segments, segment_numbers, segment_path
 from tests.store.batches import batch
@@ -135,3 +137,33 @@ def test_a_cursor_skips_nothing_on_any_disk(tmp_path, disk):
 def test_a_search_folds_the_line_as_it_folds_the_text(tmp_path, typed):
     Segments(tmp_path / "bulk-0", 1, 1 << 20, KEEP_S).append([batch(text="Straße ﬁle")])
     assert texts(EvidenceReader(tmp_path), text=typed) == ["Straße ﬁle 1"]
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_one_host_that_fills_a_lane_leaves_the_others_a_reserve(tmp_path, restarted):
+    segments = Segments(tmp_path, 1, 50_000, KEEP_S)
+    segments.append([batch(host="h1")])
+    while not segments.full:
+        segments.append([batch(text=os.urandom(500).hex())])
+    if restarted:
+        segments.close()
+        segments = Segments(tmp_path, 1, 50_000, KEEP_S)
+        list(segments.recover())
+    store = EvidenceStore("bulk", (), Holdings())
+    store.full, store.has_reserve_for = segments.full, segments.has_reserve_for
+    for host, is_taken in [("h0", False), ("h1", True), ("new", True)]:
+        store.on_batch(host, given := batch(9, host=host))
+        assert store.knows(given) == is_taken
+    while segments.has_reserve_for("h1"):
+        segments.append([batch(host="h1")])
+    assert 56_250 <= segments.size_bytes < 57_000
+    segments.append([batch(host="from a peer")])
+
+
+def test_what_has_expired_no_longer_counts_against_its_host(tmp_path):
+    segments = filled(tmp_path)
+    segments.append([batch(host="h1")])
+    assert not segments.has_reserve_for("h0") and segments.has_reserve_for("h1")
+    for _ in range(3):
+        segments.expire(time.monotonic() + 2 * KEEP_S)
+    assert segments.has_reserve_for("h0") and not segments.has_reserve_for("h1")

@@ -35,13 +35,13 @@ from firstfault.ledger.status import Quorum, describe_loss
 from firstfault.recovery import records
 from firstfault.store.core import EvidenceStore, LoadPage, Store
 from firstfault.store.holdings import Holdings, Inventory
-from firstfault.store.messages import FetchPage, Fill, Have
+from firstfault.store.messages import Fill, StoreMessage
 from firstfault.wire.lives import Lives
 from firstfault.wire.members import MAX_COORDINATORS, Location, Members
 from firstfault.wire.messages import Heartbeat, Unheard
 
 FromHost = Heartbeat | Batch
-FromPeer = Envelope | Have | FetchPage | Fill | Unheard
+FromPeer = Envelope | StoreMessage | Unheard
 Effect = Send | Broadcast | Write | Recall | Store | LoadPage
 
 LOST_RECORDS_RISK = (
@@ -181,7 +181,7 @@ class CoordinatorCore:
             return []
         if isinstance(message, Unheard):
             return [*self.decider.on_unheard(peer, message, now)]
-        if not isinstance(message, Have | FetchPage | Fill):
+        if not isinstance(message, StoreMessage):
             raise Forbidden(f"{peer} is a coordinator, and may not send {type(message).__name__}")
         store = self._store_of(message.lane)
         if not store.heeds(peer, message):

@@ -12,7 +12,7 @@ from typing import Any
 import structlog
 
 from firstfault.evidence.batch import Batch
-from firstfault.store.messages import Enquiry
+from firstfault.store.messages import Confirm, Enquiry
 from firstfault.wire.limits import COORDINATOR_LIMITS
 from firstfault.wire.network import Allowed, Connection, Listener, Network, PeerLink
 from firstfault.wire.peers import Address, Peer, PeerRole
@@ -118,9 +118,10 @@ class Endpoint:
         role, name = connection.peer
         if role == "host":
             reason = refusal(self._on_host, name, message)
-        elif isinstance(message, Batch | Enquiry):
-            self._callers[f"{name}/api"] = connection
-            reason = refusal(self._on_post, f"{name}/api", message)
+        elif isinstance(message, Batch | Enquiry | Confirm):
+            caller = f"{name}/{'reads' if isinstance(message, Confirm) else 'api'}"
+            self._callers[caller] = connection
+            reason = refusal(self._on_post, caller, message)
         else:
             self._callers[name] = connection
             self._on_peer(name, message)

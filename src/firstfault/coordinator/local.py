@@ -9,6 +9,7 @@ from typing import Any
 from firstfault.config.cluster import Config
 from firstfault.coordinator import calls
 from firstfault.coordinator.calls import CoordinatorStatus
+from firstfault.coordinator.confirmer import Confirmer
 from firstfault.coordinator.decider.core import Refused
 from firstfault.coordinator.ledger_files import Volumes
 from firstfault.coordinator.poster import Poster
@@ -32,6 +33,7 @@ class LocalClient:
         self._volumes = Volumes(config.coordinator(network.me.name).data)
         self._pipe = Pipe(calls.CallResult, self._on_answer, on_close)
         self._poster = Poster(config, network)
+        self._confirmer = Confirmer(config.locations[network.me.name], network)
         self.is_secure = config.credentials is not None
         self._numbers = count()
         self._asked: dict[int, asyncio.Future[calls.CallResult]] = {}
@@ -57,6 +59,10 @@ class LocalClient:
     async def barrier(self, timeout_s: float) -> int:
         """A count of entries that covers all that any client had seen by the time of this call."""
         return int(await self._ask(calls.Barrier(), timeout_s, int))
+
+    async def holds_all_events(self) -> bool:
+        """Whether this disk is seen, soon, to hold every event acknowledged before this call."""
+        return await self._confirmer.confirm()
 
     async def request(self, request: Request, request_id: str, actor: str, timeout_s: float) -> int:
         """The index of the entry that records it. Raises Refused or NoQuorum."""

@@ -32,7 +32,7 @@ from firstfault.evidence.batch import Batch
 from firstfault.ledger.chosen import Trimming
 from firstfault.ledger.core import HEARS_HOSTS_S
 from firstfault.ledger.messages import Recall, Write
-from firstfault.store.messages import Enquiry, LoadPage, Store
+from firstfault.store.messages import Confirm, Enquiry, LoadPage, Store
 from firstfault.store.segments import URGENT_FOLDER, URGENT_SEGMENT_BYTES, Segments, bulk_folder
 from firstfault.wire.frames import frame
 from firstfault.wire.messages import Ack
@@ -103,7 +103,9 @@ class Server:
         gateways: list[socket.socket],
         api: socket.socket,
     ) -> None:
-        self._endpoint.serve_peers(FromPeer, self._on_peer, Batch | Enquiry, self._on_post)
+        self._endpoint.serve_peers(
+            FromPeer, self._on_peer, Batch | Enquiry | Confirm, self._on_post
+        )
         self._link_to_peers()
         await self._endpoint.open(sock)
         if not self._core.ledger.member.is_member:
@@ -138,8 +140,10 @@ class Server:
         self._core.decider.has_read_to(self._fronts.read_to_s)
         self._settle()
 
-    def _on_post(self, sender: str, message: Batch | Enquiry) -> None:
-        if isinstance(message, Enquiry):
+    def _on_post(self, sender: str, message: Batch | Enquiry | Confirm) -> None:
+        if isinstance(message, Confirm):
+            self._perform(self._core.store.on_confirm(sender, message, self._machine.now()))
+        elif isinstance(message, Enquiry):
             self._perform(self._core.store.on_enquiry(sender, message))
         else:
             self._perform(self._core.post(sender, message, self._machine.now()))

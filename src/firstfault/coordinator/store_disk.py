@@ -35,6 +35,7 @@ class StoreDisk:
         self._loading: set[str] = set()  # peers; each has at most one read queued
         self._writing_since_s: float | None = None
         self._trouble = ""
+        store.has_reserve_for = segments.has_reserve_for
         self._note_size()
         self._expire()
 
@@ -59,6 +60,7 @@ class StoreDisk:
             limit_bytes=self._segments.limit_bytes,
             trouble=slow or self._trouble or full,
             stored_events=self._store.stored_events,
+            streams=len(self._store.held),
             missing_events=self._store.gaps.missing,
             deferred_batches=self._store.deferred_batches,
             hosts=hosts,

@@ -7,19 +7,31 @@
 - When the disk is slow, full or failing, new batches are dropped unacknowledged, and their agents
   send them again. Nothing that was acknowledged is ever shed.
 - A lane at its retention limit still takes a little of each host's records of faults, so that no
-  amount of other evidence keeps one out.
+  amount of other evidence keeps one out. It also has a reserve for hosts that did not fill it.
 """
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from math import inf
 
 from firstfault.effects import Now, Send
 from firstfault.evidence.batch import BadBatch, Batch, unseal
 from firstfault.evidence.events import Lane
+from firstfault.store.census import Census
 from firstfault.store.gaps import GapFiller
 from firstfault.store.holdings import Holdings, Inventory
-from firstfault.store.messages import Enquiry, FetchPage, Fill, Have, LoadPage, Store, StoreMessage
+from firstfault.store.messages import (
+    Confirm,
+    Enquiry,
+    FetchPage,
+    Fill,
+    Have,
+    Listing,
+    LoadPage,
+    Store,
+    StoreMessage,
+    WantListing,
+)
 from firstfault.wire.messages import Ack
 
 __all__ = ["Effect", "EvidenceStore", "LoadPage", "Store"]
@@ -44,9 +56,12 @@ class EvidenceStore:
         self.members = 0  # the number of the list of coordinators that its acks count under
         self.serving = False
         self.full = False  # agents' new batches are refused; what peers hold is still fetched
+        self.has_reserve_for: Callable[[str], bool] = lambda host: False  # though it is full
         self.stored_events = 0  # since this start
         self.deferred_batches = 0  # dropped unacknowledged
         self.gaps = GapFiller(lane, peers, held)
+        self.is_repaired: Callable[[], bool] = lambda: True  # once it serves, in the urgent lane
+        self._peers, self._census, self._stored_batches = peers, Census(self.gaps), 0
         self._queued: list[Batch] = []
         self._queued_bytes = 0
         self._writing: tuple[Batch, ...] = ()
@@ -69,6 +84,7 @@ class EvidenceStore:
     def lives(self, lives: dict[str, int]) -> None:
         for peer in (name for name, life in self._lives.items() if lives.get(name) != life):
             self.gaps.on_new_life(peer)
+            self._census.on_new_life(peer)
         self._lives = lives
 
     def set_serving(self, serving: bool) -> list[Effect]:
@@ -76,7 +92,7 @@ class EvidenceStore:
         return self._pay()
 
     def set_peers(self, peers: tuple[str, ...], members: int) -> None:
-        self.members = members
+        self._peers, self.members = peers, members
         self.gaps.set_peers(peers)
 
     def knows(self, batch: Batch) -> bool:
@@ -109,6 +125,18 @@ class EvidenceStore:
         firsts = (header.first,) if is_held else ()
         return [Send(sender, Ack(header.incarnation, self.lane, firsts, self.lives, self.members))]
 
+    def on_confirm(self, sender: str, ask: Confirm, now: Now) -> list[Effect]:
+        return [*self._census.begin(sender, ask, self._peers, now.mono_s), *self._confirm()]
+
+    def _confirm(self) -> list[Send]:
+        return self._census.review() if self.serving and self.is_repaired() else []
+
+    def _listing(self, ask: WantListing) -> Listing:
+        count = self._stored_batches
+        grown = len(self.held) if ask.since is None else max(0, count - ask.since)
+        inventory = self.held.latest(grown) if self.serving and self.is_repaired() else None
+        return Listing(self.lane, ask.ticket, ask.since, count, inventory, self.lives)
+
     def on_stored(self, ok: bool) -> list[Effect]:
         written, self._writing = self._writing, ()
         for batch in written:
@@ -116,6 +144,7 @@ class EvidenceStore:
             if ok:
                 self.held.add(batch)
                 self.stored_events += batch.count
+                self._stored_batches += 1
                 if self.full and (kind := _fault_kind(batch)):
                     self._past_limit_bytes[batch.host, kind] += _size_bytes(batch)
                 if sender:
@@ -126,13 +155,16 @@ class EvidenceStore:
             self.gaps.on_lost(self._now_s)
         else:
             self.gaps.on_changed()
+            effects += self._confirm()
             if not self._fetched:
                 effects += self.gaps.on_settled(self._now_s)
         return self._write() + effects
 
     def heeds(self, peer: str, message: StoreMessage) -> bool:
         """Only a life that the ledger knows is believed. Any other may have any disk."""
-        return isinstance(message, FetchPage) or message.lives.get(peer) == self.lives.get(peer)
+        if isinstance(message, FetchPage | WantListing):
+            return True
+        return message.lives.get(peer) == self.lives.get(peer)
 
     def on_message(self, peer: str, message: StoreMessage, now: Now) -> list[Effect]:
         self._now_s = now.mono_s
@@ -144,6 +176,11 @@ class EvidenceStore:
                 return []
             case FetchPage():
                 return [LoadPage(self.lane, peer, message)]
+            case WantListing():
+                return [Send(peer, self._listing(message))]
+            case Listing():
+                self._census.on_listing(peer, message, now)
+                return [*self._confirm()]
             case Fill():
                 return self._on_fill(peer, message)
 
@@ -197,6 +234,8 @@ class EvidenceStore:
     def _has_room_for(self, batch: Batch) -> bool:
         if not self.full:
             self._past_limit_bytes.clear()
+            return True
+        if self.has_reserve_for(batch.host):
             return True
         kind = _fault_kind(batch)
         return bool(kind) and self._past_limit_bytes[batch.host, kind] < FAULT_ALLOWANCE_BYTES

@@ -81,9 +81,9 @@ class GapFiller:
         return not any(known.covers(batch) for known in (self._held, *self._expired))
 
     def lacking(self, inventory: Inventory) -> Holdings:
-        return self._less_known(self._held.lack_of(inventory))
+        return self.less_known(self._held.lack_of(inventory))
 
-    def _less_known(self, wanted: Holdings) -> Holdings:
+    def less_known(self, wanted: Holdings) -> Holdings:
         for known in (self._held, *self._expired):
             wanted.discard(known)
         return wanted
@@ -103,10 +103,10 @@ class GapFiller:
         wanted = self._put_off.pop(peer, Holdings())
         wanted.update(self.lacking(have.inventory))
         if self._is_failing:
-            self.missing = max(self.missing, self._less_known(wanted).count())
+            self.missing = max(self.missing, self.less_known(wanted).count())
         if self.busy:  # one at a time, or every peer would send the same batches
             self._put_off[peer] = wanted
-        elif self._less_known(wanted):
+        elif self.less_known(wanted):
             self._passes[peer] = _Pass(wanted.inventory(), now.mono_s, now.mono_s + GRACE_S)
             self._plan_wake()
 
@@ -181,7 +181,7 @@ class GapFiller:
     def _next_fetch(self, peer: str, now_s: float) -> FetchPage | None:
         current = self._passes[peer]
         left = Holdings(current.inventory) if current.left is None else current.left
-        wanted = current.left = self._less_known(left)
+        wanted = current.left = self.less_known(left)
         self.missing, self._counted = wanted.count(), (peer, current.inventory)
         if wanted and not current.at_end and current.tries < MAX_TRIES:
             current.tries, current.due_s = current.tries + 1, now_s + RETRY_S

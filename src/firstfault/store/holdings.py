@@ -93,6 +93,11 @@ class Holdings:
     def inventory(self) -> Inventory:
         return Inventory(tuple([(stream, tuple(edges)) for stream, edges in self._edges.items()]))
 
+    def latest(self, size: int) -> Inventory:
+        """The streams that grew last."""
+        streams = islice(reversed(self._edges.items()), size)
+        return Inventory(tuple([(stream, tuple(edges)) for stream, edges in streams]))
+
     def sample(self, start: int, size: int) -> Inventory:
         """The `size` streams that grew last, and as many from `start` on."""
         streams = self._edges.items()

@@ -46,7 +46,35 @@ class Alive(Struct, frozen=True, array_like=True, gc=False, tag="alive"):
     """Between gateways, each round. One that hears too few cannot tell what it lacks."""
 
 
-StoreMessage = Have | FetchPage | Fill
+class Confirm(Struct, frozen=True, array_like=True, gc=False, tag="confirm"):
+    """From a store's own API process, before it calls a search complete."""
+
+    lane: Lane
+    ticket: int
+
+
+class Confirmation(Struct, frozen=True, array_like=True, gc=False, tag="confirmation"):
+    """The store holds every batch that was acknowledged before it was first asked."""
+
+    ticket: int
+
+
+class WantListing(Struct, frozen=True, array_like=True, gc=False, tag="list"):
+    lane: Lane
+    ticket: int
+    since: int | None  # the `count` of an earlier listing; None for all that the peer holds
+
+
+class Listing(Struct, frozen=True, array_like=True, gc=False, tag="listing"):
+    lane: Lane
+    ticket: int
+    since: int | None
+    count: int  # of batches that its sender has stored since it started
+    inventory: Inventory | None  # None while its sender is not repaired
+    lives: dict[str, int] = {}  # as in `Fill`
+
+
+StoreMessage = Have | FetchPage | Fill | WantListing | Listing
 
 
 class Store(Struct, frozen=True, gc=False):

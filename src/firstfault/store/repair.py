@@ -55,6 +55,7 @@ class Repair:
         self._life = 0  # until the ledger has caught up
         self._waived: tuple[str, ...] = ()
         self._repaired: dict[str, int] = {}  # coordinator -> the life in which it was
+        store.is_repaired = lambda: self._is_repaired(name)
         self._start_over()
 
     def _start_over(self) -> None:

@@ -2,7 +2,8 @@
 
 A record is one group commit. A segment is the unit of retention, and a page of gap filling.
 It is deleted only when its last write is older than the retention time. A folder at its limit is
-`full`, and is then given only what peers hold. Past the headroom for that, writes fail.
+`full`, and is then given only what peers hold, and for a while the batches of hosts that did not
+fill it. Past the headroom for that, writes fail.
 
 No wall clock is trusted, so a segment ages only while its coordinator runs. The ages are saved
 now and then, and whatever a start finds no age for counts as new.
@@ -13,6 +14,7 @@ and a failed sync, are each followed by a new segment.
 
 import errno
 import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -31,6 +33,8 @@ URGENT_FOLDER = "urgent"
 URGENT_SEGMENT_BYTES = 1 << 20  # small, since the process that decides reads these for peers
 BULK_SEGMENT_BYTES = 4 << 20
 HEADROOM = 0.25  # of the limit; without it a full store could never catch up
+RESERVE = HEADROOM / 2
+LARGE_SHARE = 1 / 16  # of a folder. A host with less did not fill it, nor one below the mean
 SEGMENTS_PER_RETENTION = 24  # at least, so that a quiet lane's events expire on time too
 AGES_FILE = AGES_KIND = "ages"
 SAVE_AGES_S = 60.0  # at most this much of their age is forgotten at a restart
@@ -86,12 +90,28 @@ class Segments:
             age_s = age_s if aged_bytes == size_bytes else 0.0
             self._segments[number] = _Segment(size_bytes, self._saved_s - age_s)
         self.size_bytes = sum(segment.size_bytes for segment in self._segments.values())
+        self._by_host, self._by_all = Counter[str](), 0  # bytes, once it has been recovered
         self._open(max(self._segments, default=0))
         self._is_spent = bool(self._file.size_bytes)
 
     @property
     def full(self) -> bool:
         return self.size_bytes >= self.limit_bytes
+
+    def has_reserve_for(self, host: str) -> bool:
+        """Any thread may ask."""
+        large_bytes = self._by_all * max(LARGE_SHARE, 1 / max(1, len(self._by_host)))
+        is_left = self.size_bytes < self.limit_bytes * (1 + RESERVE)
+        return is_left and self._by_host[host] < large_bytes
+
+    def _count(self, batches: Sequence[Batch], sign: int = 1) -> Sequence[Batch]:
+        for batch in batches:
+            size_bytes = sign * len(batch.payload)
+            self._by_all += size_bytes
+            self._by_host[batch.host] += size_bytes
+            if self._by_host[batch.host] <= 0:
+                del self._by_host[batch.host]
+        return batches
 
     def recover(self) -> Iterator[Batch]:
         """Every batch that is intact, oldest first. Peers will supply any that is not."""
@@ -100,7 +120,7 @@ class Segments:
             if found.damage != "none":
                 _log.warning("damaged evidence", file=str(segment_path(self.folder, number)))
             for record in found.records:
-                yield from decode_group(record.body)
+                yield from self._count(decode_group(record.body))
 
     def append(self, batches: Sequence[Batch]) -> None:
         if self.size_bytes >= self.limit_bytes * (1 + HEADROOM):
@@ -112,6 +132,7 @@ class Segments:
         except OSError:
             self._is_spent = self._file.was_cut_back
             raise
+        self._count(batches)
         segment = self._segments[self._number]
         self.size_bytes += self._file.size_bytes - segment.size_bytes
         segment.size_bytes, segment.written_s = self._file.size_bytes, time.monotonic()
@@ -138,7 +159,7 @@ class Segments:
             return None
         path, held = segment_path(self.folder, number), Holdings()
         try:
-            held = Holdings.of(read_segment(self.folder, number))
+            held = Holdings.of(self._count(read_segment(self.folder, number), -1))
         except (OSError, WrongFormat) as error:
             _log.warning("an expired file cannot be read", file=str(path), error=str(error))
         try:

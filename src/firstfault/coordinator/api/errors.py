@@ -15,3 +15,7 @@ class NotFound(Rejected):
 
 class Misdirected(Exception):
     """Only another coordinator can answer it."""
+
+
+class TooMany(Exception):
+    """A stated limit is reached, until time frees some of it."""

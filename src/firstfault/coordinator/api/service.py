@@ -21,7 +21,7 @@ from firstfault.config.cluster import CoordinatorTable
 from firstfault.config.job import JobFile
 from firstfault.config.loading import validate
 from firstfault.coordinator.api import posting
-from firstfault.coordinator.api.errors import Misdirected
+from firstfault.coordinator.api.errors import Misdirected, TooMany
 from firstfault.coordinator.api.models import (
     Action,
     Change,
@@ -54,6 +54,7 @@ LOOK_EVERY_S = 2.0
 COUNT_EVERY_S = 0.5
 FOLLOW_WAIT_S = 20.0
 KEPT_RULINGS = 4
+MAX_POSTS = 1_000_000  # in one store, which keeps each in memory until it expires
 LONG_PAGE = 256  # values
 
 
@@ -162,7 +163,7 @@ class Service:
     async def events(self, query: EventQuery) -> tuple[EventPage, bool]:
         """A page, and whether it is current: this disk is in a quorum, and lacks nothing.
 
-        Only a search's last page waits for a busy deciding process to confirm that.
+        Only a search's last page waits for its stores and its deciding process to confirm that.
         """
         giver, _, place = query.cursor.rpartition(":")
         if giver not in ("", self._name):  # it is a position on another disk
@@ -170,11 +171,23 @@ class Service:
         if time.monotonic() - self.reports.seen_at_s >= LIVE_FOR_S:
             self._shared_look()
         page = await asyncio.to_thread(self.reports.events, replace(query, cursor=place))
+        if not page.more and not page.missing and place != "end":
+            page = await self._complete(page, query)
         quorum = self.reports.quorum
         is_in_quorum = bool(quorum and quorum.has_quorum) if page.more else await self.confirm()
         missing = max(page.missing, self.reports.missing)
         page = replace(page, cursor=f"{self._name}:{page.cursor}", missing=missing)
         return page, is_in_quorum and not missing
+
+    async def _complete(self, page: EventPage, query: EventQuery) -> EventPage:
+        """A search has reached the end of this disk, and peers may have acknowledged more."""
+        if (quorum := self.reports.quorum) and len(quorum.members) == 1:
+            return page
+        if not await self.local.holds_all_events():
+            return replace(page, missing=1)
+        onward = replace(query, cursor=page.cursor, limit=query.limit - len(page.events))
+        rest = await asyncio.to_thread(self.reports.events, onward)
+        return replace(rest, events=page.events + rest.events)
 
     async def bundle(self, number: int) -> bytes:
         slot = self.reports.find(number).slot
@@ -254,7 +267,13 @@ class Service:
         events = await asyncio.to_thread(
             posting.events, posted, self.state.view.epoch, self.state.slot, time.time_ns()
         )
-        for batch in posting.batches(events):
+        batches = posting.batches(events)
+        if batches[0].lane == "bulk" and any(s.streams >= MAX_POSTS for s in self.reports.stores):
+            raise TooMany(
+                f"a gateway holds {MAX_POSTS:,} posts, which is the most, so only fatal records are"
+                " taken until some expire. Put more lines in each post"
+            )
+        for batch in batches:
             await self.local.post(batch, REQUEST_TIMEOUT_S)
         return tuple(event.id for event in events)
 
