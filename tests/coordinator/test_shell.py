@@ -301,3 +301,20 @@ def test_a_start_that_cannot_work_says_why(tmp_path):
         assert "was written with 2 bulk_ports" in refusal()
         (tmp_path / "credentials/coordinator/c0.pem").unlink()
         assert "c0.pem: No such file" in refusal()
+
+
+@pytest.mark.parametrize("replaced", [False, True])
+def test_a_coordinator_whose_folder_is_taken_from_under_it_ends(cluster, replaced):
+    async def scenario():
+        await Host(cluster, "h0").deliver(batch())
+        deciding, data = cluster.processes("c0")[0], cluster.config.coordinator("c0").data
+        cluster.signal("c0", signal.SIGSTOP)
+        moved = data.rename(data.with_name("moved"))
+        if replaced:
+            shutil.copytree(moved, data)
+        cluster.signal("c0", signal.SIGCONT)
+        await until(lambda: deciding.status() == psutil.STATUS_ZOMBIE)
+
+    cluster.start()
+    uvloop.run(scenario())
+    assert "was removed or replaced while c0 ran" in (cluster.folder / "c0.log").read_text()

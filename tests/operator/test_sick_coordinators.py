@@ -21,11 +21,11 @@ from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND, Ledger
 from firstfault.coordinator.machine import Machine
 from firstfault.coordinator.server import Server
 from firstfault.ledger.chosen import ChosenValues, Trimming
-from firstfault.ledger.memory import Learned, encode
+from firstfault.ledger.memory import Learned, Whole, encode
 from firstfault.ledger.messages import Write
 from firstfault.ledger.status import Standing, describe
 from firstfault.recovery import records
-from firstfault.store.logfile import LogFile
+from firstfault.store.logfile import HEADER_BYTES, LogFile
 from firstfault.wire.peers import Peer
 from tests.ledger.test_coordinator_core import Site
 from tests.operator.staged import run
@@ -91,6 +91,26 @@ def test_a_lone_coordinator_does_not_decide_the_slots_of_a_hole_again(tmp_path, 
     with_a_damaged_volume(tmp_path / "data", ledger)
     with pytest.raises(ValueError, match="damaged after its first 0 records"):
         Server(load_config(tmp_path / "one.toml"), "c0", Machine(), print)
+
+
+@pytest.mark.parametrize("zeroed_bytes", [8, 60])
+def test_a_lone_coordinator_does_not_take_a_log_with_no_start_for_a_new_one(
+    tmp_path, ledger, zeroed_bytes
+):
+    async def start():
+        return len(Server(load_config(tmp_path / "one.toml"), "c0", Machine(), print)._core.entries)
+
+    (tmp_path / "one.toml").write_text('[[coordinator]]\nname = "c0"\ndata = "data"\n')
+    with closing((files := LedgerFiles(tmp_path / "data")).log):
+        files.write(Write((encode(Whole(True)), encode(Learned(0, ledger.values[0])))))
+    with files.log.path.open("r+b") as file:
+        file.write(bytes(zeroed_bytes))
+    for _ in range(2):
+        if zeroed_bytes < HEADER_BYTES:
+            assert asyncio.run(start()) == 1
+        else:
+            with pytest.raises(ValueError, match="damaged after its first 0 records"):
+                asyncio.run(start())
 
 
 def test_a_member_that_the_file_lacks_may_call():

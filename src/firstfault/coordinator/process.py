@@ -29,13 +29,14 @@ from firstfault.config.cluster import Config, CoordinatorTable
 from firstfault.coordinator.front import Front
 from firstfault.coordinator.gateway import Gateway
 from firstfault.coordinator.local import LocalClient
-from firstfault.coordinator.machine import Machine
+from firstfault.coordinator.machine import DiskThread, Machine
 from firstfault.coordinator.server import Server
 from firstfault.store.disk import make_folder, open_private
 from firstfault.wire.network import Network, bind
 from firstfault.wire.peers import Address, Peer
 
 LOCK_WAIT_S = 5.0  # for the last processes of a coordinator that was just killed
+LOCK_FILE, LOCK_CHECK_S = "lock", 0.25
 API_RETRY_S = 1.0
 GATEWAY_NICENESS = 5  # when cores are short, deciding comes before bulk
 _PR_SET_PDEATHSIG = 1
@@ -57,7 +58,7 @@ def run_coordinator(config: Config, name: str, machine: Callable[[], Machine] = 
     Network(Peer("coordinator", name), config.credentials)  # fails now if they are unusable
     allow_many_files()
     with ExitStack() as stack:
-        stack.enter_context(_lock(me.data))
+        lock = stack.enter_context(_lock(me.data))
         _check_gateways(me)
         _bind(me.api_address).close()
         ports = (me.port, *me.urgent_ports, *me.bulk_ports)
@@ -76,7 +77,7 @@ def run_coordinator(config: Config, name: str, machine: Callable[[], Machine] = 
                 stack.callback(_end, _fork(partial(main, theirs), others))
         for sock in socks:
             sock.close()
-        _run(partial(_decide, config, name, machine, own, pipes))
+        _run(partial(_decide, config, name, machine, own, pipes, lock))
 
 
 def allow_many_files() -> None:
@@ -91,6 +92,7 @@ async def _decide(
     machine: Callable[[], Machine],
     sock: socket.socket,
     pipes: list[socket.socket],
+    lock: IO[bytes],
     ending: Ending,
 ) -> None:
     for signum in (signal.SIGTERM, signal.SIGINT):
@@ -106,6 +108,25 @@ async def _decide(
     fronts = len(me.urgent_ports)
     await server.open(sock, pipes[:fronts], pipes[fronts:-1], pipes[-1])
     _log.info("listening", coordinator=name, address=str(me.peer_address))
+    await _until_unlinked(lock, me.data / LOCK_FILE)
+    _finish(ending, CoordinatorError(f"{me.data} was removed or replaced while {name} ran"))
+
+
+async def _until_unlinked(file: IO[bytes], path: Path) -> None:
+    """Writes to open files would then still succeed, and be acknowledged, and reach no start."""
+
+    def is_unlinked() -> bool:
+        try:
+            return not os.path.samestat(os.fstat(file.fileno()), path.stat())
+        except OSError as error:  # a disk that fails shows in its writes
+            return isinstance(error, FileNotFoundError)
+
+    disk, answers = DiskThread(), asyncio.Queue[bool | OSError]()
+    while True:
+        disk.run(is_unlinked, answers.put_nowait)
+        if await answers.get():
+            return
+        await asyncio.sleep(LOCK_CHECK_S)
 
 
 async def _front(
@@ -231,7 +252,7 @@ def _bind(address: Address) -> socket.socket:
 def _lock(data: Path) -> IO[bytes]:
     """The children inherit it, so it is held until the last writer is gone."""
     make_folder(data)
-    file = open_private(data / "lock", "ab")
+    file = open_private(data / LOCK_FILE, "ab")
     deadline_s = time.monotonic() + LOCK_WAIT_S
     while time.monotonic() < deadline_s:
         try:

@@ -75,7 +75,7 @@ class Server:
             archived=files.volumes.values,
             snapshot=files.volumes.snapshot(DECIDER),
         )
-        _refuse_a_lone_gap(self._core, me.data)
+        _refuse_a_lone_gap(self._core, me.data, files.log.was_rewritten)
         self._ledger_disk = LedgerDisk(files, self._core, machine, self._carry_out)
         self._store_disk = StoreDisk(segments, self._core.store, self._on_stored, self._on_loaded)
         network = Network(Peer("coordinator", name), config.credentials, machine.gate)
@@ -250,11 +250,12 @@ class Server:
             self._fronts.tell(to, message, can_wait=can_wait)
 
 
-def _refuse_a_lone_gap(core: CoordinatorCore, data: Path) -> None:
+def _refuse_a_lone_gap(core: CoordinatorCore, data: Path, was_rewritten: bool) -> None:
     """No peer can fill it, so its slots would be decided a second time. Raises ValueError."""
     memory = core.ledger.member.memory
     is_unfinished = memory.vote(len(memory.chosen)).value is not None
-    if len(core.members.names) == 1 and memory.has_gap and not is_unfinished:
+    has_no_start = was_rewritten and not core.ledger.began_whole  # so nothing else could be found
+    if len(core.members.names) == 1 and (has_no_start or (memory.has_gap and not is_unfinished)):
         raise ValueError(
             f"the ledger in {data} is damaged after its first {len(memory.chosen):,} records, and"
             " there is no other coordinator. Restore it, or move it aside to begin a new ledger"

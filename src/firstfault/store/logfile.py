@@ -26,6 +26,7 @@ from firstfault.store.disk import (
 
 VERSION = 1
 _MAGIC = b"ffaultlg"
+_DAMAGED = ".damaged"
 _HEADER = struct.Struct(">8sH16s8s")
 _CHECKSUM = struct.Struct(">I")
 _RECORD = struct.Struct(">8sII")
@@ -149,6 +150,11 @@ class LogFile:
             self.close()
             raise
 
+    @property
+    def was_rewritten(self) -> bool:
+        """Whether this start or an earlier one found the header damaged."""
+        return self.path.with_suffix(_DAMAGED).exists()
+
     def take_recovered(self) -> list[bytes]:
         recovered, self.recovered = self.recovered, []
         return recovered
@@ -194,7 +200,7 @@ class LogFile:
     def _rewrite(self) -> None:
         """Gives what was salvaged a new header. The damaged file is kept beside it."""
         data = self._encode(self.recovered, with_header=True)
-        kept = self.path.with_suffix(".damaged")
+        kept = self.path.with_suffix(_DAMAGED)
         kept.unlink(missing_ok=True)
         os.link(self.path, kept)
         replace_file(self.path, data, sync=True)
