@@ -48,6 +48,8 @@ class World:
     first: int = 0  # how many are members at the start, if not all
     lists: tuple[tuple[str, ...], ...] = ()  # later lists of members, which c0 brings in, in order
     by_vote: bool = False  # as its proposals. Otherwise it needs no vote, which only allows more
+    down: str = ""  # takes no step, and is sent nothing
+    in_turn: bool = False  # the list changes after the excusal, and a member restarts under it
 
 
 @dataclass
@@ -196,6 +198,8 @@ class Search:
 
     def _choices(self, before: Node) -> Iterator[tuple[Node, str]]:
         world, name = self.world, before.member.name
+        if name == world.down:
+            return
         undecided = len(before.member.memory.chosen) < world.slots
         if before.member.wants_reports:
             node = copy.deepcopy(before)
@@ -226,7 +230,8 @@ class Search:
                 change_to(changes) if changes else f"{name}.{node.proposed}".encode()
             )
             yield node, "proposes"
-        if not world.by_vote and (names := self._next_list(before.member)):
+        is_next = before.excused or not world.in_turn
+        if is_next and not world.by_vote and (names := self._next_list(before.member)):
             node = copy.deepcopy(before)
             node.member._note(Listed(Members(names, before.member.members.number + 1)))
             yield node, f"makes {names} the members"
@@ -243,6 +248,8 @@ class Search:
             node = copy.deepcopy(before)
             self._sync(node)
             yield node, "syncs"
+        if world.in_turn and not before.member.members.number:
+            return
         for damage in world.restarts.get(name, ())[before.restarted :][:1]:
             whole = len(before.disk)
             for kept in {"intact": [whole], "empty": [0], "old": range(whole + 1)}[damage]:
@@ -294,7 +301,7 @@ class Search:
         if leads and to not in self.world.reach.get(sender, self.names):
             return 0
         tells = EXCUSAL in envelope.lives or isinstance(envelope.body, messages.WantReport)
-        if tells and to == self.world.away:
+        if (tells and to == self.world.away) or to == self.world.down:
             return 0
         key = (sender, to, freeze(envelope))
         if key not in self._numbers:
@@ -355,6 +362,9 @@ LARGE = {
     "a voter's disk is lost, and its sources' writes lag": World(
         3, RIVALS, {"c1": ("empty",)}, ("c0", "c2"), THROUGH_C1
     ),
+    "a batch, a lost disk, and its source loses power with writes unsynced": World(
+        3, {}, {"c0": ("intact",), "c1": ("empty",)}, ("c0",), batch=True, mute=("c0",)
+    ),
     "a majority loses power, and one its disk": World(
         3, {"c0": 2}, {"c0": ("empty",), "c1": ("intact",)}, ("c1",), THROUGH_C1
     ),
@@ -392,15 +402,15 @@ CHANGING = {
     "a batch, a third member and a lost disk": World(
         3, {}, {"c1": ("empty",)}, batch=True, first=2, lists=(THREE,)
     ),
-    "a batch, an excused member that is retired, and a lost disk": World(
+    "a batch, an excused member that is retired, and then a lost disk": World(
         4,
         {},
         {"c1": ("empty",)},
         excuses={"c0": "c3"},
-        away="c3",
         batch=True,
-        mute=("c3",),
         lists=(THREE,),
+        down="c3",
+        in_turn=True,
     ),
     "a batch, three become two without the excused, and a restart": World(
         3, {}, {"c1": ("intact",)}, excuses={"c0": "c2"}, away="c2", batch=True, lists=(THREE[:2],)

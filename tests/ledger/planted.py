@@ -71,6 +71,21 @@ class CopiesAllAtAnyMoments(Member):
         return len(copied) == len(self.peers)
 
 
+class CatchesUpFromAnyPeers(Member):
+    """Copies of a majority will do, though their members have yet to catch up themselves."""
+
+    def has_copied_all(self, copied: dict) -> bool:
+        return len(copied) >= self.members.majority or super().has_copied_all(copied)
+
+
+class ReturnsThroughOnePeer(Member):
+    """An excused member counts its own disk, which is intact, and so needs one peer less."""
+
+    def are_enough(self, covers: list[int]) -> bool:
+        is_back = self.name == "c2" and EXCUSAL in self.memory.lives
+        return super().are_enough(covers + [0] * is_back)
+
+
 class ChangesBeforeSettling(Member):
     """One change of members follows another at once, so evidence leaves with the retired."""
 

@@ -14,6 +14,7 @@ from firstfault.evidence.batch import BadBatch, Batch, seal
 from firstfault.evidence.events import LINK_ERROR, Event, Fault
 from firstfault.job.ledgers import supersedes
 from firstfault.job.spec import Job
+from firstfault.ledger.core import CannotRecover
 from firstfault.ledger.messages import Write
 from firstfault.recovery import records
 from firstfault.recovery.requests import Refused
@@ -319,8 +320,14 @@ def test_the_pool_cannot_pass_what_agents_can_unpack():
 def test_one_agents_word_cannot_stop_a_running_ledger():
     site = Site()
     site.call("c0", "on_host", "h0", Heartbeat(7, 10**9, 1, 0, (), True, ledger=site.orders.ledger))
-    site.run(2)
-    assert site.cores["c0"].decider.active and not site.cores["c0"].quorum(site.now).waiting_for
+    while not (quorum := site.cores["c0"].quorum(site.now)).needs_recover:
+        assert site.now_s < 60, "the claim was never checked"
+        site.run(0.1)
+    assert site.cores["c0"].decider.active and not quorum.waiting_for
+    site.call("c0", "request", records.Pause(), "pause", "ana")
+    while site.records("c0") != ["Begin", "Pause"]:
+        assert site.now_s < 60, "nothing was decided"
+        site.run(0.1)
 
 
 @pytest.mark.parametrize("order", [list, reversed])
@@ -348,6 +355,21 @@ def test_recover_frees_a_repair_that_only_an_absent_coordinator_could_finish():
     site.call("c1", "recover", "ana", "r")
     site.run(1)
     assert core.ledger.member.waived == ("c2",) and site.records("c0") == ["Begin", "Note"]
+
+
+def test_but_not_over_an_empty_disk_unless_the_absent_one_is_given_up():
+    site = Site()
+    del site.cores["c2"]
+    site.run(6)
+    site.wipe("c1")
+    site.start("c1")
+    site.run(3)
+    core = site.cores["c1"]
+    core.repair_lacks = {"bulk-0": ("c2",)}
+    with pytest.raises(CannotRecover, match="--absent-lost"):
+        core.recover("ana", "r", site.now)
+    core.recover("ana", "r", site.now, absent_lost=True)
+    assert core.ledger.member.waived == ("c2",)
 
 
 def test_a_backup_from_before_an_earlier_recover_is_noticed_too():

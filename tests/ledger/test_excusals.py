@@ -1,9 +1,14 @@
 """A majority that is up decides, wherever that can be safe."""
 
+from contextlib import nullcontext
+
 import pytest
 
 from firstfault.ledger.core import EXCUSE_AFTER_S
-from tests.ledger.cluster import settled
+from firstfault.ledger.member import Member
+from tests.ledger import planted
+from tests.ledger.cluster import Contradiction, settled
+from tests.ledger.test_ledger import isolate
 
 LONG_S = EXCUSE_AFTER_S + 2
 
@@ -82,3 +87,66 @@ def test_two_that_die_during_a_proposal_never_hold_up_the_rest(lost, into_ms):
         assert cluster.commit(proposer, b"at %f" % cluster.now_s, within_s=0.25)
         cluster.run(0.05)
     assert {each.state for each in quorum(cluster, proposer).members} == {"voting"}
+
+
+WAITS = pytest.mark.xfail(strict=True, reason="deciding here could fork the ledger")
+
+
+@WAITS
+def test_a_majority_that_was_down_together_decides_once_it_is_back():
+    cluster = settled(3)
+    cluster.crash(*cluster.names)
+    cluster.start("c0")
+    cluster.start("c1")
+    assert cluster.commit("c0", b"a", within_s=30)
+
+
+@WAITS
+def test_a_bare_majority_decides_after_a_restart_in_its_first_seconds():
+    cluster = settled(3)
+    cluster.crash("c2")
+    cluster.run(1)
+    cluster.crash("c1")
+    cluster.start("c1")
+    assert cluster.commit("c0", b"a", within_s=30)
+
+
+@WAITS
+def test_an_excused_member_that_returns_as_another_is_lost_makes_a_majority():
+    cluster = settled(3)
+    cluster.crash("c2")
+    cluster.run(LONG_S)
+    cluster.crash("c1")
+    cluster.start("c2")
+    assert cluster.commit("c0", b"a", within_s=30)
+
+
+@pytest.mark.parametrize("member", [Member, planted.ReturnsThroughOnePeer])
+def test_letting_it_return_through_one_peer_would_fork_with_one_lost_disk(member):
+    cluster = settled(3, member=member)
+    cluster.crash("c2")
+    cluster.run(LONG_S)
+    isolate(cluster, "c1")
+    cluster.start("c2")
+    is_decided = cluster.commit("c0", b"a", within_s=1)
+    cluster.crash("c0", "c2")
+    cluster.drop_in_flight()
+    cluster.cut, cluster.disks["c0"] = set(), []
+    cluster.start("c0")
+    with pytest.raises(Contradiction) if member is not Member else nullcontext():
+        assert cluster.commit("c0", b"b") and not is_decided
+
+
+@pytest.mark.parametrize("member", [Member, planted.CatchesUpFromAnyPeers])
+def test_peers_that_have_not_caught_up_are_no_majority_to_catch_up_from(member):
+    """Three of five decide, and two of those lose their disks while the third is away."""
+    cluster = settled(5, member=member)
+    for name in ("c3", "c4"):
+        isolate(cluster, name)
+    assert cluster.commit("c0", b"a")
+    cluster.crash("c0", "c1", "c2")
+    cluster.cut, cluster.disks["c1"], cluster.disks["c2"] = set(), [], []
+    cluster.start("c1")
+    cluster.start("c2")
+    with pytest.raises(Contradiction) if member is not Member else nullcontext():
+        assert not cluster.commit("c3", b"b")

@@ -1,4 +1,5 @@
 import msgspec
+import pytest
 
 from firstfault.effects import Send
 from firstfault.store.repair import Repair, RepairMessage, Stock, Survey
@@ -139,3 +140,24 @@ def test_a_survey_can_be_sent_however_many_coordinators_there_have_been():
     stock = Stock(life, life, True, None, {f"c{number}": life + number for number in range(100)})
     survey = Survey(life, False, stock.worth)
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(survey), type=Survey) == survey
+
+
+@pytest.mark.parametrize(
+    "waits",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no copy is left"))],
+)
+def test_two_disks_of_three_are_replaced_in_turn_and_no_batch_is_lost(waits):
+    group = Gateways({"c0": [], "c1": [], "c2": []})
+    group.settle()
+    for name in ("c0", "c1"):  # they acknowledged these, which have yet to reach c2
+        group.disks[name] += BATCHES
+        for each in BATCHES:
+            group.stores[name].held.add(each)
+    for name in ("c0", "c1"):
+        group.disks[name].clear()
+        group.start(name)
+        assert name in group.repairs[name].unrepaired()
+        if waits:
+            group.settle()
+    group.settle()
+    assert [len(disk) for disk in group.disks.values()] == [len(BATCHES)] * 3

@@ -92,9 +92,9 @@ class Ledger:
         life = max(1, now.wall_ns // 10**9) << NONCE_BITS | nonce % (1 << NONCE_BITS)
         self._in_file, self._names_in_file = locations or {}, members
         memory = MemberMemory(members, log, members_in, trimming)
+        self.began_whole = memory.is_whole
         self.member = member(name, memory, evidence, life, self._in_file.get(name))
         self._release = release
-        self.began_whole = memory.is_whole
         self.chosen = self.member.memory.chosen
         self.wake_at = self._listed_at_s = now.mono_s
         self._members = self.member.members
