@@ -7,6 +7,7 @@ and floods stop no training, so they make nobody blameworthy.
 import itertools
 import random
 import signal
+import threading
 import time
 from collections.abc import Callable
 
@@ -50,6 +51,7 @@ def _pause_a_rank(world: World, rng: random.Random) -> None:
     rank.send(signal.SIGSTOP)
     time.sleep(rng.uniform(0.5, 5))
     rank.send(signal.SIGCONT)
+    world.history.note("pause ended", host=rank.host)
     world.wait(f"the job to be whole after a pause on {rank.host}", world.job_is_whole)
     world.history.note("whole")
 
@@ -96,7 +98,13 @@ def disturb(world: World, rng: random.Random) -> None:
         cluster.kill(host)
         time.sleep(rng.uniform(0, 2))
         cluster.start(host)
+        threading.Thread(target=_note_return, args=(world, host), daemon=True).start()
         world.agent_locks[host].release()
+
+
+def _note_return(world: World, host: str) -> None:
+    if world.cluster.connects(host):
+        world.history.note("agent back", host=host)
 
 
 def _operator_restart(world: World, rng: random.Random) -> None:

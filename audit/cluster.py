@@ -18,6 +18,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from pathlib import Path
 from typing import Any
 
@@ -163,6 +164,17 @@ class Cluster:
         with contextlib.suppress(ChildProcessError):
             while True:  # Its helpers must be gone before anything touches its disk.
                 os.waitpid(-process.pid, 0)
+
+    def connects(self, name: str) -> bool:
+        """Waits until this process has a connection for each coordinator, or has ended."""
+        with contextlib.suppress(KeyError, psutil.Error):
+            process = psutil.Process(self._processes[name].pid)
+            while True:
+                links = [c for c in process.net_connections("tcp") if c.status == "ESTABLISHED"]
+                if len({link.raddr for link in links}) >= len(self.coordinators):
+                    return True
+                time.sleep(0.1)
+        return False
 
     def exited(self) -> dict[str, int]:
         """The processes that have ended though nobody killed them."""

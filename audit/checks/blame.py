@@ -40,7 +40,16 @@ def notes(record: Record) -> Iterator[str]:
 
 
 def once(record: Record) -> Iterator[str]:
-    """One fault causes one plan."""
+    """One fault causes one plan, and one fatal record one verdict."""
+    convictions = collections.defaultdict(list)
+    for number, ruling in record.incidents.items():
+        findings = ruling.record["verdict"]["findings"]
+        hosts = {host for f in findings if f["rule"] == "fatal_record" for host in f["hosts"]}
+        for fault in (each for each in record.named_faults(ruling) if each["target"] in hosts):
+            convictions[fault["target"], fault["at_s"]].append(number)
+    for (host, _), numbers in convictions.items():
+        if len(numbers) > 1:
+            yield f"one fatal record on {host} caused verdicts {numbers}"
     answers = collections.defaultdict(set)
     for entry in record.planned:
         for ruling in filter(None, map(record.incidents.get, entry.plan["incidents"])):

@@ -5,11 +5,13 @@ import itertools
 from collections.abc import Iterator
 
 from audit.checks.record import Entry, Record
+from audit.history import Note
 from audit.layout import replicas_at
 
 # The breaker trips at 2% of the hosts within an hour, and at least four. These jobs are small.
 BREAKER_HOSTS, BREAKER_S = 4, 3600
 RESUMED_S = 10.0  # for the product to see that a root moves again, outages included
+NEWS_S = 1.0  # for a step to reach a coordinator: two heartbeats
 STILL_S = 3.0  # Some fifteen steps. Their times are only known to about a second.
 
 
@@ -108,6 +110,7 @@ def sit_outs(record: Record) -> Iterator[str]:
     """Nobody sits out who did not stop."""
     for entry in record.typed("SitOut"):
         pauses = [n for n in record.open_failures(entry.at_s) if n["what"] == "rank paused briefly"]
+        pauses = [pause for pause in pauses if not _is_over(record, pause, entry.at_s - NEWS_S)]
         broken = {fault["target"] for fault in record.stopping_faults(entry.at_s) + pauses}
         places = [place for place, host in enumerate(entry.before) if host in broken]
         stopped = {replica for place in places for replica in replicas_at(record.job, place)}
@@ -115,6 +118,13 @@ def sit_outs(record: Record) -> Iterator[str]:
             yield f"slot {entry.slot} sits a replica out, though that is turned off"
         if sound := sorted(set(entry.record["replicas"]) - stopped):
             yield f"slot {entry.slot} sits out {sound}, with no fault: {entry.record['reason']}"
+
+
+def _is_over(record: Record, pause: Note, by_s: float) -> bool:
+    """Whether the paused rank had been let go, and its host had applied a step since."""
+    later = (n for n in record.of("pause ended", "step") if pause["at_s"] < n["at_s"] < by_s)
+    kinds = [note["kind"] for note in later if note["host"] == pause["target"]]
+    return "pause ended" in kinds and kinds[-1] == "step"
 
 
 def unharmed(record: Record) -> Iterator[str]:

@@ -92,6 +92,9 @@ LIES = {
         "failure", what="fatal record of another GPU", rank=None
     ),
     "once: epochs [1, 2]": lambda d: d.plan(4, **SECOND_ANSWER),
+    "once: verdicts [1, 2]": lambda d: d.record(
+        3, "Ruling", verdict=d.entry(2)["record"]["verdict"], held="why"
+    ),
     "recurrence: but none did": lambda d: d.finding(**FOLLOWED),
     "recurrence: 1 was not cleared": lambda d: d.kill_twice(FOLLOWED, clears=[]),
     "recurrence: one in healing": lambda d: (
@@ -258,17 +261,26 @@ def test_a_lie_is_caught_by_its_check(lie):
 
 
 @pytest.mark.parametrize(
-    ("before_s", "is_all", "is_excused"),
-    [(2, True, True), (2, False, False), (9, True, False), (0.1, True, False)],
+    ("before_s", "is_all", "back_s", "is_excused"),
+    [
+        (2, True, None, True),
+        (2, False, None, False),
+        (9, True, None, False),
+        (0.1, True, None, False),
+        (4, True, 0.5, True),
+        (4, True, 2, False),
+    ],
 )
 def test_a_job_is_unheard_only_just_after_all_its_stepping_hosts_lost_their_agents(
-    before_s, is_all, is_excused
+    before_s, is_all, back_s, is_excused
 ):
     doctor = Doctor()
     LIES["hearing: said unheard"](doctor)
     (at_s,) = (note["at_s"] for note in doctor.notes if note.get("condition") == "unheard")
     for host in {note["host"] for note in doctor.notes if note["kind"] == "step"}:
         doctor.add("failure", what="agent killed", target=host, at_s=at_s - before_s)
+        if back_s:
+            doctor.notes.append({"kind": "agent back", "host": host, "at_s": at_s - back_s})
     if not is_all:
         doctor.add("step", host="another", at_s=at_s - 1.5)
     doctor.notes.sort(key=lambda note: note["at_s"])
@@ -280,6 +292,18 @@ def test_a_replica_may_sit_out_once_its_host_is_broken():
     doctor = Doctor()
     doctor.sit_out(0)
     assert not [text for text in checks.violations(doctor.notes) if text.startswith("sit_outs")]
+
+
+@pytest.mark.parametrize(("ended_s", "is_excused"), [(10.4, True), (8.0, False)])
+def test_a_pause_excuses_a_sit_out_only_until_its_host_steps_again(ended_s, is_excused):
+    doctor = Doctor()
+    doctor.sit_out(0)
+    doctor.change("failure", what="rank paused briefly", blameworthy=False, at_s=7.0)
+    doctor.notes.append({"kind": "pause ended", "host": "h0", "at_s": ended_s})
+    doctor.add("step", host="h0", at_s=ended_s + 0.3)
+    doctor.notes.sort(key=lambda note: note["at_s"])
+    found = [text for text in checks.violations(doctor.notes) if text.startswith("sit_outs")]
+    assert bool(found) != is_excused
 
 
 def test_an_error_that_follows_the_job_and_clears_the_first_host_is_sound():
