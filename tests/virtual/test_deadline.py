@@ -28,3 +28,28 @@ def test_a_verdict_that_takes_three_seconds_misses_a_deadline_of_two(monkeypatch
     run = Run(scenario, play(scenario).observer.history)
     assert run.judgements[0].verdict.hosts == ("h3",)
     assert bool(list(deadline.late_verdicts(run))) == is_late
+
+
+def late(*faults, **tables):
+    scenario = scene(*faults, **tables)
+    return list(deadline.late_verdicts(Run(scenario, play(scenario).observer.history)))
+
+
+def test_a_mismatch_that_is_never_named_is_late(monkeypatch):
+    monkeypatch.setattr(deadline, "_answers", lambda *_: False)
+    monkeypatch.setattr(deadline, "DEADLINE_S", 2.0)
+    mismatch, watching = fault("collective_mismatch", "h3"), {"observe_only": True}
+    assert late(mismatch, policy=watching)
+    assert late(mismatch, policy=watching, job={"tp": 1})
+    assert not late(mismatch | {"target": ["h0"]}, policy=watching, job={"tp": 1, "dp": 1})
+
+
+@pytest.mark.parametrize(("first_host", "is_late"), [("h3", False), ("h5", True)])
+def test_a_fault_needs_no_verdict_while_its_host_is_named_for_another(
+    monkeypatch, first_host, is_late
+):
+    monkeypatch.setattr(deadline, "DEADLINE_S", 2.0)
+    frozen = fault("host_freeze", first_host)
+    hang = fault("gpu_hang", "h3", on="verdict", of="host_freeze", delay_s=0.5)
+    found = late(frozen, hang, policy={"observe_only": True}, duration_s=14)
+    assert any("gpu_hang" in text for text in found) == is_late

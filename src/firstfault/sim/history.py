@@ -52,6 +52,12 @@ class Stopped(_Observation, frozen=True):
     for_s: float
 
 
+class Mismatched(_Observation, frozen=True):
+    """A process of this host reached the wrong operation, in a group that has other members."""
+
+    host: str
+
+
 class Started(_Observation, frozen=True):
     """An agent started these ranks' processes."""
 
@@ -205,7 +211,7 @@ class Finished(_Observation, frozen=True):
 Observation = (
     Fired | Lifted | Noticed | Started | Exited | Applied | Offered | Spooled | Acked | ReadBack
     | Chosen | Accepted | Coordinator | StaleAct | Disturbed | Starved | Reported | Stages | Trouble
-    | Repeated | Finished | Stopped
+    | Repeated | Finished | Stopped | Mismatched
 )  # fmt: skip
 
 _O = TypeVar("_O", bound=_Observation)

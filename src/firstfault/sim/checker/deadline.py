@@ -3,7 +3,8 @@
 The clock stops only while no verdict could be had: while no majority of coordinators is up and in
 touch, for as long as the root's own evidence is held back, and during a pause that all replicas
 share, in which a hung rank looks like all the others. It runs only while there is a rank to stop:
-not while that is still loading, nor once another fault's plan has taken it away.
+not while that is still loading, nor while an earlier fault holds it and a verdict has said so, nor
+once another fault's plan has taken it away.
 """
 
 import math
@@ -20,9 +21,10 @@ from firstfault.sim.checker.verdicts import (
     longest_pass_s,
     served,
 )
-from firstfault.sim.history import Stopped
+from firstfault.sim.history import Mismatched, Stopped
 
 DEADLINE_S = 60.0
+DATED_S = 0.05  # how late the history can date a step
 REORDERED_LAG = 1.5  # times `lag_s`, at most
 
 _STOPS_A_RANK = KILLS | BLOCKS | faults.CommonCause
@@ -73,6 +75,19 @@ def _loading(run: Run, hit: Injected) -> list[tuple[float, float]]:
     return [(at_s, min(at_s + for_s, shown_s)) for at_s in starts_s]
 
 
+def _named_already(run: Run, hit: Injected) -> list[tuple[float, float]]:
+    """From the verdict on an earlier fault that stops the same hosts, until that fault's end."""
+    return [
+        (judged.at_s, other.until_s)
+        for other in run.faults.values()
+        if isinstance(other.fault, BLOCKS | faults.HostCrash) and other.at_s <= hit.at_s
+        for judged in run.judgements
+        if other.at_s < judged.at_s <= hit.at_s < other.until_s
+        and hit.targets
+        and set(hit.targets) <= set(other.targets).intersection(judged.verdict.hosts)
+    ]
+
+
 def _answers(named: tuple[str, ...], hit: Injected) -> bool:
     return isinstance(hit.fault, faults.CommonCause) or not set(named).isdisjoint(hit.targets)
 
@@ -82,11 +97,13 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
     if isinstance(hit.fault, faults.GpuFatal) and hit.fault.report_delay_s:
         # The rank notices nothing until it has enqueued its next operation.
         return hit.at_s + min(hit.fault.report_delay_s, longest_pass_s(run.scenario))
-    if isinstance(hit.fault, faults.GpuHang | faults.CollectiveMismatch):
-        # Its rank still ends a pass, or a step, and an earlier fault can put that off until a plan.
-        step_s, is_hang = run.scenario.timing.step_s, isinstance(hit.fault, faults.GpuHang)
+    if isinstance(hit.fault, faults.CollectiveMismatch):
+        return _mismatched_s(run, hit, by_s)
+    if isinstance(hit.fault, faults.GpuHang):
+        # Its rank still ends a pass, and an earlier fault can put that off until a plan.
+        step_s = run.scenario.timing.step_s
         freed_s = (made.at_s + step_s for made, _ in run.plans if hit.at_s < made.at_s < by_s)
-        latest_s = max([hit.at_s + (longest_pass_s(run.scenario) if is_hang else step_s), *freed_s])
+        latest_s = max([hit.at_s + longest_pass_s(run.scenario), *freed_s])
         return min(max(hit.at_s, _last_move_s(run, hit, by_s)), latest_s)
     if isinstance(hit.fault, faults.CommonCause):  # it strikes the next step
         return next((step.at_s for step in run.steps if step.at_s >= hit.at_s), hit.at_s)
@@ -97,6 +114,16 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
         due_s = max(hit.at_s, last_s + run.scenario.timing.step_s)
         return min(max(due_s, _last_move_s(run, hit, by_s)), due_s + run.scenario.timing.step_s)
     return hit.at_s
+
+
+def _mismatched_s(run: Run, hit: Injected, by_s: float) -> float:
+    """When it first reached the wrong operation and trained no more. Alone, a rank can train on."""
+    steps = (step for step in reversed(run.steps) if hit.at_s < step.at_s < by_s)
+    own_s = (s.at_s for s in steps if _struck(run, hit, s.at_s).issubset(s.members))
+    since_s = max(hit.at_s, next(own_s, -math.inf) - DATED_S)
+    wrong = (each for each in run.history.of(Mismatched) if each.host in hit.targets)
+    times_s = (each.at_s - run.zero_s for each in wrong)
+    return next((at_s for at_s in times_s if since_s <= at_s < by_s), by_s)
 
 
 def _last_move_s(run: Run, hit: Injected, by_s: float) -> float:
@@ -114,7 +141,7 @@ def _last_move_s(run: Run, hit: Injected, by_s: float) -> float:
 def _blind_s(run: Run, root: Injected, from_s: float, to_s: float) -> float:
     troubles = [hit for hit in run.faults.values() if hit.fault.hits == "coordinators"]
     hidden = [(each.at_s, each.until_s) for each in run.pauses if each.pause.replica is None]
-    hidden += _loading(run, root)
+    hidden += _loading(run, root) + _named_already(run, root)
     changes_s = {at_s for hit in troubles for at_s in (hit.at_s, hit.until_s)}
     changes_s.update(at_s for span in hidden for at_s in span)
     edges_s = sorted({from_s, to_s, *(at_s for at_s in changes_s if from_s < at_s < to_s)})

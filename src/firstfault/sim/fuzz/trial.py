@@ -21,7 +21,6 @@ from firstfault.sim.virtual.world import VirtualWorld
 
 HINDSIGHT_S = 1.0  # the baselines also get the errors of this long after the verdict
 IDLE_STEPS = 6  # a job that has not stepped for this many steps' time is not training
-TIMED = ("attribution", "brief")  # the modes in which a late verdict fails the run
 
 
 class TrialResult(Struct, frozen=True):
@@ -62,8 +61,7 @@ def score(mode: str, label: str, tables: Tables) -> TrialResult:
     began_s = real[0].at_s if real else 0.0
     verdict_s = next((each.at_s for each in run.judgements if each.at_s >= began_s), None)
     late = list(late_verdicts(run))
-    if mode in TIMED:
-        found += [f"deadline: {text}" for text in late]
+    found += [f"deadline: {text}" for text in late]
     drawn = (hit for hit in real if isinstance(hit.fault, KILLS | BLOCKS))
     faulty = {host for hit in drawn for host in hit.targets}
     guesses: tuple[str, ...] = ()

@@ -83,6 +83,10 @@ class Rank:
         return self._driver.trained if self._process.job.elastic else bool(self._device.done)
 
     @property
+    def is_mismatched(self) -> bool:
+        return self._device.is_mismatched or self._background.twins.is_mismatched
+
+    @property
     def latest(self) -> View:
         return self._driver.latest
 

@@ -92,6 +92,10 @@ class Device:
         self._enqueue(self._ahead)
         self._process.move()
 
+    @property
+    def is_mismatched(self) -> bool:
+        return self._wrong == self._head
+
     def await_cpu(self) -> Work[None]:
         """Waits until there is an operation at the head of the queue."""
         process = self._process

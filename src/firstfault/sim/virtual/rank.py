@@ -60,6 +60,7 @@ class RankProcess(Process):
         self._state = self.core.state
         self.checked_by: set[int] = set()  # the twins that have answered it, for the oracle
         self._noticed_s = -1.0
+        self._is_mismatched = False
         self._applied_view = self._computing = -1
 
     def boot(self) -> None:
@@ -104,6 +105,10 @@ class RankProcess(Process):
         if core.state != self._state:
             self._state = core.state
             self._host.nudge_agent()
+        if core.is_mismatched != self._is_mismatched:
+            self._is_mismatched = core.is_mismatched
+            if core.is_mismatched:
+                self._world.observer.add(seen.Mismatched, self._host.name)
         if core.wake_at < self.armed_at:
             self.arm(core.wake_at)
 

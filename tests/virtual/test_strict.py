@@ -1,0 +1,68 @@
+"""The fuzzer's checks excuse what no watcher could do better. These ask for it all the same."""
+
+import pytest
+
+from firstfault.sim.checker import status
+from firstfault.sim.checker.run import Run
+from firstfault.sim.fuzz.twin import twin_of
+from firstfault.sim.virtual.run import run
+from tests.virtual.scenes import fault, scene
+
+pytestmark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+
+SLOW = {"step_s": 5.0, "collective_timeout_s": 600.0, "resync_s": 10.0}
+HANGS = {
+    "in a pause that all replicas share": scene(
+        {"kind": "gpu_hang", "target": ["h3"], "after_step": 3, "delay_s": 1.0},
+        timing=SLOW,
+        pause=[{"kind": "evaluation", "every_steps": 3, "for_s": 90.0, "declared": True}],
+        duration_s=200,
+    ),
+    "as every rank loads": scene(
+        fault("common_cause", "all", id="all", mode="raise"),
+        fault("gpu_hang", "h3", on="resync", of="all"),
+        timing=SLOW | {"resync_s": 120.0},
+        duration_s=300,
+    ),
+}
+
+
+def played(scenario):
+    return Run(scenario, run(scenario))
+
+
+@pytest.mark.parametrize("when", HANGS)
+def test_a_hang_is_named_within_a_minute_of_the_fault_itself(when):
+    seen = played(HANGS[when])
+    named_s = min(each.at_s for each in seen.judgements if each.verdict.hosts == ("h3",))
+    if (took_s := named_s - seen.faults["gpu_hang"].at_s) > 60:
+        pytest.fail(f"it took {took_s:.0f} s")
+
+
+def test_a_stop_that_ends_just_after_its_sit_out_costs_no_more_than_waiting():
+    timing, later_s = SLOW | {"step_s": 10.0}, []
+    for tenth in range(0, 10, 2):
+        freeze = fault("host_freeze", "h3", at_s=50.0 + tenth, for_s=1.5)
+        seen = played(scene(freeze, timing=timing, duration_s=120))
+        ours, theirs = ({s.step: s.at_s for s in each.steps} for each in (seen, twin_of(seen)))
+        later_s.append(ours[10] - theirs[10])
+    if max(later_s) > 0.05:
+        pytest.fail(f"it cost {max(later_s):.2f} s more")
+
+
+def test_the_sound_one_of_two_that_disagree_is_not_left_aside():
+    mismatch = fault("collective_mismatch", "h3")
+    job = {"spares": 4, "tp": 1, "pp": 2, "dp": 2}
+    aside = played(scene(mismatch, job=job, duration_s=30)).state.aside
+    assert "h3" in aside
+    if len(aside) > 1:
+        pytest.fail(f"{sorted(aside)} are aside")
+
+
+def test_status_of_an_unchanged_script_goes_by_its_true_step_and_not_the_told_one(monkeypatch):
+    timing = SLOW | {"step_s": 1.0, "told_step_s": 20.0}
+    hang = fault("gpu_hang", "h3", at_s=6.0)
+    seen = played(scene(hang, job={"elastic": False}, timing=timing, duration_s=40))
+    monkeypatch.setattr(status, "_usual_s", lambda *_: status.USUAL_STEPS * timing["step_s"])
+    if lies := list(status.status_tells_the_truth(seen)):
+        pytest.fail(lies[0])
