@@ -2,14 +2,22 @@
 
 import sys
 import weakref
+from dataclasses import dataclass
+from pathlib import Path
 
 import pytest
 
 pytest.importorskip("torch")
 
+import torch
+from msgspec.structs import replace
+from torch.utils.data import TensorDataset
+
+from firstfault.torch import Counts
 from firstfault.torch.calls import Call, Search
 from firstfault.torch.course import Course
 from firstfault.torch.phases import Phases
+from firstfault.torch.tallies import Tallies
 
 
 def calls_of(script, *arguments):
@@ -26,10 +34,10 @@ def calls_of(script, *arguments):
 
 
 def found(theirs, ours):
-    search = Search([call for call, _ in theirs])
+    search = Search([call for call, _ in theirs], replica=1, is_same_script=True)
     for call, name in ours:
         search.note(call)
-        if search.is_at_latest(is_same_script=True):
+        if search.is_at_latest():
             return name
     return None
 
@@ -86,6 +94,113 @@ def tasks(steps, count, done=0):
 )
 def test_only_the_jobs_latest_call_is_taken_for_it(script, the_jobs, a_new_ones, wanted):
     assert found(calls_of(script, *the_jobs), calls_of(script, *a_new_ones)) == wanted
+
+
+@dataclass
+class Settings:
+    rate: float
+
+
+class Opaque:
+    pass
+
+
+KINDS = {
+    "dicts": lambda: [{"name": name} for name in "abcd"],
+    "dataclasses": lambda: [Settings(rate) for rate in (0.1, 0.2, 0.3, 0.4)],
+    "paths": lambda: [Path(name) for name in "abcd"],
+    "floats": lambda: [0.1, 0.2, 0.3, 0.4],
+    "data sets": lambda: [TensorDataset(torch.full((9, 2), each)) for each in range(4)],
+    "lookalikes": lambda: [Opaque() for _ in range(4)],
+}
+
+
+def objects(steps, kind, first, end):
+    items = KINDS[kind]()
+    for item in items[first:end]:
+        steps(1000, next(place for place, each in enumerate(items) if each is item))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("done", [0, 1, 2])
+def test_a_list_that_a_count_has_cut_short_is_followed_whatever_it_holds(kind, done):
+    assert found(calls_of(objects, kind, 0, 3), calls_of(objects, kind, done, 4)) == 2
+
+
+def while_counted(steps, done, end):
+    counts = Counts(done=done)
+    while counts.done < end:
+        steps(1000, counts.done)
+        counts.done += 1
+
+
+def while_copied(steps, epoch, end):
+    while True:
+        steps(1000, epoch)
+        epoch += 1
+        if epoch == end:
+            break
+
+
+@pytest.mark.parametrize("script", [while_counted, while_copied])
+@pytest.mark.parametrize("done", [0, 1, 2])
+def test_the_rounds_of_a_while_are_told_apart(script, done):
+    assert found(calls_of(script, 0, 3), calls_of(script, done, 4)) == 2
+
+
+def stamped(steps, stamp, end):
+    for settings in [{"name": name, "log": f"{stamp}/{name}"} for name in "abcd"[:end]]:
+        steps(1000, settings["name"])
+
+
+def worn(steps, wear, end):
+    tasks = [{"name": name, "seen": 0} for name in "ab"]
+    for epoch in range(end):
+        for task in tasks:
+            steps(1000, (epoch, task["name"]))
+            task["seen"] += wear
+
+
+def test_values_that_differ_from_one_process_to_the_next_are_counted():
+    assert found(calls_of(stamped, "09:00", 3), calls_of(stamped, "09:30", 4)) == "c"
+    assert found(calls_of(worn, 20, 2), calls_of(worn, 0, 3)) == (1, "b")
+
+
+def own_names(steps, replica, first, end):
+    for name in [f"shard-{replica}-{part}" for part in range(first, end)]:
+        steps(1000, name)
+
+
+@pytest.mark.parametrize(("voted", "done"), [(0, 0), (2, 0), (3, 0), (3, 1), (3, 2)])
+def test_a_replica_with_names_of_its_own_finds_the_jobs_round(voted, done):
+    twins, ours = calls_of(own_names, 0, 0, 3), calls_of(own_names, 1, 0, 3)
+    for index, ((call, name), (own, _)) in enumerate(zip(twins[:voted], ours, strict=False)):
+        seen = replace(call, loop=index).seen_by([], {0: call.rounds, 1: own.rounds})
+        twins[index] = seen, name
+    assert found(twins, calls_of(own_names, 1, done, 4)) == "shard-1-2"
+
+
+def lose_patience(counts, score):
+    counts.worse = 0 if score < counts.best else counts.worse + 1
+    counts.best = min(score, counts.best)
+    return counts.worse >= 2
+
+
+def test_lines_between_ended_loops_find_and_assign_what_they_did_in_the_job():
+    tallies, lead_ins = Tallies([counts := Counts(best=9.0, worse=0)]), []
+    for score in (5.0, 6.0, 4.0, 4.5, 3.0):
+        tallies.record()
+        assert not lose_patience(counts, score)
+        lead_ins.append(tallies.lead_in())
+    tallies, seen = Tallies([counts := Counts(best=9.0, worse=0)]), []
+    for lead_in in lead_ins:
+        tallies.replay(lead_in, only=None)
+        assert not lose_patience(counts, 8.0)  # its weights are untrained
+        seen.append((counts.best, counts.worse))
+    assert seen == [(5.0, 0), (5.0, 1), (4.0, 0), (4.0, 1), (3.0, 0)]
+    tallies.undo()
+    counts.worse += 1
+    assert counts == Counts(best=9.0, worse=1)
 
 
 def test_an_edited_script_is_followed_by_its_totals():

@@ -32,6 +32,16 @@ def through_wrappers(steps):
         break
 
 
+def in_its_own_generator(steps):
+    def losses():
+        for step in steps():
+            yield step
+            break
+
+    for _ in losses():
+        pass
+
+
 def by_error(steps):
     for step in steps():
         print(1 / step)
@@ -70,6 +80,7 @@ def by_raising_an_exit(steps):
     ("leave", "on_purpose"),
     [
         *((leave, True) for leave in (by_break, by_return, through_wrappers, by_exit_0)),
+        (in_its_own_generator, True),
         *((leave, False) for leave in (by_error, by_error_through_wrappers, by_exit)),
         (by_raising_an_exit, False),
         (by_a_signal_handler, False),

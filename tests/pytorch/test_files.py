@@ -162,3 +162,18 @@ def test_a_rerun_that_never_trains_does_not_shut_the_live_job_out(tmp_path):
     live, rerun, path = writer(tmp_path, FIRST), writer(tmp_path, View(ledger=2)), tmp_path / "x"
     assert write(rerun, path, 10, b"rerun") and write(live, path, 15, b"live")
     assert write(live, path, 15, b"again") and path.read_bytes() == b"again"
+
+
+def test_a_deputy_never_places_the_half_written_draft_of_another_of_the_leads_ranks(tmp_path):
+    first, second, deputy = (writer(tmp_path, FIRST) for _ in range(3))
+    path, seen = tmp_path / "model.pt", []
+
+    def slowly(file):
+        file.write(b"ha"), file.flush()
+        write(first, path, 10, b"whole")
+        deputy.stand_in(0, path, 10, lambda file: file.write(b"whole"))
+        deputy.settle(lambda _: False)
+        seen.append(path.read_bytes())
+
+    second.write(path, 10, slowly)
+    assert seen == [b"whole"]

@@ -11,7 +11,7 @@ from torch.optim import lr_scheduler as schedulers  # noqa: E402
 from firstfault.torch import RefusalError  # noqa: E402
 from firstfault.torch.automatic import Automatic  # noqa: E402
 from firstfault.torch.clipping import Probes, shows_clipping  # noqa: E402
-from firstfault.torch.guards import Guards, check_kinds  # noqa: E402
+from firstfault.torch.guards import Guards, check_kinds, check_none_dropped  # noqa: E402
 from firstfault.torch.state import State  # noqa: E402
 
 
@@ -297,3 +297,10 @@ def test_clipping_before_the_average_is_told_from_linear_changes(dtype, change, 
         change(parameters)
         changes.append(probes.change())
     assert shows_clipping(changes) == is_clipping
+
+
+def test_a_second_call_of_track_may_add_to_the_first_and_may_leave_nothing_out():
+    model, counts = torch.nn.Linear(1, 1), object()
+    check_none_dropped([model], [torch.nn.Sequential(model), counts])
+    with pytest.raises(RefusalError, match="leaves out the Linear"):
+        check_none_dropped([model], [counts])

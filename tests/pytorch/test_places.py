@@ -11,7 +11,7 @@ from tests.run.conftest import needs_torch, run, script  # noqa: F401
 pytestmark = [pytest.mark.job, needs_torch]
 
 TOP = """
-import json, os, signal, sys, time, torch, firstfault.torch
+import json, math, os, signal, sys, time, torch, firstfault.torch
 os.chdir(os.path.dirname(__file__))
 job = firstfault.torch.join("checkpoints", checkpoint_steps=10)
 model = torch.nn.Linear(2, 1)
@@ -25,6 +25,15 @@ def die_once():
     if not os.path.exists(f"died-{job.replica}"):
         open(f"died-{job.replica}", "w").close()
         os.kill(os.getpid(), signal.SIGKILL)
+
+def until_whole(step, after):
+    # It ends the job a few steps after a replacement has joined.
+    is_whole = step.committed and len(step.members) == job.replicas and step.number > after
+    counts.whole += is_whole
+    time.sleep(0 if is_whole else 0.1)
+    return counts.whole >= 6
+
+counts = firstfault.torch.Counts(whole=0)
 
 def train(step, **facts):
     model(torch.ones(2)).sum().backward()
@@ -99,9 +108,9 @@ def test_a_restart_does_not_export_an_earlier_stage_again_with_later_weights(job
 def test_a_loader_that_the_end_of_a_phase_moves_on_is_moved_in_a_replacement_too(job):
     done = job("""
         place = firstfault.torch.Counts(file=1, at=0)
-        job.track(model, optimizer, own=[place])
+        job.track(model, optimizer, counts, own=[place])
         for epoch in job.phases([1, 2, 3]):
-            for step in job.steps([3, 6, 200][epoch - 1]):
+            for step in job.steps([3, 6, math.inf][epoch - 1]):
                 with step:
                     place.at += 1
                     if (step.number, job.replica) == (6, 1):
@@ -109,7 +118,8 @@ def test_a_loader_that_the_end_of_a_phase_moves_on_is_moved_in_a_replacement_too
                     model(torch.ones(2)).sum().backward()
                 if step.committed:
                     note(epoch=epoch, file=place.file, at=place.at)
-                    time.sleep(0.4 * (len(step.members) < 2))
+                if until_whole(step, after=5):
+                    break
             place.file, place.at = place.file + 1, 0
     """)
     read = [(n["file"], n["at"]) for n in done.notes if (n["replica"], n["epoch"]) == (1, 3)]
@@ -217,10 +227,10 @@ def test_a_stream_reads_on_though_another_own_object_moves_between_loops(job, ki
             from torchdata.stateful_dataloader import StatefulDataLoader
             source = StatefulDataLoader(range(1000))
         noise, batches = torch.Generator(), read()
-        job.track(model, optimizer, own=[source, noise])
+        job.track(model, optimizer, counts, own=[source, noise])
         for epoch in job.phases([1, 2]):
             noise.manual_seed(epoch)
-            for step in job.steps(5 if epoch == 1 else 200):
+            for step in job.steps(5 if epoch == 1 else math.inf):
                 with step:
                     sample = next(batches)
                     if (step.number, job.replica) == (5, 1):
@@ -228,9 +238,114 @@ def test_a_stream_reads_on_though_another_own_object_moves_between_loops(job, ki
                     model(torch.ones(2)).sum().backward()
                 if step.committed:
                     note(sample=sample)
-                    time.sleep(0.4 * (len(step.members) < 2))
+                if until_whole(step, after=4):
+                    break
         """,
         kind,
     )
     read = [note["sample"] for note in done.notes if note["replica"] == 1]
     assert done.status == 0 and len(read) > 5 and read == list(range(len(read)))
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill", "kill all"])
+def test_own_state_that_moves_after_the_block_outlasts_a_fault_in_the_next_step(job, fault):
+    done = job(
+        """
+        place = firstfault.torch.Counts(file=0, at=0)
+        job.track(model, optimizer, counts, own=[place])
+        for step in job.steps(math.inf):
+            with step:
+                read = place.file, place.at
+                if step.number == 10 and not job.generation:
+                    if sys.argv[1] == "kill all":
+                        time.sleep(3)
+                        die_once()
+                    elif job.replica == 1:
+                        time.sleep(6) if sys.argv[1] == "pause" else die_once()
+                model(torch.ones(2)).sum().backward()
+            if step.committed:
+                note(read=read)
+                place.file, place.at = divmod(5 * place.file + place.at + 1, 5)
+            if until_whole(step, after=9):
+                break
+        """,
+        fault,
+    )
+    read = [note["read"] for note in done.notes if note["replica"] == 1]
+    assert done.status == 0 and len(read) > 10
+    assert read == [list(divmod(each, 5)) for each in range(len(read))]
+
+
+def test_a_batch_is_not_used_twice_by_a_replica_that_dies_as_it_fetches_ahead(job):
+    done = job("""
+        class Stream(firstfault.torch.Counts):
+            def __next__(self):
+                if (self.at, job.replica) == (7, 1):
+                    die_once()
+                self.at += 1
+                return self.at - 1
+
+        stream = Stream(at=0)
+        job.track(model, optimizer, counts, own=[stream])
+        item = next(stream)
+        for step in job.steps(math.inf):
+            with step:
+                model(torch.ones(2)).sum().backward()
+            if step.committed:
+                note(item=item)
+                item = next(stream)
+            if until_whole(step, after=6):
+                break
+    """)
+    read = [note["item"] for note in done.notes if note["replica"] == 1]
+    assert done.status == 0 and len(read) > 7 and read == list(range(len(read)))
+
+
+@pytest.mark.parametrize("ends_by", ["a generator's break", "islice"])
+def test_a_replacement_tells_two_loops_of_one_total_apart_however_the_first_ended(job, ends_by):
+    done = job(
+        """
+        from itertools import islice
+        job.track(model, optimizer, counts)
+
+        def attempts(task):
+            for step in islice(job.steps(10**6), 5 if (task, sys.argv[1]) == (1, "islice") else None):
+                yield step
+                if (task, job.step) == (1, 5) and sys.argv[1] != "islice":
+                    break
+
+        for task in (1, 2):
+            for step in attempts(task):
+                with step:
+                    if (step.number, job.replica) == (8, 1):
+                        die_once()
+                    model(torch.ones(2)).sum().backward()
+                if step.committed:
+                    note(task=task)
+                if until_whole(step, after=7):
+                    sys.exit(0)
+        """,
+        ends_by,
+    )
+    tasks = {(note["step"] > 5, note["task"]) for note in done.notes}
+    assert (done.status, tasks) == (0, {(False, 1), (True, 2)})
+
+
+def test_what_a_replacement_shares_in_its_warm_up_is_dropped(job):
+    done = job("""
+        job.track(model, optimizer, counts)
+        for step in job.steps(math.inf):
+            with step:
+                if (step.number, job.replica) == (3, 1):
+                    die_once()
+                model(torch.ones(2)).sum().backward()
+                step.reduce()
+                job.share(is_untrained=model.bias.item() > -1)
+                if step.number == 0:
+                    model.bias.data.fill_(-2)
+            if step.committed and step.number > 2:
+                note(**step.shared)
+            if until_whole(step, after=2):
+                break
+    """)
+    assert (done.status, {note["is_untrained"] for note in done.notes}) == (0, {0})

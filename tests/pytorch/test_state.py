@@ -323,6 +323,70 @@ def test_an_iterator_gives_again_what_an_attempt_read_that_did_not_count(kind, d
     assert used == [at % 4 for at in range(2 * (10 - len(dropped)))]
 
 
+@pytest.mark.parametrize("kind", [Stream, Rewinder, Tally])
+@pytest.mark.parametrize("fetches_again", [False, True])
+def test_a_batch_that_is_fetched_ahead_is_used_once(kind, fetches_again):
+    own = Own([stream := kind(at=0)])
+    items, used, saved = for_ever(stream), [], own.dump()
+    item = next(items)
+    for attempt in range(9):
+        own.come_to_top()
+        if is_dropped := attempt in (2, 3, 6):
+            own.dropped()
+            own.rewind(saved)
+        else:
+            own.counted()
+            used, saved = [*used, item], own.dump()
+        item = next(items) if fetches_again or not is_dropped else item
+    assert used == [0, 1, 2, 3, 0, 1]
+
+
+def test_a_change_to_own_state_after_the_block_outlasts_an_attempt_that_is_dropped():
+    own = Own([place := Counts(file=0, at=9)])
+    saved = own.dump()
+    place.file, place.at = 1, 0
+    for _ in range(2):
+        own.come_to_top()
+        assert place == Counts(file=1, at=0)
+        place.at += 1
+        own.rewind(saved)
+
+
+def test_a_rate_that_is_a_tensor_stays_the_scripts():
+    rates, model = [torch.tensor(0.5), torch.tensor(0.1)], torch.nn.Linear(1, 1)
+    source, target = (State([torch.optim.Adam(model.parameters(), each)], []) for each in rates)
+    through_a_file(source, target)
+    assert target.optimizers[0].param_groups[0]["lr"] is rates[1] and rates[1] == 0.5
+
+
+def test_counts_load_into_what_they_were_given_unless_the_script_has_put_another_there():
+    def build():
+        average, levels = {"w": torch.zeros(2)}, [[1], [2]]
+        return average, levels, Counts(average=average, level=levels[0])
+
+    (average, levels, source), (held, its_levels, target) = build(), build()
+    average["w"] += 1
+    source.level, tensor = levels[1], held["w"]
+    target.load_state_dict(copy.deepcopy(source.state_dict()))
+    assert target.average is held and held["w"] is tensor and tensor.tolist() == [1, 1]
+    assert (target.level, its_levels) == ([2], [[1], [2]])
+
+
+def test_a_buffer_in_no_state_dict_is_state_once_the_passes_change_it():
+    source, target = make_state(0), make_state(1)
+    for state in (source, target):
+        for name in ("mean", "mask"):
+            state.modules[0].register_buffer(name, torch.zeros(3), persistent=False)
+    for _ in range(2):
+        source.mark()
+        source.modules[0].mean += 1
+        source.note_early_changes()
+    source.rewind()
+    through_a_file(source, target)
+    assert [changes for _, changes in source.unsaved_buffers().values()] == [False, True]
+    assert target.modules[0].mean.tolist() == [1, 1, 1]
+
+
 def test_a_generator_that_cannot_be_taken_back_fails_its_replica_before_it_skips_a_batch():
     def read(cursor):
         for cursor.at in range(cursor.at + 1, 100):  # noqa: B020

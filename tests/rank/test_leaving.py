@@ -198,3 +198,12 @@ def test_a_rank_whose_group_failed_during_its_passes_shows_a_wait_and_not_a_stop
     twins.call(0, *call)
     (op,) = twins.drivers[0].pending()
     assert channels.label(op.channel) == label
+
+
+def test_all_who_would_leave_learn_of_one_that_stays_though_it_is_not_their_neighbour():
+    twins = Twins(40)
+    twins.each("leave", False, ranks=range(39))
+    twins.call(39, "offer")
+    assert twins.told(effects.Alone) == list(range(39))
+    twins.each("offer", ranks=range(39))
+    assert twins.told(effects.Decided) == list(range(40))

@@ -1,4 +1,4 @@
-"""Files in a folder that many hosts share: each appears whole, and is never changed.
+"""Files in a folder that many hosts share: each appears whole, and is never changed in place.
 
 A file is a line that names its format, a digest of the rest, and then its data. It is written
 under a temporary name, synced, and then given its name by a hard link, which only one writer can
@@ -18,7 +18,7 @@ from typing import Any, BinaryIO, cast
 import xxhash
 
 MAGIC = b"firstfault checkpoint 2\n"
-_DIGESTS: dict[bytes, Callable[[], Any]] = {
+_DIGESTS: dict[bytes, Callable[..., Any]] = {
     b"firstfault checkpoint 1\n": hashlib.sha256,
     MAGIC: xxhash.xxh3_128,
 }
@@ -56,6 +56,14 @@ class Disk:
             file.flush()
             os.fsync(file.fileno())
             self.link(temporary.name, path)
+
+    def post(self, path: str, data: bytes) -> None:
+        """Replaces a file that need not outlast the job, and so is not synced."""
+        folder = (self.root / path).parent
+        folder.mkdir(exist_ok=True)
+        with tempfile.NamedTemporaryFile(dir=folder, prefix=".", delete=False) as temporary:
+            temporary.write(MAGIC + _DIGESTS[MAGIC](data).digest() + data)
+        Path(temporary.name).replace(self.root / path)
 
     def link(self, existing: str, path: str) -> None:
         """Gives a file another name, unless that is taken."""

@@ -29,7 +29,7 @@ import xxhash
 
 from firstfault.job.view import Checkpoint, View
 from firstfault.rank.directory import highest_view
-from firstfault.rank.disk import Disk, Stream, Unreadable, lacks_room
+from firstfault.rank.disk import Disk, Stream, Unreadable, lacks_room, numbered
 from firstfault.rank.fence import outdated
 from firstfault.rank.lineages import Intent, Lineage, Lineages, Shape, Unusable, folder_of
 
@@ -68,6 +68,7 @@ class Folder:
         self._disk, self._shape, self._shard = disk, shape, shard
         self._intents: dict[int, Intent] = {}
         self._has_seen_job = False
+        self._own_folder = self._posted = ""
         self.root = disk.root
         self.path_hash = xxhash.xxh32_intdigest(bytes(disk.root)) or 1  # 0 means "not known"
 
@@ -175,6 +176,30 @@ class Folder:
         data = self._disk.get(f"{folder_of(origin)}/shared-{self._shard}")
         return None if data is None else msgspec.msgpack.decode(data, type=dict[str, float])
 
+    def save_late(self, view: View, replica: int, step: int, data: bytes) -> None:
+        if own := self._look().begun_in(view.lineage, view):
+            path = f"{folder_of(Checkpoint(own.number, step))}/late-{replica}-{self._shard}"
+            self._disk.put(path, data)
+
+    def late_replicas(self, origin: Checkpoint) -> list[int]:
+        names, end = self._disk.names(folder_of(origin)), f"-{self._shard}"
+        return numbered((name.removesuffix(end) for name in names if name.endswith(end)), "late-")
+
+    def read_late(self, origin: Checkpoint, replica: int) -> bytes | None:
+        return self._disk.get(f"{folder_of(origin)}/late-{replica}-{self._shard}")
+
+    def post_late(self, view: View, replica: int, since: int, data: bytes) -> None:
+        """The name has the step, so that a replaced process that wakes overwrites nothing later."""
+        if path := self._posted_at(view, replica, since):
+            self._disk.post(path, data)
+            before, self._posted = self._posted, path
+            if before not in ("", path):
+                self._disk.remove(before)
+
+    def posted_late(self, view: View, replica: int, since: int) -> bytes | None:
+        path = self._posted_at(view, replica, since)
+        return self._disk.get(path) if path else None
+
     def latest_complete(self, view: View) -> Checkpoint | None:
         """Of this view's lineage, as its ledger counts."""
         found = self._look()
@@ -244,6 +269,11 @@ class Folder:
 
     def _look(self) -> Lineages:
         return Lineages(self._disk, self._shape, self._intents)
+
+    def _posted_at(self, view: View, replica: int, since: int) -> str:
+        if not self._own_folder and (own := self._look().begun_in(view.lineage, view)):
+            self._own_folder = own.folder
+        return self._own_folder and f"{self._own_folder}/late/{replica}-{self._shard}-{since}"
 
     def _announce(self, view: View) -> Lineage:
         """This view's lineage, whose intent the first rank to ask writes."""

@@ -14,6 +14,8 @@ docs/pytorch.md is the manual. In reading order:
     training, step           what the script sees
     sampler, counts, files   helpers for its data, its variables and its exports
     world, start             a process joins its replica, and finds its place in the job
+    calls, rounds, phases, tallies
+                             what the job records of that place, and of the lines that led there
     loop, automatic, exits   attempts at steps, their last lines, and the ways of leaving
     commit                   what the training thread does while it waits in `reduce()`
     averaging, buckets, twins
@@ -22,8 +24,8 @@ docs/pytorch.md is the manual. In reading order:
                              the mistakes that digests cannot show
     state, setup, own, iterators, course
                              what is tracked
-    skeleton, snapshot, digests, first_format
-                             how that is stored and compared
+    skeleton, snapshot, digests, in_place, first_format
+                             how that is stored, compared and loaded
     donor, copying, checkpoints
                              how it reaches a joiner, and the folder
     runtime, mesh, notes     the shell of `firstfault.rank.driver`, and its messages

@@ -11,7 +11,7 @@ in `Average.put_back`, once the step is decided, and each gradient then keeps it
 
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -40,7 +40,10 @@ class Place(Struct, frozen=True, array_like=True):
 
     loop: int = 0
     phase: int = 0
-    own: bytes = b""  # own state, if lines between loops have moved it since the last batch
+    own: bytes = b""  # own state at the top of the attempt, if it had moved since the last batch
+    first: tuple[bytes, ...] = ()  # with a loop's first batch, its digests as that loop began
+    line: int = 0  # these two as in `Call`
+    rounds: dict[str, int] = {}
     waited: tuple[str, ...] = ()  # the metrics that were shared between steps
 
 
@@ -54,6 +57,7 @@ class Report(Struct, frozen=True, array_like=True):
     own: bytes
     metrics: dict[str, float]
     place: Place
+    unsaved: dict[int, bool]  # by a hash of each such buffer's name and shape: whether it changes
 
 
 class Offer(NamedTuple):
@@ -63,23 +67,28 @@ class Offer(NamedTuple):
     own: bytes
     metrics: dict[str, float]
     place: Place = Place()
+    unsaved: Mapping[str, tuple[torch.Tensor, bool]] = {}  # as `State.unsaved_buffers`
+
+
+def mean_metrics(shared: Iterable[dict[str, float]]) -> dict[str, float]:
+    given = defaultdict(list)
+    for metrics in shared:
+        for name, value in metrics.items():
+            given[name].append(value)
+    return {
+        name: values[0] if len(set(values)) == 1 else sum(values) / len(values)
+        for name, values in given.items()
+    }
 
 
 class Average(NamedTuple):
     offer: Offer
     reports: list[Report]  # in the group's order
     gradients: dict[int, torch.Tensor] | None  # by parameter; None if the rank has no twin
-    buffers: list[torch.Tensor]
+    buffers: list[tuple[torch.Tensor, torch.Tensor]]  # each with the lowest replica's
 
     def metrics(self) -> dict[str, float]:
-        given = defaultdict(list)
-        for report in self.reports:
-            for name, value in report.metrics.items():
-                given[name].append(value)
-        return {
-            name: values[0] if len(set(values)) == 1 else sum(values) / len(values)
-            for name, values in given.items()
-        }
+        return mean_metrics(report.metrics for report in self.reports)
 
     @torch.no_grad()  # type: ignore[untyped-decorator]
     def put_back(self) -> None:
@@ -96,7 +105,7 @@ class Average(NamedTuple):
             pairs.append((skeleton.local(parameter.grad).detach(), mean))
         size = sum(own.nbytes for own, _ in pairs) * all(own.is_cpu for own, _ in pairs)
         threads.over_memory(lambda pair: pair[0].copy_(pair[1]), pairs, size)
-        for buffer, value in zip(self.offer.buffers, self.buffers, strict=False):
+        for buffer, value in self.buffers:
             buffer.copy_(value)
 
 
@@ -146,7 +155,9 @@ class Averager:
         flags = zip(*{report.left_alone for report in reports}, strict=True)
         buckets.close_round(list(map(min, flags)), self._passes)
         gradients |= _sparse(twins, by_kind[Kind.SPARSE], 1 / len(reports))
-        return Average(offer, reports, gradients, _lowest_buffers(twins, offer.buffers))
+        buffers = [*offer.buffers, *_changing(offer, reports)]
+        lowest = zip(buffers, _lowest_buffers(twins, buffers), strict=False)
+        return Average(offer, reports, gradients, list(lowest))
 
     def _report(self, offer: Offer, changed: list[int]) -> Report:
         tensors = (*map(skeleton.local, offer.parameters), *offer.buffers)
@@ -162,6 +173,7 @@ class Averager:
             own=offer.own,
             metrics=offer.metrics,
             place=offer.place,
+            unsaved={_key(name, each): changes for name, (each, changes) in offer.unsaved.items()},
         )
 
 
@@ -185,6 +197,17 @@ def _exchange_reports(twins: Twins, own: Report) -> list[Report]:
             "call step.reduce() after the last backward pass, and clip after that"
         )
     return reports
+
+
+def _key(name: str, buffer: torch.Tensor) -> int:
+    return xxhash.xxh64_intdigest(repr((name, buffer.shape, buffer.dtype)).encode())
+
+
+def _changing(offer: Offer, reports: Sequence[Report]) -> list[torch.Tensor]:
+    """The buffers in no `state_dict` that some replica changes, less caches of differing sizes."""
+    ours = {_key(name, each): each for name, (each, _) in offer.unsaved.items()}
+    changing = {key for report in reports for key, changes in report.unsaved.items() if changes}
+    return [ours[key] for key in sorted(changing) if all(key in each.unsaved for each in reports)]
 
 
 def _kind(gradient: torch.Tensor | None) -> Kind:

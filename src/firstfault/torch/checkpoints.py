@@ -17,6 +17,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import msgspec
+
 from firstfault.job.view import Checkpoint, View
 from firstfault.rank.disk import Disk, Stream
 from firstfault.rank.fence import outdated
@@ -25,6 +27,8 @@ from firstfault.rank.lineages import Shape, Unusable, folder_of
 from firstfault.rank.routes import informs_store
 from firstfault.rank.run_folder import read_view
 from firstfault.torch import memory
+from firstfault.torch.averaging import mean_metrics
+from firstfault.torch.own import Late
 from firstfault.torch.refusal import RefusalError, is_of_the_host
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.snapshot import Snapshot
@@ -36,6 +40,10 @@ STEPS_UNTIL_CLAIMED = 3
 RECORD_WAIT_S = 10.0  # at the job's end, for the ledger to hear of the last checkpoint
 RECORD_POLL_S = 0.05
 FAILING_WAIT_S = 1.0  # a failing rank's twins wait for its death, so it spares a save only this
+
+
+def _late(data: bytes | None) -> Late:
+    return msgspec.msgpack.decode(data, type=Late) if data else Late()
 
 
 class Checkpoints:
@@ -57,6 +65,7 @@ class Checkpoints:
         self._steps_in_view = (-1, 0)  # a view's number, and how many
         self._awaits_ledger = False  # it could prune more, if the ledger had caught up
         self._pruned_by: Checkpoint | None = None
+        self._posted: tuple[int, dict[int, bytes]] = 0, {}
         self._task = threading.Thread()
         self._error: Exception | None = None  # of a task, for the training thread to raise
         self._folder.check_seen(self._ordered())
@@ -96,8 +105,33 @@ class Checkpoints:
             with suppress(OSError, Unusable):  # the checkpoint holds its writer's own values
                 self._folder.save_shared(view, step, means)
 
-    def shared_after_origin(self) -> dict[str, float] | None:
-        return self._folder.read_shared(self._origin) if self._origin else None
+    def shared_after_origin(self, replicas: int) -> dict[str, float] | None:
+        """What this replica is to share again, if the folder knows. So many had saved."""
+        if self._origin is None:
+            return None
+        if (means := self._folder.read_shared(self._origin)) is not None:
+            return means
+        sharers = self._folder.late_replicas(self._origin)
+        read = [self._replica] if replicas == self._runtime.job.dp else sharers
+        lates = (_late(self._folder.read_late(self._origin, each)) for each in read)
+        return mean_metrics(late.metrics for late in lates) if sharers else None
+
+    def note_late(self, view: View, since: int, late: Late, step: int | None) -> None:
+        """For a replacement, and for the checkpoint of `step`. Its last batch was in `since`."""
+        with suppress(OSError, Unusable):  # a save reports the folder's trouble
+            if late.own and self._runtime.job.dp > 1 and (since, late.own) != self._posted:
+                self._folder.post_late(view, self._replica, since, msgspec.msgpack.encode(late))
+                self._posted = since, dict(late.own)
+            if step is not None and (late.own or late.metrics):
+                self._folder.save_late(view, self._replica, step, msgspec.msgpack.encode(late))
+
+    def late_at_origin(self) -> Late:
+        return _late(self._folder.read_late(self._origin, self._replica) if self._origin else None)
+
+    def late_now(self, view: View, replica: int, since: int) -> Late:
+        with suppress(OSError, Unusable):
+            return _late(self._folder.posted_late(view, replica, since))
+        return Late()
 
     def applied(self, view: View) -> None:
         """After each step. As a rule it touches no file."""

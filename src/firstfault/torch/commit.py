@@ -40,7 +40,7 @@ MAX_NAMED_KEYS = 3
 class CommitPoint:
     def __init__(self, runtime: Runtime, world: World, checkpoint_steps: int) -> None:
         self._runtime, self._driver, self._world = runtime, runtime.driver, world
-        self._checkpoint_steps = checkpoint_steps
+        self.checkpoint_steps = checkpoint_steps
         self.averager, self._donor = Averager(), Donor(runtime, self._snapshot, self.digest)
         self._twins: Twins | None = None
         self._offer: Offer | None = None  # None if it was not computed on the state that is held
@@ -99,7 +99,7 @@ class CommitPoint:
     def prepare_to_serve(self) -> None:
         """At the top of each step in which a twin may join, or be found to differ."""
         away = self._runtime.job.dp - len(self.course.dealt) - len(self._driver.latest.parked)
-        compares = self._runtime.job.dp > 1 and self.course.is_check_due(self._checkpoint_steps)
+        compares = self._runtime.job.dp > 1 and self.course.is_check_due(self.checkpoint_steps)
         if (away > 0 or compares) and not self._unconfirmed:
             self._donor.prepare()
 
@@ -163,7 +163,7 @@ class CommitPoint:
     # Reducing and comparing.
 
     def _reduce(self, order: effects.Reduce, offer: Offer, twins: Twins) -> None:
-        is_due = order.compare or self.course.is_check_due(self._checkpoint_steps)
+        is_due = order.compare or self.course.is_check_due(self.checkpoint_steps)
         compares = is_due and len(twins.group.ranks) > 1
         self._average = self.averager.average(twins, offer, self.digest if compares else int)
         self._runtime.tell(self._driver.reduced, order.group, self._digest if compares else None)

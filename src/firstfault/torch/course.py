@@ -6,6 +6,7 @@ from typing import Literal
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from firstfault.torch.calls import Call
 from firstfault.torch.phases import Phases
@@ -28,12 +29,17 @@ class Course(Struct):
     # The states of each replica's own objects, before and after its latest batch.
     own: dict[int, tuple[bytes, bytes]] = {}
     own_loop: dict[int, int] = {}  # the loop of that batch
+    own_step: dict[int, int] = {}  # and its step
+    own_first: dict[int, tuple[bytes, ...]] = {}  # their digests as that loop began
+    own_late: dict[int, dict[int, bytes]] = {}  # in a checkpoint, `Late.own` of replicas away
     own_moved: int = 0  # the latest loop whose leading lines changed own state
     own_movers: frozenset[int] = frozenset()  # the objects that such lines have changed
     own_moved_early: bool = False  # they did so in the phase before that loop's
     replicas: int = 0  # of the job; 0 if that was not recorded
     shared: dict[str, float] = {}  # in a checkpoint, what its writer had yet to share
     shared_in: dict[str, int] = {}  # the latest step that had each metric
+    tallies: bytes = b""  # as the lineage's first processes found them at `track`
+    first_exports: frozenset[int] = frozenset()  # hashes of the paths written before any step
     calls: tuple[Call, ...] = ()  # of `steps`, in order
     # The latest of them.
     loop: int = 0  # its number, from 1
@@ -100,12 +106,21 @@ class Course(Struct):
             self.check_until = max(self.check_until, self.step + 1 + CHECKS_AFTER_A_JOIN)
         return used
 
+    def made_now(self, call: Call) -> Call:
+        return replace(call, step=self.step, loop=self.loop)
+
     def enter(self, call: Call, phases: Phases, is_again: bool = False) -> None:
         if not is_again and self.ended and self.ending == "break" and self.step < self.total:
             self.save_at = self.step + 1
-        self.calls, self.loop = (*self.calls, call), self.loop + (not is_again)
+        self.loop += not is_again
+        self.calls = (*self.calls, call if is_again else self.made_now(call))
         self.total, self.phase, self.phases = call.total, phases.edges, phases.counts
         self.ended, self.check_until = False, self.step + FIRST_CHECKS
+
+    def amend(self, call: Call) -> None:
+        """The latest call."""
+        if call != self.calls[-1]:
+            self.calls = (*self.calls[:-1], call)
 
     def leave(self, ending: Ending) -> None:
         if not self.ended:

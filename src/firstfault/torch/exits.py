@@ -13,7 +13,7 @@ import inspect
 import signal
 import sys
 import traceback
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache
 from types import CodeType, FrameType
 from typing import Any, NoReturn
@@ -45,7 +45,7 @@ class Exits:
 
     def follow_for(self, on_break: Callable[[], object]) -> None:
         """For a generator that is about to yield an attempt."""
-        frame = _consumer(sys._getframe(1))
+        *_, frame = _up_to_consumer(sys._getframe(1))
         self._for, self._on_break = None, on_break
         if _instruction(frame) == "FOR_ITER":
             self._for, self._body = frame, _body(frame.f_code, frame.f_lasti)
@@ -75,8 +75,13 @@ class Exits:
 
     def is_leaving_on_purpose(self) -> bool:
         """For a generator that is being closed."""
-        frame = _consumer(sys._getframe(1))
-        return self.is_exiting_well or _instruction(frame) in _DROPS_AN_ITERATOR
+        frames = _up_to_consumer(sys._getframe(1))
+        return self.is_exiting_well or any(_instruction(f) in _DROPS_AN_ITERATOR for f in frames)
+
+    def is_cut_short(self) -> bool:
+        """The same. Whether something else has ended its `for`, as another part of a `zip` does."""
+        *_, frame = _up_to_consumer(sys._getframe(1))
+        return _instruction(frame) == "FOR_ITER"
 
     def has_ended_well(self) -> bool:
         """For an exit handler."""
@@ -109,13 +114,13 @@ def _has_a_handler(frames: Iterable[tuple[FrameType, int]]) -> bool:
     return any(frame.f_code in handlers for frame, _ in frames)
 
 
-def _consumer(frame: FrameType) -> FrameType:
-    """Past this generator, and all that wrap it, such as a progress bar."""
+def _up_to_consumer(frame: FrameType) -> Iterator[FrameType]:
+    """This generator, all that wrap it, such as a progress bar, and the frame that reads those."""
+    yield frame
     while frame.f_back and (
         frame.f_code.co_flags & inspect.CO_GENERATOR or frame.f_code.co_name == "__next__"
     ):
-        frame = frame.f_back
-    return frame
+        yield (frame := frame.f_back)
 
 
 @lru_cache

@@ -21,6 +21,8 @@ from firstfault.rank.disk import Stream
 from firstfault.rank.folder import Turn
 from firstfault.torch.refusal import RefusalError
 
+_PART = "part"  # in the name of a draft, until it is whole
+
 
 class Turns(Protocol):
     job_name: str
@@ -89,14 +91,17 @@ class Exports:
         turn = self._turns.turn(step, 2 * self._writes[path] + leads)
         self._writes[path] += 1
         draft = path.with_name(f".{path.name}.{turn}.{secrets.token_hex(4)}")
+        part = draft.with_suffix(f".{_PART}{draft.suffix[1:]}")
         path.parent.mkdir(parents=True, exist_ok=True)
         try:
-            with draft.open("xb") as file:
+            with part.open("xb") as file:
                 write(file)
                 file.flush()
                 os.fsync(file.fileno())
+            with suppress(FileNotFoundError):  # a later writer has taken it away
+                part.rename(draft)
         except BaseException:
-            draft.unlink(missing_ok=True)
+            part.unlink(missing_ok=True)
             raise
         return _Draft(draft, path, turn)
 
@@ -112,10 +117,10 @@ class Exports:
             draft.file.unlink(missing_ok=True)
 
     def _finish(self, place: Path, turn: Turn) -> None:
-        """A draft is whole before its turn is marked."""
+        """Each rank of the lead may have a draft of that turn, and some may not be whole."""
         if turn in (marks := self._marks(place)) and not any(map(turn.yields_to, marks)):
             for file, other in _beside(place):
-                if other == turn and not file.suffix.startswith(".job"):
+                if other == turn and not file.suffix.startswith((".job", f".{_PART}")):
                     _rename(_Draft(file, place, turn))
 
     def _marks(self, place: Path) -> list[Turn]:

@@ -49,6 +49,17 @@ def check_kinds(shared: Sequence[Any], own: Sequence[Any]) -> None:
             )
 
 
+def check_none_dropped(before: Sequence[Any], now: Sequence[Any]) -> None:
+    """Each call of `track` takes the place of the one before."""
+    modules = [each for each in now if isinstance(each, torch.nn.Module)]
+    kept = {*map(id, now), *(id(part) for each in modules for part in each.modules())}
+    if dropped := [type(each).__name__ for each in before if id(each) not in kept]:
+        raise RefusalError(
+            f"a second call of track() leaves out the {dropped[0]} that the first was given, so a "
+            "restart would lose its state; give everything to one call"
+        )
+
+
 class Guards:
     """They hold from `begin` to `end`, which is for one call of `steps`."""
 

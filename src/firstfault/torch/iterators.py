@@ -16,7 +16,7 @@ from typing import Any
 import torch
 
 from firstfault.torch import digests, skeleton
-from firstfault.torch.calls import enclosing_fors
+from firstfault.torch.rounds import enclosing_fors
 
 _END = object()
 
@@ -45,7 +45,7 @@ class Source:
         """All that has been read so far is used."""
         self._after_first = None
 
-    def loaded_back(self, load: Callable[[], None]) -> None:
+    def loaded_back(self, load: Callable[[], None] | None) -> None:
         """`load` does that again."""
         self._load = load if self._after_first else None
 

@@ -31,6 +31,7 @@ from firstfault.torch.course import Ending
 from firstfault.torch.exits import Exits
 from firstfault.torch.files import Exports
 from firstfault.torch.guards import Guards
+from firstfault.torch.own import Late, digests_in
 from firstfault.torch.refusal import RefusalError, refusal_behind
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.step import Step
@@ -50,7 +51,7 @@ class Loop:
         self._runtime, self._driver, self._point = runtime, runtime.driver, point
         self._checkpoints, self._state = checkpoints, point.state
         self._exports, self._exits = exports, exits
-        self._place = place
+        self.place = place
         self._automatic = None if manual else Automatic(self._state)
         self._probes = Probes(trusts_small_tensors=runtime.topology.shards == 1)
         self.guards = Guards(self._state, self._probes, self._automatic, self._on_gradient)
@@ -58,8 +59,9 @@ class Loop:
         self._metrics: dict[str, float] = {}  # shared within it
         self._has_failed = False  # its block raised
         self._is_torn = False  # from an offer until its answer has been acted on in full
-        self._is_warm = self._is_first_attempt = False
+        self._is_warm = self._is_first_attempt = self._was_alone = False
         self._restored: bytes | None = None  # the own state that was last put back
+        self._noted_since = self._since  # as of the latest top
         self.is_over = False  # the job has left this loop, or an operator has stopped it
         self.ending: Ending | None = None  # how the script has left it, or the job before it
         self.refusal: RefusalError | None = None  # it stands, even if the script has caught it
@@ -91,6 +93,10 @@ class Loop:
         if self.is_over or point.course.step >= total:
             return None
         state.reshard()
+        if point.holds_state:
+            number = point.course.step
+            is_saved = number % point.checkpoint_steps == 0 or number == point.course.save_at
+            self._come_to_top(is_saved=is_saved and last is not None and last.committed)
         for order in self._runtime.take_orders(effects.Save):
             self.save(order.step, is_last=False)
         parameters = state.parameters()
@@ -126,20 +132,25 @@ class Loop:
             self._automatic.check_has_trained()
         runtime.position.end_passes()
         self._checkpoints.wait()
+        if point.holds_state:
+            self._come_to_top(is_saved=True)
         runtime.position.move(state="running", between_steps=False)
         before = copy.copy(point.course)
         self._state.mark()
-        if point.course.loop == self._place.loop:  # or it has copied from twins in a later one
+        if point.course.loop == self.place.loop:  # or it has copied from twins in a later one
             point.course.leave(self._how_it_ends())
         have_left = point.leave(is_first=True)
         while have_left and not point.holds_state:  # that was the end of a loop that it skipped
             have_left = point.leave(is_first=True)
         if not have_left:
-            runtime.say(f"this rank left the loop after {before.step} steps, but others train on")
-            point.course = before
+            if not self._was_alone:
+                runtime.say(f"this rank left the loop at step {before.step}, but others train on")
+            point.course, self._was_alone = before, True
             return False
         if point.has_fetched:
             self._restore_own()
+            self._come_to_top(is_saved=True)
+        self._exports.settle(lambda _: False)  # the script may read them after the loop
         point.show()
         point.leave(save=True)
         runtime.mesh.flush()  # others wait for its word, and the script's next line may be an exit
@@ -162,7 +173,7 @@ class Loop:
         at_top = self._state.as_marked() if self._is_in_passes else nullcontext()
         with self._runtime.tracker.long_section(CHECKPOINT_S), at_top:
             self._state.check_plain()
-            course = replace(point.course, shared=dict(point.metrics))
+            course = replace(point.course, shared=dict(point.metrics), own_late=self._late_own())
             state = partial(self._state.for_a_checkpoint, course)
             self._checkpoints.save(self._driver.view, step, state, is_last)
 
@@ -211,12 +222,21 @@ class Loop:
             return
         state.own.check_repeated()
         own = state.own.dump()
-        if point.course.loop != self._place.loop:
+        if point.course.loop != self.place.loop:
             raise RuntimeError("this process has come to another loop than the job is in")
-        first = state.own.first if state.own.was_moved and self._lacks_a_batch else b""
-        place = replace(self._place, own=first, waited=tuple(point.metrics))
+        top = state.own.late.get(self.place.loop, b"" if self._latest_own else state.own.top)
+        first = tuple(digests_in(state.own.first)) if self._lacks_a_batch else ()
+        place = replace(self.place, own=top, first=first, waited=tuple(point.metrics))
         change = self._probes.change()
-        offer = Offer(state.parameters(), state.buffers(), change, own, metrics, place)
+        offer = Offer(
+            state.parameters(),
+            state.buffers(),
+            change,
+            own,
+            metrics,
+            place,
+            state.unsaved_buffers(),
+        )
         if point.course.step < point.course.check_until:  # what a first step adds must be plain too
             state.check_plain()
         self._is_torn = True
@@ -248,6 +268,13 @@ class Loop:
             for replica, report in own.items()
         }
         course.own_loop = course.own_loop | dict.fromkeys(own, course.loop)
+        places = {r: report.place for r, report in zip(members, average.reports, strict=True)}
+        lines, rounds = {p.line for p in places.values()}, {r: p.rounds for r, p in places.items()}
+        course.amend(course.calls[-1].seen_by(lines, rounds))
+        course.own_step = course.own_step | dict.fromkeys(own, step.number)
+        firsts = {replica: each.place.first for replica, each in own.items() if each.place.first}
+        course.own_first = course.own_first | firsts
+        self._noted_since = self._since
         course.shared_in = course.shared_in | dict.fromkeys(step.shared, step.number)
         waited = {name for report in average.reports for name in report.place.waited}
         means = {name: step.shared[name] for name in waited}
@@ -261,7 +288,7 @@ class Loop:
         if not point.has_fetched:
             self._state.rewind()
         # A new process may hear only now of loops that ended before it began. Its copy shows that.
-        is_in_place = not point.has_trained and point.course.loop == self._place.loop
+        is_in_place = not point.has_trained and point.course.loop == self.place.loop
         is_skipping = is_in_place and not point.course.ended
         has_ended = point.course.ended or (
             isinstance(answer, effects.Overtaken) and not is_in_place
@@ -328,7 +355,34 @@ class Loop:
     @property
     def _lacks_a_batch(self) -> bool:
         """Whether none of this replica's has counted in this loop."""
-        return self._point.course.own_loop.get(self._runtime.replica) != self._place.loop
+        return self._point.course.own_loop.get(self._runtime.replica) != self.place.loop
+
+    @property
+    def _since(self) -> int:
+        """The step of this replica's last batch that counted."""
+        return self._point.course.own_step.get(self._runtime.replica, -1)
+
+    @property
+    def _latest_own(self) -> bytes:
+        return self._point.course.own.get(self._runtime.replica, (b"", b""))[1]
+
+    def _come_to_top(self, is_saved: bool) -> None:
+        """Or to the loop's end. `is_saved` says that a checkpoint is due here."""
+        own, point, loop = self._state.own, self._point, self.place.loop
+        own.come_to_top()
+        if self._latest_own and (own.top != self._latest_own or self._lacks_a_batch):
+            earlier = sorted(each for each in own.late.items() if each[0] < loop)
+            own.late = dict([*earlier[-1:], (loop, own.top)])
+        late, step = Late(own.late, point.metrics), point.course.step if is_saved else None
+        self._checkpoints.note_late(self._driver.view, self._since, late, step)
+
+    def _late_own(self) -> dict[int, dict[int, bytes]]:
+        """Of the replicas that missed the last step, and so may not come to this checkpoint."""
+        course, view = self._point.course, self._driver.view
+        return {
+            replica: self._checkpoints.late_now(view, replica, course.own_step.get(replica, -1)).own
+            for replica in course.own.keys() - set(course.dealt)
+        }
 
     def _restore_own(self, has_read: bool = True) -> None:
         """To where it was after the replica's last batch that counted, or as this loop began.
@@ -337,9 +391,9 @@ class Loop:
         script may have the next batch in hand.
         """
         own = self._state.own
-        _, latest = self._point.course.own.get(self._runtime.replica, (b"", b""))
-        if own.was_moved and self._lacks_a_batch:
-            latest = own.first
+        if self._noted_since != self._since:  # a batch has counted that it knew nothing of
+            self._noted_since, own.top, own.late = self._since, b"", {}
+        latest = own.first if self._lacks_a_batch else self._latest_own
         if has_read or latest != self._restored:
-            own.restore(latest or own.first)
+            own.rewind(latest)
         self._restored = latest

@@ -2,13 +2,18 @@
 
 It goes to every twin with each gradient. So it outlives its replica, is exactly as of the last
 batch that counted, and is in any twin's checkpoint.
+
+The script may change it after that, as by fetching a batch ahead or opening the next file. Those
+lines do not run again for an attempt that is repeated, or in a new process. So the state is also
+noted at the *top* of each attempt, and an object that the script does not bring there is put there.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from functools import partial
 from typing import Any
 
 import torch
+from msgspec import Struct
 from torch.utils.data import DataLoader
 
 from firstfault.torch import digests, iterators, skeleton, snapshot
@@ -17,13 +22,24 @@ from firstfault.torch.refusal import RefusalError
 MAX_BYTES = 16 << 20  # every twin gets a copy at every step
 
 
+class Late(Struct):
+    """What a replica has done since its last batch that counted, which no twin has heard of."""
+
+    own: dict[int, bytes] = {}  # by loop, its state at the latest top or at the end, if it moved
+    metrics: dict[str, float] = {}
+
+
 class Own:
     def __init__(self, objects: Sequence[Any]) -> None:
         self.objects = objects
         self.first = b""  # as the latest loop began
-        self.was_moved = False  # by the lines before that loop
+        self.top = b""
+        self.late: dict[int, bytes] = {}  # as in `Late`
+        self._as_rewound: list[bytes] | None = None  # digests, until the next top
+        self._unread: frozenset[int] = frozenset()  # the objects that the attempt had left alone
         self._as_left: list[bytes] | None = None  # digests, as the loop before it ended
         self._sources = [iterators.source_of(each) for each in objects]
+        self.has_one_loader = sum(isinstance(each, Iterable) for each in objects) == 1
         self._to_repeat: dict[int, bytes | None] = {}  # digests, by object
 
     def leave(self) -> None:
@@ -31,14 +47,12 @@ class Own:
 
     def moved(self) -> frozenset[int]:
         """The objects that have changed since the last loop ended."""
-        pairs = zip(self._as_left, self._digests(), strict=True) if self._as_left else ()
-        return frozenset(index for index, (before, now) in enumerate(pairs) if before != now)
+        return _differing(self._as_left, self._digests()) if self._as_left else frozenset()
 
-    def begin(self, was_moved: bool) -> None:
+    def begin(self) -> None:
         """At a loop's start. Not at `track`, since asking a loader for its state may start it."""
-        self.was_moved = was_moved
         try:
-            self.first = self.dump()
+            self.first = self.top = self.dump()
             if self.first:
                 snapshot.unpack(self.first)  # must fail now if at all, and not in a recovery
         except skeleton.NotPlainError as error:
@@ -64,12 +78,39 @@ class Own:
         if not (data and self.objects):
             return
         self.check_fits(data)
-        saved = snapshot.unpack(data)
-        for index, (now, wanted) in enumerate(zip(self._digests(), saved, strict=True)):
-            if index not in but and now != digests.of_tree([wanted]):
-                self._load(index, data)
-                if source := self._sources[index]:
-                    source.loaded_back(partial(self._load, index, data))
+        for index in sorted(self.differing(data).difference(but)):
+            self._load(index, data)
+            if source := self._sources[index]:
+                source.loaded_back(partial(self._load, index, data))
+
+    def rewind(self, data: bytes) -> None:
+        """For an attempt that does not count, to before the lines that led to it."""
+        if self._as_rewound is None and self.top:
+            self._unread = frozenset(range(len(self.objects))) - self.differing(self.top)
+        self.restore(data)
+        self._as_rewound = self._digests()
+
+    def come_to_top(self) -> None:
+        if rewound := self._as_rewound:
+            redone = _differing(rewound, self._digests())
+            self.restore(self.top, but=redone)
+            for source in (self._sources[index] for index in self._unread - redone):
+                if source:
+                    source.loaded_back(None)  # its iterator is where it was
+        self._as_rewound, self._unread, self.top = None, frozenset(), self.dump()
+
+    def differing(self, data: bytes, other: bytes | None = None) -> frozenset[int]:
+        """The objects that differ between two states, or between one and now."""
+        return _differing(digests_in(data), self._digests() if other is None else digests_in(other))
+
+    def reads_ahead(self, before: bytes, after: bytes, first: Sequence[bytes]) -> frozenset[int]:
+        """The streams that the script has just read from, and that its last block did not.
+
+        One that it has set back to where the loop began is not among them.
+        """
+        streams = {i for i, each in enumerate(self.objects) if _is_a_stream(each)}
+        moved = self.differing(after) & _differing(first, self._digests())
+        return (moved & streams) - self.differing(before, after)
 
     def check_fits(self, data: bytes) -> None:
         if data and self.objects and (count := len(snapshot.unpack(data))) != len(self.objects):
@@ -82,6 +123,7 @@ class Own:
                 iterators.take_up(each)
 
     def counted(self) -> None:
+        self.late = {}
         for source in filter(None, self._sources):
             source.counted()
 
@@ -117,3 +159,16 @@ class Own:
             iterators.load_with_its_iterator(each, state)
         else:
             each.load_state_dict(state)
+
+
+def digests_in(data: bytes) -> list[bytes]:
+    return [digests.of_tree([state]) for state in snapshot.unpack(data)] if data else []
+
+
+def _differing(these: Sequence[bytes], those: Sequence[bytes]) -> frozenset[int]:
+    pairs = enumerate(zip(these, those, strict=False))
+    return frozenset(index for index, (this, that) in pairs if this != that)
+
+
+def _is_a_stream(each: object) -> bool:
+    return isinstance(each, Iterable) or hasattr(each, "__next__")

@@ -22,8 +22,15 @@ class Phases:
         """How many starts and ends of a phase the script has passed."""
         return 2 * self.begun - self.is_inside
 
-    def through(self, items: Iterable[T], choose: Callable[[], Choice]) -> Iterator[T]:
-        """`choose` is asked before each item is counted."""
+    @property
+    def edge(self) -> tuple[int, int]:
+        """Names the latest of those, or the end of a call that had no items."""
+        return len(self.counts), self.edges
+
+    def through(
+        self, items: Iterable[T], choose: Callable[[], Choice], on_run: Callable[[], object] = int
+    ) -> Iterator[T]:
+        """`choose` is asked before each item is counted, and `on_run` is called after."""
         self.counts += (0,)
         call = len(self.counts)
         for item in items:
@@ -33,6 +40,7 @@ class Phases:
             self.is_inside = True
             try:
                 if choice == "run":
+                    on_run()
                     yield item
             finally:
                 self.is_inside &= call != len(self.counts)  # it may be closed long after a `break`

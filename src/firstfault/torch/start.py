@@ -9,6 +9,9 @@ is a later job, whose script may have other totals, more loops or fewer.
 """
 
 from contextlib import suppress
+from functools import cached_property
+from pathlib import Path
+from types import FrameType
 from typing import BinaryIO
 
 import torch
@@ -16,7 +19,7 @@ from msgspec.structs import replace
 
 from firstfault.rank.disk import Stream
 from firstfault.rank.driver import effects
-from firstfault.torch import skeleton
+from firstfault.torch import skeleton, tallies
 from firstfault.torch.calls import Call, Search
 from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
 from firstfault.torch.commit import CommitPoint
@@ -24,6 +27,7 @@ from firstfault.torch.course import Course, Ending
 from firstfault.torch.groups import Needs
 from firstfault.torch.phases import Choice, Phases
 from firstfault.torch.refusal import RefusalError
+from firstfault.torch.rounds import Kind, hash_of, is_counted_from, is_only_shown
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.state import read_course
 from firstfault.torch.world import World
@@ -40,8 +44,11 @@ class Start:
         self._loaded: bytes | None = None  # a digest of the state as the checkpoint gave it
         self._loaded_weights: list[bytes] | None = None
         self._has_checkpoint = self._was_asked = self._is_rerun = False
+        self._is_counted_from = False  # since the last call, as in `steps(job.step + 20)`
         self._search: Search | None = None
         self._is_at_latest = self._has_met_latest = self._has_passed_untrained = False
+        self._has_passed = self._has_passed_a_call = False
+        self._late: dict[int, bytes] = {}
         self.knows_replicas = False  # the script has asked how many there are
         # Each rank has gone by the view at its own start, and the replica may have sat out between.
         self._driver.restores = world.all_say("restores", self._driver.restores)
@@ -57,34 +64,76 @@ class Start:
         else:
             self._take_course(runtime.ask_a_twin(), "course")
 
-    @property
-    def step(self) -> int:
+    def step(self, asker: FrameType) -> int:
         """One short for a replacement, which must not skip a loop that waits for it at its end."""
-        course, self._was_asked = self._point.course, True
-        is_awaited = not (self._driver.restores or course.ended)
-        return max(course.step - 1, 0) if is_awaited else course.step
+        course = self._point.course
+        self._was_asked |= not is_only_shown(asker, "step")
+        self._is_counted_from |= is_counted_from(asker, "step")
+        if self._driver.restores or course.ended:
+            return course.step
+        return max(course.step - 1, course.calls[-1].step if course.calls else 0)
 
     @property
     def may_be_past_latest(self) -> bool:
         """Whether the script may have gone by itself past the loop that its checkpoint ended."""
         return self._was_asked and self._driver.restores and self._point.course.ended
 
-    @property
-    def repeats_lines(self) -> bool:
-        """Whether the job is known to have run all that comes before this process's first loop."""
-        return self._has_checkpoint and not (self._is_rerun or self._point.course.ended)
+    def repeats_export(self, path: Path) -> bool:
+        """Whether the job is known to have run this line, which comes before the first loop."""
+        course, name = self._point.course, hash_of(str(path))
+        if self._driver.restores and not self._has_checkpoint:
+            course.first_exports |= {name}
+            return False
+        if name in course.first_exports:
+            return True
+        return self._has_checkpoint and not (self._is_rerun or self.may_be_past_latest)
 
     def load_early(self) -> None:
         """At `track`. The script may yet add to its objects, so a misfit counts only later."""
         self._await_a_loop()
         self._loaded = self._loaded_weights = None
-        self.pass_by()
+        self._read_late()
+        with suppress(ValueError):
+            self._restore_own()
+        if not self._driver.restores:
+            self._point.state.tallies.take(self._point.course.tallies)
         self._read(self._read_if_it_fits)
+        if self._driver.restores:
+            self._point.course.tallies = self._point.state.tallies.now()
 
     def pass_by(self) -> None:
         """The script goes on from a loop that has ended, so own state is as that loop left it."""
+        self._has_passed = True
         with suppress(ValueError):
             self._restore_own()
+
+    def pass_call(self) -> None:
+        """The lines that follow find the values that they found in the job.
+
+        A process that has loaded the state keeps those that only loops change, since it may use
+        them to find its place in the job's loop.
+        """
+        course, index = self._point.course, self._search.index if self._search else None
+        self.pass_by()
+        self._has_passed_a_call = True
+        if index is None or index + 1 == len(course.calls):
+            return self._point.state.tallies.let_be()
+        passed, following = course.calls[index : index + 2]
+        may_skip = self.may_be_past_latest and passed.line != following.line
+        self._point.state.tallies.replay(b"" if may_skip else following.lead_in, self._moved)
+
+    def pass_edge(self, phases: Phases) -> None:
+        """The same, where a phase begins or the last has ended."""
+        course = self._point.course
+        if not (self._driver.restores and course.ended):  # it may skip the rest by `job.step`
+            for call in (each for each in course.calls if each.phase == phases.begun):
+                if self._point.state.tallies.replay_from(phases.edge, call.lead_in, self._moved):
+                    return
+
+    @cached_property
+    def _moved(self) -> set[tallies.Key] | None:
+        calls = self._point.course.calls
+        return tallies.moved_in(each.lead_in for each in calls) if self._driver.restores else None
 
     def choose_phase(self, phases: Phases) -> Choice:
         """For the item that `phases` would begin next."""
@@ -103,14 +152,13 @@ class Start:
         course = self._point.course
         if not course.calls:
             return call
-        search = self._search = self._search or Search(course.calls)
-        search.note(call)
-        is_latest = search.is_at_latest(
-            not self._is_rerun, course.ended and course.step < course.total
-        )
-        self._is_at_latest = is_latest and not self._has_met_latest
+        if self._search is None:
+            self._search = Search(course.calls, self._runtime.replica, not self._is_rerun)
+        search, is_relative, self._is_counted_from = self._search, self._is_counted_from, False
+        search.note(call, self._telling_marks(), is_relative, course.step)
+        self._is_at_latest = search.is_at_latest()
         self._has_met_latest |= self._is_at_latest
-        if self._is_at_latest and not self._is_rerun:
+        if self._is_at_latest and (not self._is_rerun or (is_relative and self._is_recount(call))):
             return replace(call, total=course.total)  # even if it was worked out from `job.step`
         # A script may go by `job.step` past a loop that was just about to `break`.
         has_skipped = self._was_asked and self._driver.restores and search.is_in_another_round()
@@ -123,6 +171,22 @@ class Start:
             return None
         self._has_passed_untrained |= is_earlier
         return None if is_earlier else call
+
+    def _telling_marks(self) -> tuple[Kind, ...]:
+        """The kinds of mark that show, if they are new, that the script is past the job's loop."""
+        if self._driver.restores and self._point.course.ended:
+            return Kind.NAME, Kind.VALUE
+        return (Kind.NAME,) if self._driver.restores and (self._was_asked or self._is_rerun) else ()
+
+    def _is_recount(self, call: Call) -> bool:
+        """Whether a rerun's call is the job's latest, with its steps counted from another start.
+
+        A lone loop that has ended, and is run again for so many more steps, is not.
+        """
+        course = self._point.course
+        is_one_of_several = bool(call.phase or call.rounds or len(course.calls) > 1)
+        is_as_long = call.total - course.step == course.total - course.calls[-1].step
+        return is_as_long and (is_one_of_several or course.step < course.total)
 
     def ending(self) -> Ending | None:
         """How this same job left the loop just placed. A rerun goes on as if it had not."""
@@ -151,7 +215,9 @@ class Start:
         """Returns once the script may run its first attempt."""
         point, driver = self._point, self._driver
         self._check_replicas()
-        if is_next := self._has_skipped_by_itself():
+        is_next = self._has_skipped_by_itself()
+        point.state.tallies.undo()
+        if is_next:
             point.state.setup.restore_the_rest()
         else:
             point.metrics = {}  # what it has shared so far is of loops that it passed
@@ -165,7 +231,7 @@ class Start:
         gpus = sorted(point.state.devices(), key=str) if self._world.reduces_over_nccl else []
         self._runtime.needs = Needs(size, gpus[0] if gpus else None)
         if driver.restores:
-            shared = self._checkpoints.shared_after_origin()
+            shared = self._checkpoints.shared_after_origin(point.course.replicas)
             point.metrics = (point.course.shared if shared is None else shared) | point.metrics
             self._record(call, phases)
             point.course.note_moved(movers, is_early=False)
@@ -184,12 +250,14 @@ class Start:
     def _record(self, call: Call, phases: Phases) -> None:
         """The job's calls become those that its replacements will make."""
         course, search = self._point.course, self._search
-        if search and self._is_rerun and not search.knows_line():
-            course.calls = tuple(search.calls[:-1])
-        elif self._is_at_latest:
-            course.calls = course.calls[:-1]
+        if search and self._is_at_latest:
+            latest = replace(course.calls[-1], total=call.total)
+            call = latest.seen_by([call.line], {})
+        if search:
+            course.calls = search.history(is_edited=self._is_rerun and not search.knows_line())
         course.enter(call, phases, is_again=self._is_at_latest)
         course.left_early, course.shared, course.replicas = [], {}, self._runtime.job.dp
+        course.own_late = {}
 
     def _await_a_loop(self) -> None:
         """Which loop comes next may depend on state that a replacement does not have yet."""
@@ -209,6 +277,8 @@ class Start:
         agreed = Course.decode(self._world.agree(name, told.encode()))
         # Own state, and so what is known of it, differs from rank to rank.
         course = self._point.course = replace(agreed, own=own, own_loop=told.own_loop)
+        course.own_step, course.own_first = told.own_step, told.own_first
+        course.tallies, course.first_exports = told.tallies, told.first_exports
         if told.loop == agreed.loop:
             course.calls, course.own_movers = told.calls, told.own_movers
             course.own_moved, course.own_moved_early = told.own_moved, told.own_moved_early
@@ -241,23 +311,56 @@ class Start:
             own.check_fits(after)
         except ValueError as error:
             raise RefusalError(f"the job's state does not fit this script: {error}") from None
-        if course.own_lags(replica):
-            movers |= course.own_movers
-        own.restore(after if movers or self._driver.restores else before, but=movers)
-        own.begin(was_moved=bool(movers))
-        if movers and not self._driver.restores:
-            own.restore(before, but=movers)
+        top, left = self._late.get(course.loop), self._own_as_left()
+        if top is None and self._lacks_a_batch:  # it did not come as far as this loop's top
+            movers |= course.own_movers if course.own_lags(replica) else frozenset()
+            movers |= own.moved() if self._has_passed else frozenset()
+        elif top is None and not (self._driver.restores and course.ended):  # nor its next step's
+            movers |= own.reads_ahead(before, after, course.own_first.get(replica, ()))
+        own.restore(top or left, but=movers)
+        own.begin()
+        own.late = dict(self._late)
+        if not self._driver.restores:
+            # It warms up on its replica's last batch, which leaves even a generator in place.
+            own.restore(before, but=own.differing(left) if self._lacks_a_batch else movers)
 
     def _restore_own(self) -> None:
-        """A joiner warms up on its replica's last batch, which leaves even a generator in place."""
+        """For the lines that lead to the job's loop."""
         course, own = self._point.course, self._point.state.own
         before, after = course.own.get(self._runtime.replica, (b"", b""))
         lags = course.own_lags(self._runtime.replica)
-        own.restore(after if self._driver.restores or lags else before)
+        if self._has_passed and self._lacks_a_batch:
+            own.restore(self._own_as_left())
+        else:
+            own.restore(after if self._driver.restores or lags else before)
         if lags:
             own.take_up(course.own_movers)
         if after:
             own.leave()
+
+    @property
+    def _lacks_a_batch(self) -> bool:
+        """Whether this replica's last batch that counted was in a loop before the job's."""
+        course = self._point.course
+        return course.own_loop.get(self._runtime.replica, course.loop) < course.loop
+
+    def _own_as_left(self) -> bytes:
+        """After that batch, or at the end of the loop before the job's."""
+        course = self._point.course
+        _, after = course.own.get(self._runtime.replica, (b"", b""))
+        earlier = [loop for loop in self._late if loop < course.loop]
+        return self._late[max(earlier)] if earlier else after
+
+    def _read_late(self) -> None:
+        course, replica = self._point.course, self._runtime.replica
+        if replica not in course.own:
+            return
+        if self._driver.restores:
+            late = self._checkpoints.late_at_origin().own or course.own_late.get(replica, {})
+        else:
+            since = course.own_step.get(replica, -1)
+            late = self._checkpoints.late_now(self._driver.view, replica, since).own
+        self._late = {loop: state for loop, state in late.items() if loop <= course.loop}
 
     def _read(self, read: Stream) -> None:
         if self._has_checkpoint:
@@ -280,7 +383,12 @@ class Start:
         The lines that lead into this loop then ran for the first time, and what they did stands.
         Lines that set the weights are taken to have run before.
         """
-        is_next = self._was_asked and not self._is_at_latest
+        course, search = self._point.course, self._search
+        is_cut_short = course.ending == "stop" and course.step < course.total
+        is_in_doubt = (is_cut_short or self._has_passed_a_call) and not (
+            search and search.knows_line()
+        )
+        is_next = self._was_asked and not (self._is_at_latest or is_in_doubt)
         return (
             is_next and self._loaded_weights is not None and self._loaded_weights == self._weights()
         )

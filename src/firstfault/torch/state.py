@@ -13,13 +13,14 @@ from typing import Any, BinaryIO, Protocol
 import torch
 from torch.optim import Optimizer
 
-from firstfault.torch import digests, first_format, skeleton, snapshot
+from firstfault.torch import digests, first_format, in_place, skeleton, snapshot
 from firstfault.torch.calls import Call
 from firstfault.torch.course import Course
 from firstfault.torch.own import Own
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.setup import Setup, parameters_of
 from firstfault.torch.snapshot import Snapshot
+from firstfault.torch.tallies import Tallies
 
 SMALL_BYTES = 1024  # a count or a rate, which a loop may change at any line
 
@@ -53,7 +54,7 @@ class State:
         self.objects = list({id(each): each for each in shared}.values())
         self.modules = [each for each in self.objects if isinstance(each, torch.nn.Module)]
         self.optimizers = [each for each in self.objects if isinstance(each, Optimizer)]
-        self.own = Own(own)
+        self.own, self.tallies = Own(own), Tallies(self.objects)
         self._names = list(_names(self.objects))
         # Parameters whose gradients have been averaged, and that no optimizer has stepped since.
         # A loop that accumulates over several steps carries those, so they are state too.
@@ -63,6 +64,8 @@ class State:
         self._marked_digests: dict[torch.Tensor, bytes] = {}
         self._changed_early: set[torch.Tensor] = set()  # parameters, as `max_norm` changes one
         self._marked_buffers: list[torch.Tensor] = []
+        self._marked_unsaved: dict[str, tuple[torch.Tensor, int]] = {}  # with their versions
+        self._changing: dict[str, None] = {}  # the names of such buffers, as they were found out
         self._marked_gradients: dict[int, torch.Tensor] = {}
         # What could not be sent must fail now, and not in a recovery.
         self.check_plain()
@@ -82,6 +85,23 @@ class State:
         )
         parts = map(skeleton.local, dict.fromkeys(found))
         return [part for part in parts if skeleton.is_dense(part)]
+
+    def unsaved_buffers(self) -> dict[str, tuple[torch.Tensor, bool]]:
+        """Those in no `state_dict`, each with whether the script has been seen to change it.
+
+        Most are constants or caches. The rest are state, as they are under DDP.
+        """
+        parts = {
+            f"{place}.{prefix}.{name}": skeleton.local(module._buffers.get(name))
+            for place, root in enumerate(self.modules)
+            for prefix, module in root.named_modules()
+            for name in sorted(module._non_persistent_buffers_set)
+        }
+        return {
+            name: (part, name in self._changing)
+            for name, part in parts.items()
+            if skeleton.is_dense(part) and not part.is_inference()
+        }
 
     def devices(self) -> set[torch.device]:
         return {each.device for each in self.parameters() if each.is_cuda}
@@ -132,13 +152,23 @@ class State:
         """
         self._marked_digests = self.digests_of_weights() if by_content else {}
         self._marked_versions = {each: each._version for each in self.parameters()}
-        self._marked_buffers = [buffer.detach().clone() for buffer in self.buffers()]
+        self._marked_buffers = [buffer.detach().clone() for buffer in self._changing_buffers()]
+        unsaved = self.unsaved_buffers().items()
+        self._marked_unsaved = {name: (each, each._version) for name, (each, _) in unsaved}
         self._marked_gradients = {index: each.clone() for index, each in self._carried().items()}
 
     def note_early_changes(self) -> None:
         """In `reduce()`."""
         marked = self._marked_versions.items()
         self._changed_early.update(each for each, version in marked if each._version != version)
+        for name, (buffer, _) in self.unsaved_buffers().items():
+            was, version = self._marked_unsaved.get(name, (buffer, buffer._version))
+            is_changed = (
+                skeleton.identity(was) != skeleton.identity(buffer) or was._version != version
+            )
+            if is_changed and was.shape == buffer.shape:
+                self._changing[name] = None
+        self._marked_unsaved = {}
         if before := self._marked_digests:
             now = self.digests_of_weights().items()
             self._changed_early.update(each for each, digest in now if digest != before.get(each))
@@ -150,7 +180,7 @@ class State:
 
     def rewind(self) -> None:
         self.settle()
-        for buffer, marked in zip(self.buffers(), self._marked_buffers, strict=False):
+        for buffer, marked in zip(self._changing_buffers(), self._marked_buffers, strict=False):
             if buffer.shape == marked.shape:
                 buffer.detach().copy_(marked)
         self._carry(self._marked_gradients)
@@ -159,7 +189,7 @@ class State:
     def as_marked(self) -> Iterator[None]:
         """Rewinds for a moment, and keeps what the passes have done."""
         gradients = [(each, each.grad) for each in self.parameters()]
-        buffers = [(each, each.detach().clone()) for each in self.buffers()]
+        buffers = [(each, each.detach().clone()) for each in self._changing_buffers()]
         unapplied = self.unapplied
         for parameter, _ in gradients:
             parameter.grad = None
@@ -172,6 +202,13 @@ class State:
             for parameter, gradient in gradients:
                 parameter.grad = gradient
             self.unapplied = unapplied
+
+    def _changing_buffers(self) -> list[torch.Tensor]:
+        return [*self.buffers(), *self._changing_unsaved().values()]
+
+    def _changing_unsaved(self) -> dict[str, torch.Tensor]:
+        unsaved = self.unsaved_buffers() if self._changing else {}
+        return {name: unsaved[name][0] for name in self._changing if name in unsaved}
 
     def without_buffers(self) -> dict[str, Any]:
         """The tree, less what differs between twins until their gradients are averaged."""
@@ -198,7 +235,7 @@ class State:
     def snapshot(self, course: Course) -> Snapshot:
         """It stays as it is through the script's passes, unless those change what they have not."""
         manifest, tensors = Snapshot.of(self.for_a_twin(), course.encode())
-        changing = *self.buffers(), *map(skeleton.local, self._changed_early)
+        changing = *self._changing_buffers(), *map(skeleton.local, self._changed_early)
         may_change = set(map(skeleton.identity, changing))
         kept = [
             each.clone()
@@ -251,6 +288,7 @@ class State:
 
     def for_a_checkpoint(self, course: Course) -> Snapshot:
         more = {_CARRIED: self._carried(), _SETUP: self.setup.changes()}
+        more[_UNSAVED] = self._changing_unsaved()
         return Snapshot.of({**self.tree(), **more}, course.encode())
 
     def read(self, file: BinaryIO, is_final: bool = True) -> bool:
@@ -265,6 +303,11 @@ class State:
         snapshot.read_tensors(file, tensors := manifest.allocate(self.reusable()))
         tree = Snapshot(manifest, tensors).tree(like=self.tree())
         setup, carried = tree.pop(_SETUP), tree[_CARRIED]
+        unsaved = self.unsaved_buffers()
+        for name, value in tree.pop(_UNSAVED, {}).items():
+            if name in unsaved and unsaved[name][0].shape == value.shape:
+                unsaved[name][0].detach().copy_(value)
+                self._changing[name] = None
         if is_final:
             self.setup.restore(setup, may_shrink=False)
         self._load_tree(tree, is_at_top=True)
@@ -359,10 +402,7 @@ def _reshape_buffers(root: torch.nn.Module, saved: Any) -> None:
 def _keep_groups(optimizer: Optimizer, held: list[dict[str, Any]]) -> None:
     """`load_state_dict` makes new ones, and the script may set its rates through the old."""
     if held and len(held) == len(optimizer.param_groups):
-        for old, loaded in zip(held, list(map(dict, optimizer.param_groups)), strict=True):
-            old.clear()
-            old.update(loaded)
-        optimizer.param_groups = held
+        optimizer.param_groups = in_place.load(held, optimizer.param_groups)
 
 
 def _undo_casts(optimizer: Optimizer, saved: Any) -> None:

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Sized
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
+from types import FrameType
 from typing import Any, BinaryIO, Literal, TypeVar
 
 import torch
@@ -31,6 +32,7 @@ from firstfault.torch.interlude import Interlude
 from firstfault.torch.loop import Loop
 from firstfault.torch.phases import Choice, Phases
 from firstfault.torch.refusal import RefusalError, refusal_behind
+from firstfault.torch.rounds import marks_at
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.sampler import Sampler
 from firstfault.torch.start import Start
@@ -85,6 +87,13 @@ def _check(job: Job, checkpoint_steps: int, keep_checkpoints: int | None, backen
         )
 
 
+def _caller() -> FrameType | None:
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_globals is globals():
+        frame = frame.f_back
+    return frame
+
+
 class Steps:
     """What `Training.steps` returns. Only a `for` holds its generator, so a `break` closes that."""
 
@@ -125,6 +134,9 @@ class Training:
         self._is_tracking = False
         self._loop: Loop | None = None  # that the script is in, or that it left in no certain way
         self._left: Loop | None = None  # the last one, until the next begins
+        self._alone: Loop | None = None  # one that it has left, and its twins have not
+        self._call: Call | None = None  # the latest, as it was made
+        self._tracked: list[object] = []
         self._total = self._number = self._phase = 0  # of the latest loop
         self._phases = Phases()
         self._own_moved_early = self._has_skipped = False
@@ -144,7 +156,7 @@ class Training:
     @property
     def step(self) -> int:
         """Steps applied."""
-        return self._start.step if self._start else self._point.course.step
+        return self._start.step(sys._getframe(1)) if self._start else self._point.course.step
 
     @property
     def batches(self) -> int:
@@ -163,22 +175,27 @@ class Training:
                 raise RefusalError("call track() before steps(), with all that will ever train")
             own = [own] if hasattr(own, "state_dict") else list(own)
             guards.check_kinds(shared, own)
+            guards.check_none_dropped(self._tracked, [*shared, *own])
             self._point.state = State(shared, own)
             if not self._point.state.parameters():
                 raise RefusalError("track() was given no parameters; give it the model")
-            self._is_tracking, self._refusal = True, None
+            self._is_tracking, self._refusal, self._tracked = True, None, [*shared, *own]
             self._start.load_early()
 
     def steps(self, total: int, manual: bool = False) -> Steps:
         """Attempts, until `total` steps are applied or an operator stops the job."""
-        call = Call.at(sys._getframe(1), math.ceil(min(total, MAX_STEPS)), self._phases.begun)
+        total = math.ceil(min(total, MAX_STEPS))
+        call = Call.at(sys._getframe(1), total, self._phases.begun, self._tracked)
         return Steps(partial(self._steps, call, manual))
 
     def phases(self, phases: Iterable[T]) -> Iterator[T]:
         """Leaves out those that had ended when this process began, or that the job never began."""
         if self._is_tracking:
             self._point.state.setup.note_first()
-        yield from self._phases.through(phases, self._choose_phase)
+        try:
+            yield from self._phases.through(phases, self._choose_phase, self._pass_edge)
+        finally:
+            self._pass_edge()
 
     def sampler(
         self,
@@ -208,7 +225,7 @@ class Training:
 
     def _write(self, path: str | os.PathLike[str], write: Callable[[BinaryIO], object]) -> bool:
         course, place = self._point.course, Path(path).absolute()
-        if self._start and self._start.repeats_lines:
+        if self._start and self._start.repeats_export(place):
             return False
         if self.leads:
             return self._exports.write(place, course.step, write)
@@ -228,6 +245,14 @@ class Training:
         """Declares that this rank may stand still for so long without being stalled."""
         return watch.long_section(seconds)
 
+    def _pass_edge(self) -> None:
+        if not self._is_tracking or sys.is_finalizing():
+            return
+        if self._start:
+            self._start.pass_edge(self._phases)
+        elif not self._loop:
+            self._point.state.tallies.note_edge(self._phases.edge)
+
     def _choose_phase(self) -> Choice:
         start = self._start
         if self._point.is_stopped:
@@ -244,6 +269,7 @@ class Training:
         else:
             if self._is_tracking:
                 start.pass_by()
+                self._point.state.tallies.undo()
             if self._point.course.phase % 2 or not start.may_be_past_latest:
                 self._has_skipped = True
                 self._replay.begin()
@@ -266,6 +292,8 @@ class Training:
                 self._exits.forget_for()
                 if self._exits.is_leaving_on_purpose():
                     self._leave_on_purpose(loop)
+                elif self._exits.is_cut_short():
+                    self._point.state.tallies.record()
             raise
         self._leave()
         if loop and self._point.course.ended and self._point.course.ending == "exit":
@@ -277,21 +305,29 @@ class Training:
             with suppress(RefusalError):  # nothing could catch it here, so it waits for the exit
                 self._leave()
 
-    def _enter(self, call: Call, manual: bool) -> Loop | None:
+    def _enter(self, made: Call, manual: bool) -> Loop | None:
         point, start = self._point, self._start
         self._check_is_tracking()
         if self._refusal:
             raise self._refusal
         point.state.setup.note_first()
         point.state.setup.note_flags(point.state.parameters())
-        call = replace(call, phase=self._phases.begun)  # it may be iterated in several
-        if self._loop and (call.total, call.phase) == (self._total, self._phase):
-            return self._loop
+        # One call may be iterated in several phases, or rounds.
+        rounds = marks_at(_caller(), self._tracked)
+        call = replace(made, phase=self._phases.begun, rounds=rounds)
+        is_alike = (call.total, call.phase) == (self._total, self._phase)
+        before, alone, self._call, self._alone = self._call, self._alone, made, None
+        if alone and made == before and call.phase == self._phase:
+            self._open(alone).ending = None
+            is_alike = True
+        if self._loop and is_alike:
+            return self._go_on_in(self._loop, call)
         self._leave()
+        self._alone = None
         placed = None if point.is_stopped else start.place(call) if start else call
         if placed is None:
             if start:
-                start.pass_by()
+                start.pass_call()
             self._replay.begin()
             return None
         self._replay.end()
@@ -304,15 +340,30 @@ class Training:
             self._go_on_to(placed)
         self._pause.end()
         self._phase = call.phase
-        place = Place(self._number, call.phase)
-        loop = self._loop = Loop(
+        place = Place(self._number, call.phase, line=call.line, rounds=call.rounds)
+        loop = Loop(
             self._runtime, point, self._checkpoints, self._exports, self._exits, place, manual
         )
         self._total, point.save = placed.total, loop.save
         loop.ending, loop.is_over = ending, ending is not None
         point.is_stopped = ending == "stop"
+        return self._open(loop)
+
+    def _open(self, loop: Loop) -> Loop:
+        self._loop = loop
         loop.guards.begin()
         self._exits.open_loop()
+        return loop
+
+    def _go_on_in(self, loop: Loop, call: Call) -> Loop:
+        """A `for` has ended in this replica, and need not have in its twins, as under `zip`."""
+        point, course = self._point, self._point.course
+        call = replace(call, total=self._total, lead_in=point.state.tallies.lead_in())
+        # A new process that passed the rounds of one loader would lose its place in that loader.
+        if point.holds_state and not point.state.own.has_one_loader:
+            course.calls = (*course.calls, course.made_now(call))
+            loop.place = replace(loop.place, line=call.line, rounds=call.rounds)
+            point.show()
         return loop
 
     def _go_on_to(self, call: Call) -> None:
@@ -321,8 +372,9 @@ class Training:
         if left:
             left.check_after()
         self._number += 1
+        call = replace(call, lead_in=point.state.tallies.lead_in())
         movers = own.moved()
-        own.begin(was_moved=bool(movers) or course.own_lags(self.replica))
+        own.begin()
         if point.holds_state and course.loop < self._number:
             course.enter(call, self._phases)
             course.note_moved(movers, self._own_moved_early)
@@ -351,10 +403,12 @@ class Training:
                 if loop.refusal:
                     raise loop.refusal
                 if not loop.leave():
+                    self._alone = loop
                     return
             finally:
                 loop.guards.end()
         self._replay.end()
+        self._point.state.tallies.record()
         self._unsaved, self._left = "", loop
         if not loop.is_saved():
             why = self._checkpoints.trouble or f"step {self.step} was not saved by every writer"

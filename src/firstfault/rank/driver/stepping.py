@@ -49,7 +49,7 @@ class Stepping:
         self._leave_vote: Reduction | None = None
         self._holding: Reduction | None = None  # within a replica, once each rank holds the state
         self._joining: Reduction | None = None  # the same, once each has the weights
-        self._has_said_leaving = self.leave_is_put_off = False
+        self._has_said_leaving = self.leave_is_put_off = self._knows_of_a_stayer = False
 
     @property
     def writes_checkpoints(self) -> bool:
@@ -129,7 +129,7 @@ class Stepping:
     def hear_stayer(self, staying: Staying) -> None:
         is_current = (staying.view, staying.seq) == self._next_vote
         if is_current and self._script.waits == "leave" and self._has_said_leaving:
-            self._has_said_leaving = False
+            self._has_said_leaving, self._knows_of_a_stayer = False, True
             self._script.answer(effects.Alone())
 
     def advance(self, latest: View) -> Ballot | None:
@@ -158,7 +158,7 @@ class Stepping:
                 return self._after_step(result)
         elif group.is_free and not group.reducing and self._has_a_part:
             self._reduce(group)
-        if script.leavers and has_a_say and script.waits == "offer":
+        if script.leavers and ((has_a_say and script.waits == "offer") or self._knows_of_a_stayer):
             self._answer_leavers()
         if script.waits == "leave" or (script.waits == "offer" and not has_a_say):
             self._ask_to_leave(group, is_idle, latest)
@@ -344,7 +344,7 @@ class Stepping:
 
     def _count(self, result: Ballot) -> None:
         self._vote = self._leave_vote = None
-        self._has_said_leaving = self.leave_is_put_off = False
+        self._has_said_leaving = self.leave_is_put_off = self._knows_of_a_stayer = False
         view, self._votes = self._next_vote
         if self._exchange.inbox:
             channels = self.routes.vote.channel, self.routes.leave.channel
