@@ -7,9 +7,7 @@ model tester.
 
 **Cause.** A new process's total was taken as it came.
 
-**Fix.** Within a job, the recorded total of that call stands. The other half of this case stays
-open: a plain variable that is set at `step.number == N` is lost in a full restart. Saving the
-frame's numbers was considered, but nothing tells a setting from a replica's own loss or clock,
-which must not be restored or compared.
+**Fix.** Within a job, the recorded total of that call stands. The other half of this case is
+[a setting that was lost](setting-at-one-step-lost.md).
 
 **Test.** The case training-K7 with `k7-total`, in `tests/bugs/`.

@@ -7,6 +7,7 @@ import random
 import threading
 from collections import Counter, OrderedDict, defaultdict, deque
 from dataclasses import dataclass
+from itertools import cycle
 
 import numpy as np
 import pytest
@@ -350,6 +351,19 @@ def test_a_change_to_own_state_after_the_block_outlasts_an_attempt_that_is_dropp
         assert place == Counts(file=1, at=0)
         place.at += 1
         own.rewind(saved)
+
+
+@pytest.mark.parametrize(
+    "wrap", [iter, lambda each: map(str, each), lambda each: (i for i in each)]
+)
+def test_a_cycle_over_an_own_stream_is_refused_and_one_over_several_streams_is_not(wrap):
+    own = Own([stream := Stream(at=0)])
+    next(turns := cycle([stream, stream]))
+    own.check_not_cached()
+    next(turns := cycle(wrap(stream)))
+    with pytest.raises(RefusalError, match=r"itertools\.cycle repeats"):
+        own.check_not_cached()
+    del turns
 
 
 def test_a_rate_that_is_a_tensor_stays_the_scripts():

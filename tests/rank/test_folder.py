@@ -70,6 +70,14 @@ def test_a_restart_before_the_first_step_loads_what_the_job_began_from(tmp_path,
     assert Lineage(tmp_path, 2, **restart(1)).read(1) == b"1 20"
 
 
+def test_a_cancelled_run_still_holds_the_checkpoint_that_was_deleted_once_it_had_started(tmp_path):
+    Lineage(tmp_path, 1).save(10, 20)
+    Lineage(tmp_path, 2)
+    for step in (10, 20):
+        shutil.rmtree(tmp_path / f"lineage-0/step-{step}")
+    assert Lineage(tmp_path, 3).read(1) == b"1 20"
+
+
 @pytest.mark.parametrize("held", [0, 10])
 def test_a_ledger_that_names_another_folders_checkpoint_is_told_what_was_loaded(tmp_path, held):
     if held:

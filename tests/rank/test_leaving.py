@@ -207,3 +207,11 @@ def test_all_who_would_leave_learn_of_one_that_stays_though_it_is_not_their_neig
     assert twins.told(effects.Alone) == list(range(39))
     twins.each("offer", ranks=range(39))
     assert twins.told(effects.Decided) == list(range(40))
+
+
+def test_a_loop_whose_end_waits_for_a_replica_is_saved_first():
+    twins = with_a_replacement(3, admitted=False)
+    twins.each("leave", False, None, True, ranks=[0, 1])
+    twins.each("resend")
+    assert not twins.told(effects.Left)
+    assert twins.drivers[1].checkpoint.step == twins.drivers[0].step

@@ -124,7 +124,8 @@ class Lineages:
         below = inf
         while lineage:
             number = lineage.number
-            yield from (Checkpoint(number, step) for step in lineage.steps if step < below)
+            steps = lineage.steps or self._steps_that_children_hold(number)
+            yield from (Checkpoint(number, step) for step in steps if step < below)
             if lineage.intent is None:
                 earlier = (other for n, other in self.by_number.items() if n < number)
                 lineage, below = next(earlier, None), inf
@@ -157,16 +158,25 @@ class Lineages:
     def copies(self, checkpoint: Checkpoint, reader: Lineage | None = None) -> list[str]:
         """The folders that may hold its shards: its own, and then those of its children.
 
-        A child that has not trained may have been refused, so it counts only for its own job.
+        A child that has not trained may have been refused, and that checkpoint removed for it. So
+        it counts only for its own job, unless all of the parent lineage's have been deleted.
         """
+        owner = self.by_number.get(checkpoint.lineage)
+        is_cleared = owner is not None and not owner.steps
         trusted = (
-            c for c in self.by_number.values() if c.claimed or (reader and c.job == reader.job)
+            c
+            for c in self.by_number.values()
+            if c.claimed or is_cleared or (reader and c.job == reader.job)
         )
         children = (c for c in trusted if c.origin == checkpoint)
         return [folder_of(checkpoint), *(child.parent for child in children if child.has_parent)]
 
     def is_complete(self, checkpoint: Checkpoint) -> bool:
         return len(self._shards_in(folder_of(checkpoint))) == self._shape.shards
+
+    def _steps_that_children_hold(self, number: int) -> list[int]:
+        origins = {each.origin for each in self.by_number.values() if each.has_parent}
+        return sorted((at.step for at in origins if at and at.lineage == number), reverse=True)
 
     def _shards_in(self, folder: str) -> list[int]:
         try:

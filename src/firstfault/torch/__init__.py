@@ -16,13 +16,14 @@ docs/pytorch.md is the manual. In reading order:
     world, start             a process joins its replica, and finds its place in the job
     calls, rounds, phases, tallies
                              what the job records of that place, and of the lines that led there
-    loop, automatic, exits   attempts at steps, their last lines, and the ways of leaving
+    loop, automatic, exits, departures
+                             attempts at steps, their last lines, and the ways of leaving
     commit                   what the training thread does while it waits in `reduce()`
     averaging, buckets, twins
                              the reduction across replicas
     guards, clipping, loaders
                              the mistakes that digests cannot show
-    state, setup, own, iterators, course
+    state, setup, settings, own, iterators, course
                              what is tracked
     skeleton, snapshot, digests, in_place, first_format
                              how that is stored, compared and loaded

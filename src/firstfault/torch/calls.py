@@ -13,6 +13,7 @@ from types import FrameType
 from msgspec import Struct
 from msgspec.structs import replace
 
+from firstfault.torch.departures import Departure
 from firstfault.torch.rounds import Kind, Marks, hash_of, kind_of, marks_at
 
 
@@ -26,6 +27,7 @@ class Call(Struct, frozen=True, array_like=True):
     lead_in: bytes = b""  # what the lines since the call before did, as `Tallies` records it
     other_lines: frozenset[int] = frozenset()  # by which a branch, or an edit, has led to it
     by_replica: dict[int, Marks] = {}  # in place of `rounds`, if those have differed
+    left_by: Departure | None = None
 
     @classmethod
     def at(

@@ -9,6 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from firstfault.torch.calls import Call
+from firstfault.torch.departures import Departure
 from firstfault.torch.phases import Phases
 
 FIRST_CHECKS = 3  # twins compare digests in so many steps of each loop
@@ -40,6 +41,7 @@ class Course(Struct):
     shared_in: dict[str, int] = {}  # the latest step that had each metric
     tallies: bytes = b""  # as the lineage's first processes found them at `track`
     first_exports: frozenset[int] = frozenset()  # hashes of the paths written before any step
+    settings: dict[str, bytes] = {}  # as `Settings` keeps them
     calls: tuple[Call, ...] = ()  # of `steps`, in order
     # The latest of them.
     loop: int = 0  # its number, from 1
@@ -122,8 +124,10 @@ class Course(Struct):
         if call != self.calls[-1]:
             self.calls = (*self.calls[:-1], call)
 
-    def leave(self, ending: Ending) -> None:
+    def leave(self, ending: Ending, way: Departure | None = None) -> None:
         if not self.ended:
+            if way:
+                self.amend(replace(self.calls[-1], left_by=way))
             self.ended, self.ending = True, ending
 
     def is_check_due(self, checkpoint_steps: int) -> bool:

@@ -18,6 +18,8 @@ from functools import lru_cache
 from types import CodeType, FrameType
 from typing import Any, NoReturn
 
+from firstfault.torch.departures import Departure, departure
+
 # With these, `break` and `return` drop a loop's iterator. They cannot raise.
 _DROPS_AN_ITERATOR = ("POP_TOP", "POP_ITER")
 
@@ -31,6 +33,7 @@ class Exits:
         self.is_exiting_well = self._is_signalled = False
         self._for: FrameType | None = None  # the frame that asked for the latest attempt
         self._body = range(0)  # the offsets of that statement's body
+        self._offset = 0  # the latest in it that the frame is known to have come to
         self._on_break: Callable[[], object] = int
 
     def open_loop(self) -> None:
@@ -46,16 +49,25 @@ class Exits:
     def follow_for(self, on_break: Callable[[], object]) -> None:
         """For a generator that is about to yield an attempt."""
         *_, frame = _up_to_consumer(sys._getframe(1))
-        self._for, self._on_break = None, on_break
+        self._for, self._on_break, self._offset = None, on_break, 0
         if _instruction(frame) == "FOR_ITER":
             self._for, self._body = frame, _body(frame.f_code, frame.f_lasti)
             self.look()
+
+    def departure(self) -> Departure | None:
+        """Once that `for` has been left on purpose."""
+        if self._for is None:
+            return None
+        self._note_offset(self._for)
+        return departure(self._for, self._body.start - 2, self._offset)
 
     def forget_for(self) -> None:
         self.look_away()
         self._for = None
 
     def look(self) -> None:
+        if self._for:
+            self._note_offset(self._for)
         if self._for and sys.gettrace() in (None, getattr):
             self._for.f_trace = self._trace
             sys.settrace(getattr)  # it answers None for each new frame, and runs no Python code
@@ -88,6 +100,7 @@ class Exits:
         return self.is_exiting_well or _instruction(self._script).startswith("RETURN_")
 
     def _trace(self, frame: FrameType, event: str, argument: Any) -> None:
+        self._note_offset(frame)
         if event == "exception":
             if _instruction(frame) != "FOR_ITER" or argument[0] is not StopIteration:
                 self.look_away()
@@ -99,10 +112,19 @@ class Exits:
             if not frame.f_code.co_flags & inspect.CO_COROUTINE:
                 self._on_break()
 
+    def _note_offset(self, frame: FrameType) -> None:
+        self._offset = frame.f_lasti if frame.f_lasti in self._body else self._offset
+
     def _exit(self, status: Any = None, /) -> NoReturn:
         self._is_signalled = _has_a_handler(traceback.walk_stack(sys._getframe()))
         self.note(SystemExit(status))
         self._plain_exit(status)
+
+
+def consumer() -> FrameType:
+    """For a generator: the frame that reads it, and any that wrap it."""
+    *_, frame = _up_to_consumer(sys._getframe(1))
+    return frame
 
 
 def uncaught() -> BaseException | None:

@@ -118,9 +118,11 @@ class Exports:
 
     def _finish(self, place: Path, turn: Turn) -> None:
         """Each rank of the lead may have a draft of that turn, and some may not be whole."""
+        drafts = [file for file, other in _beside(place) if other == turn]
+        # Listed first, so that a writer whose mark is not seen here finds them all.
         if turn in (marks := self._marks(place)) and not any(map(turn.yields_to, marks)):
-            for file, other in _beside(place):
-                if other == turn and not file.suffix.startswith((".job", f".{_PART}")):
+            for file in drafts:
+                if not file.suffix.startswith((".job", f".{_PART}")):
                     _rename(_Draft(file, place, turn))
 
     def _marks(self, place: Path) -> list[Turn]:

@@ -15,6 +15,12 @@ def can_be_held(value: object) -> bool:
     return isinstance(value, torch.Tensor | numpy.ndarray | dict | list | set | tuple)
 
 
+def is_writable(tensor: torch.Tensor) -> bool:
+    """An expanded one is not."""
+    repeats = any(n > 1 and not step for n, step in zip(tensor.shape, tensor.stride(), strict=True))
+    return not (repeats or tensor.is_inference())
+
+
 def _load(held: Any, loaded: Any, filled: dict[int, tuple[Any, Any]]) -> Any:
     if held is loaded or type(held) is not type(loaded) or not can_be_held(held):
         return loaded
@@ -53,7 +59,7 @@ def _fits(held: Any, loaded: Any) -> bool:
         return False
     if isinstance(held, numpy.ndarray):
         return bool(held.flags.writeable)
-    is_plain = held.layout == loaded.layout == torch.strided and not held.is_inference()
+    is_plain = held.layout == loaded.layout == torch.strided and is_writable(held)
     # A parameter in another place of an optimizer's groups is another parameter.
     return is_plain and held.stride() == loaded.stride() and type(held) is not torch.nn.Parameter
 

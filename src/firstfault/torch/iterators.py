@@ -8,8 +8,9 @@ before, it has followed. Only otherwise is a new one made in its place.
 """
 
 import gc
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import wraps
+from itertools import cycle, islice
 from types import GeneratorType
 from typing import Any
 
@@ -18,6 +19,8 @@ import torch
 from firstfault.torch import digests, skeleton
 from firstfault.torch.rounds import enclosing_fors
 
+MAX_WRAPPERS = 6
+_WRAPPERS = GeneratorType, map, zip, filter, enumerate, islice
 _END = object()
 
 
@@ -94,6 +97,22 @@ def source_of(each: object) -> Source | None:
 
 def generators_reading(each: object) -> list[Any]:
     return [holder for holder in gc.get_referrers(each) if isinstance(holder, GeneratorType)]
+
+
+def read_by_a_cycle(streams: Sequence[object]) -> object | None:
+    """One that an `itertools.cycle` is reading, through any iterators between."""
+    ours = {id(each): each for each in streams}
+    loaders = (each for each in streams if isinstance(each, torch.utils.data.DataLoader))
+    ours |= {id(each._iterator): each for each in loaders if each._iterator is not None}
+    readers = [each for each in gc.get_objects() if type(each) is cycle] if streams else []
+    for _ in range(MAX_WRAPPERS):
+        read = gc.get_referents(*readers)
+        joiners = gc.get_referents(*(each for each in readers if isinstance(each, map | zip)))
+        read += gc.get_referents(*(each for each in joiners if type(each) is tuple))
+        if found := [ours[id(each)] for each in read if id(each) in ours]:
+            return found[0]
+        readers = [each for each in read if type(each) in _WRAPPERS]
+    return None
 
 
 def keeps_a_place(generator: Any) -> bool:

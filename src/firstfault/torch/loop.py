@@ -28,12 +28,14 @@ from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
 from firstfault.torch.clipping import Probes
 from firstfault.torch.commit import CommitPoint
 from firstfault.torch.course import Ending
+from firstfault.torch.departures import Departure
 from firstfault.torch.exits import Exits
 from firstfault.torch.files import Exports
 from firstfault.torch.guards import Guards
 from firstfault.torch.own import Late, digests_in
 from firstfault.torch.refusal import RefusalError, refusal_behind
 from firstfault.torch.runtime import Runtime
+from firstfault.torch.settings import Settings
 from firstfault.torch.step import Step
 
 
@@ -58,12 +60,15 @@ class Loop:
         self._step: Step | None = None  # the latest attempt
         self._metrics: dict[str, float] = {}  # shared within it
         self._has_failed = False  # its block raised
+        self._has_offered = False
         self._is_torn = False  # from an offer until its answer has been acted on in full
         self._is_warm = self._is_first_attempt = self._was_alone = False
         self._restored: bytes | None = None  # the own state that was last put back
         self._noted_since = self._since  # as of the latest top
         self.is_over = False  # the job has left this loop, or an operator has stopped it
         self.ending: Ending | None = None  # how the script has left it, or the job before it
+        self.departure: Departure | None = None  # with a `break` or a `return`
+        self.settings: Settings | None = None
         self.refusal: RefusalError | None = None  # it stands, even if the script has caught it
 
     def check_after(self) -> None:
@@ -138,7 +143,7 @@ class Loop:
         before = copy.copy(point.course)
         self._state.mark()
         if point.course.loop == self.place.loop:  # or it has copied from twins in a later one
-            point.course.leave(self._how_it_ends())
+            point.course.leave(self._how_it_ends(), self.departure)
         have_left = point.leave(is_first=True)
         while have_left and not point.holds_state:  # that was the end of a loop that it skipped
             have_left = point.leave(is_first=True)
@@ -221,6 +226,9 @@ class Loop:
             self._restore_own()
             return
         state.own.check_repeated()
+        if not self._has_offered:
+            self._has_offered = True
+            state.own.check_not_cached()
         own = state.own.dump()
         if point.course.loop != self.place.loop:
             raise RuntimeError("this process has come to another loop than the job is in")

@@ -148,6 +148,15 @@ class Own:
                     "spare it that, let the generator read its place from that object each time"
                 )
 
+    def check_not_cached(self) -> None:
+        streams = [each for each in self.objects if _is_a_stream(each)]
+        if (cached := iterators.read_by_a_cycle(streams)) is not None:
+            raise RefusalError(
+                f"itertools.cycle repeats what it has read of {type(cached).__name__}, which after "
+                "a restart is only the rest of that pass; use a generator with `while True: yield "
+                "from loader`"
+            )
+
     def _digests(self) -> list[bytes]:
         return [digests.of_tree([state]) for state in self.states()]
 

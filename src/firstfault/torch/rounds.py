@@ -96,7 +96,7 @@ def path_of(node: ast.AST) -> str | None:
 
 def statements_around(frame: FrameType) -> tuple[ast.stmt, ...]:
     """Those of its own function, from the outermost in. There are none if its source is gone."""
-    return _statements_around(frame.f_code.co_filename, frame.f_lineno)
+    return statements_at(frame.f_code.co_filename, frame.f_lineno)
 
 
 def is_counted_from(frame: FrameType, attribute: str) -> bool:
@@ -249,7 +249,7 @@ def _while_variables(frame: FrameType) -> dict[str, Kind]:
 
 
 @lru_cache(maxsize=1024)
-def _statements_around(path: str, line: int) -> tuple[ast.stmt, ...]:
+def statements_at(path: str, line: int) -> tuple[ast.stmt, ...]:
     around: list[ast.stmt] = []
     nodes: list[ast.AST] = [_parsed(path)]
     while nodes:

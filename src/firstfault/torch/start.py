@@ -24,6 +24,7 @@ from firstfault.torch.calls import Call, Search
 from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
 from firstfault.torch.commit import CommitPoint
 from firstfault.torch.course import Course, Ending
+from firstfault.torch.departures import Departure
 from firstfault.torch.groups import Needs
 from firstfault.torch.phases import Choice, Phases
 from firstfault.torch.refusal import RefusalError
@@ -121,6 +122,11 @@ class Start:
         passed, following = course.calls[index : index + 2]
         may_skip = self.may_be_past_latest and passed.line != following.line
         self._point.state.tallies.replay(b"" if may_skip else following.lead_in, self._moved)
+
+    def departure(self) -> Departure | None:
+        """The job's, from the call just passed."""
+        index = self._search.index if self._search else None
+        return None if index is None else self._point.course.calls[index].left_by
 
     def pass_edge(self, phases: Phases) -> None:
         """The same, where a phase begins or the last has ended."""
@@ -251,13 +257,15 @@ class Start:
         """The job's calls become those that its replacements will make."""
         course, search = self._point.course, self._search
         if search and self._is_at_latest:
-            latest = replace(course.calls[-1], total=call.total)
+            latest = replace(course.calls[-1], total=call.total, left_by=None)
             call = latest.seen_by([call.line], {})
         if search:
             course.calls = search.history(is_edited=self._is_rerun and not search.knows_line())
         course.enter(call, phases, is_again=self._is_at_latest)
         course.left_early, course.shared, course.replicas = [], {}, self._runtime.job.dp
         course.own_late = {}
+        if not self._is_at_latest:  # those of a function's last call are gone
+            course.settings = {k: v for k, v in course.settings.items() if ":" not in k}
 
     def _await_a_loop(self) -> None:
         """Which loop comes next may depend on state that a replacement does not have yet."""
@@ -279,6 +287,7 @@ class Start:
         course = self._point.course = replace(agreed, own=own, own_loop=told.own_loop)
         course.own_step, course.own_first = told.own_step, told.own_first
         course.tallies, course.first_exports = told.tallies, told.first_exports
+        course.settings = told.settings
         if told.loop == agreed.loop:
             course.calls, course.own_movers = told.calls, told.own_movers
             course.own_moved, course.own_moved_early = told.own_moved, told.own_moved_early

@@ -100,7 +100,7 @@ class State:
         return {
             name: (part, name in self._changing)
             for name, part in parts.items()
-            if skeleton.is_dense(part) and not part.is_inference()
+            if skeleton.is_dense(part) and in_place.is_writable(part)
         }
 
     def devices(self) -> set[torch.device]:

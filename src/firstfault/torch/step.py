@@ -27,6 +27,11 @@ class Step:
         self.shared: dict[str, float] = {}  # after `reduce`, the mean of each shared metric
         self.reduced = self.dropped = self.ended = self.committed = False
 
+    @classmethod
+    def spent(cls, number: int, replica: int) -> "Step":
+        """One that only lets a `for` begin its body."""
+        return cls(number, {replica: 0}, replica, lambda: None, lambda _: None, lambda *_: None)
+
     @property
     def batch(self) -> int:
         """The number of the batch that this replica is to read."""

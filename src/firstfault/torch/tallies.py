@@ -112,7 +112,7 @@ class Tallies:
 
     def _note(self, key: Key, value: Any) -> Any:
         values = self._assigned.setdefault(key, [])
-        if _is_small(value):
+        if is_small(value):
             values[MAX_WRITES - 1 :] = [copy.deepcopy(value)]
         else:
             del self._assigned[key], (self._found or {})[key]
@@ -125,7 +125,7 @@ class Tallies:
             for place, each in enumerate(self._objects)
             if isinstance(state := each.state_dict(), dict) and len(state) <= MAX_ITEMS
             for key, value in state.items()
-            if isinstance(key, str) and _is_small(value)
+            if isinstance(key, str) and is_small(value)
         }
 
     def _load(self, values: Values) -> None:
@@ -168,7 +168,7 @@ def moved_in(lead_ins: Iterable[bytes]) -> set[Key]:
     return {key for each in lead_ins if each for key in snapshot.unpack(each)[2]}
 
 
-def _is_small(value: object) -> bool:
+def is_small(value: object) -> bool:
     def parts(each: Any) -> Iterable[bool]:
         if type(each) in (list, tuple, set, dict):
             yield True

@@ -28,6 +28,7 @@ from firstfault.torch.averaging import Place
 from firstfault.torch.calls import Call
 from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
 from firstfault.torch.commit import CommitPoint
+from firstfault.torch.departures import Departure, Retrace
 from firstfault.torch.interlude import Interlude
 from firstfault.torch.loop import Loop
 from firstfault.torch.phases import Choice, Phases
@@ -35,6 +36,7 @@ from firstfault.torch.refusal import RefusalError, refusal_behind
 from firstfault.torch.rounds import marks_at
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.sampler import Sampler
+from firstfault.torch.settings import Settings
 from firstfault.torch.start import Start
 from firstfault.torch.state import State, Stateful
 from firstfault.torch.step import Step
@@ -276,8 +278,13 @@ class Training:
         return choice
 
     def _steps(self, call: Call, manual: bool) -> Iterator[Step]:
+        course, is_new = self._point.course, self._start is not None
+        way = course.calls[-1].left_by if course.calls else None
         with self._refusing():
             loop = self._enter(call, manual)
+        if loop:
+            loop.settings = Settings(exits.consumer(), self._tracked, None if is_new else course)
+            loop.departure = way if loop.is_over else None
         try:
             while loop and (step := self._next_step(loop)):
                 self._exits.follow_for(partial(self._leave_on_purpose, loop))
@@ -286,22 +293,49 @@ class Training:
                 if loop is not self._loop:  # the script has come back to it after a `break`
                     with self._refusing():
                         loop = self._enter(call, manual)
+                    if loop:
+                        loop.settings = Settings(
+                            exits.consumer(), self._tracked, self._point.course
+                        )
         except GeneratorExit:
             # Otherwise the script's exit, or its next call of `steps`, shows what it meant.
             if loop and loop is self._loop:
-                self._exits.forget_for()
                 if self._exits.is_leaving_on_purpose():
                     self._leave_on_purpose(loop)
                 elif self._exits.is_cut_short():
                     self._point.state.tallies.record()
+                self._exits.forget_for()
+                loop.settings = None
             raise
         self._leave()
-        if loop and self._point.course.ended and self._point.course.ending == "exit":
+        course = self._point.course
+        if loop and course.ended and course.ending == "exit":
             raise SystemExit(0)  # as the script did in this loop, before this process came to it
+        if loop and course.ended and course.ending == "break":
+            yield from self._depart(course.calls[-1].left_by, is_latest=True)
+        elif self._start:
+            yield from self._depart(self._start.departure(), is_latest=False)
+
+    def _depart(self, way: Departure | None, is_latest: bool) -> Iterator[Step]:
+        """Takes the script out of a loop that has ended, by the lines that the job took."""
+        if way is None or not (retrace := Retrace(exits.consumer(), way)).is_for_this_loop():
+            return
+        if retrace.begin():
+            try:
+                yield Step.spent(self._point.course.step, self.replica)
+            finally:
+                retrace.end()
+        elif is_latest and way.is_nested:
+            self._refusal = RefusalError(
+                "the job has left this loop by a line that a process which missed it cannot run; "
+                "put that `return` or `break` on a line of its own, and return only tracked values"
+            )
+            raise self._refusal
 
     def _leave_on_purpose(self, loop: Loop) -> None:
         if loop is self._loop:
             loop.ending = "exit" if self._exits.is_exiting_well else "break"
+            loop.departure = self._exits.departure() if loop.ending == "break" else None
             with suppress(RefusalError):  # nothing could catch it here, so it waits for the exit
                 self._leave()
 
@@ -318,7 +352,7 @@ class Training:
         is_alike = (call.total, call.phase) == (self._total, self._phase)
         before, alone, self._call, self._alone = self._call, self._alone, made, None
         if alone and made == before and call.phase == self._phase:
-            self._open(alone).ending = None
+            self._open(alone).ending = alone.departure = None
             is_alike = True
         if self._loop and is_alike:
             return self._go_on_in(self._loop, call)
@@ -386,12 +420,20 @@ class Training:
         with self._refusing():
             if refusal := self._refusal or loop.refusal:
                 raise refusal
+            self._keep_settings(loop)
             step = loop.next_step(self._total)
+            self._keep_settings(loop)
         if self._point.holds_state:
             self._replay.end()
         else:
             self._replay.begin(is_warming_up=True)
         return step
+
+    def _keep_settings(self, loop: Loop) -> None:
+        if loop.settings:
+            loop.settings.take(self._point.course)
+            if self._point.holds_state:
+                loop.settings.note(self._point.course)
 
     def _leave(self) -> None:
         loop, self._loop = self._loop, None
@@ -402,10 +444,13 @@ class Training:
             try:
                 if loop.refusal:
                     raise loop.refusal
+                self._keep_settings(loop)
                 if not loop.leave():
                     self._alone = loop
                     return
+                self._keep_settings(loop)
             finally:
+                loop.settings = None  # it holds the script's frame
                 loop.guards.end()
         self._replay.end()
         self._point.state.tallies.record()

@@ -339,6 +339,9 @@ class Stepping:
             stale = tuple(sorted({*result.odd, *result.offering}))
             self._laps += not (result.view or stale or result.waits)
             self.leave_is_put_off = result.waits and not result.view
+            if self.leave_is_put_off and not stale and self.writes_checkpoints:
+                # The job may be ended before the replica that it waits for has come.
+                self._exchange.effects += self._script.saves.ask(self._state.applied)
             self._go_on(result, stale, trains_on=False)
         return result
 

@@ -1,0 +1,129 @@
+"""How the job left a loop, and how a process that did not come to that line leaves it the same way.
+
+Such a process has sat out the last step, or has begun since. Its iterator can only end, which is
+not what `return` does, or a `break` that skips an `else` or follows `done = True`. So it is given
+one more attempt, and as the loop's body begins, its frame is moved to those lines.
+"""
+
+import ast
+import dis
+import linecache
+import sys
+from collections.abc import Iterator
+from types import FrameType
+from typing import Any
+
+from msgspec import Struct
+
+from firstfault.torch.rounds import MISSING, hash_of, look_up, statements_at, variables_of
+
+
+class Departure(Struct, frozen=True, array_like=True):
+    loop: int  # a hash of the `for` statement's text
+    lines: tuple[int, ...]  # to run, counted from that statement. The last is the one that leaves
+    blocks: tuple[int, ...]  # those of the `with step:` around them, if there is one
+    reads: tuple[str, ...]  # the variables in what it returns
+    is_nested: bool  # another loop of that function is around it
+
+
+def departure(frame: FrameType, start: int, offset: int) -> Departure | None:
+    """From the `for` at `start`, by the way that led to `offset`. None if its end would do."""
+    path, code = frame.f_code.co_filename, list(dis.get_instructions(frame.f_code))
+    around = statements_at(path, _line_at(frame, start))
+    if not around or not isinstance(loop := around[-1], ast.For):
+        return None
+    ways = {way.lineno: (way, suite) for way, suite in _ways_out(loop.body, may_break=True)}
+    passed = (each.positions for each in reversed(code) if start < each.offset <= offset)
+    line = next((each.lineno for each in passed if each and each.lineno in ways), None)
+    if line is None:
+        return None
+    way, suite = ways[line]
+    flags = [each.lineno for each in suite[: suite.index(way)] if _sets_a_flag(each)]
+    flags = flags if suite is not loop.body else []
+    if isinstance(way, ast.Break) and not (loop.orelse or flags):
+        return None
+    blocks = [each.lineno for each in statements_at(path, line) if isinstance(each, ast.With)]
+    shares_a_line = any(
+        each.lineno == line for each in statements_at(path, line) if each is not way
+    )
+    return Departure(
+        loop=_text_of(path, loop),
+        lines=() if shares_a_line else tuple(each - loop.lineno for each in (*flags, line)),
+        blocks=tuple(each - loop.lineno for each in blocks if each > loop.lineno),
+        reads=tuple(each.id for each in ast.walk(way) if isinstance(each, ast.Name)),
+        is_nested=any(isinstance(each, ast.For | ast.While) for each in around[:-1]),
+    )
+
+
+class Retrace:
+    """For a generator that is about to yield to the `for` in `frame`."""
+
+    def __init__(self, frame: FrameType, way: Departure) -> None:
+        self._frame, self._way, self._first = frame, way, frame.f_lineno
+        self._todo = [self._first + each for each in way.lines]
+        self._blocks = [self._first + each for each in way.blocks]
+        self._sent_to = 0
+        self.has_failed = False
+
+    def is_for_this_loop(self) -> bool:
+        path = self._frame.f_code.co_filename
+        return any(_text_of(path, at) == self._way.loop for at in statements_at(path, self._first))
+
+    def begin(self) -> bool:
+        """Returns whether the frame can be taken there."""
+        frame = self._frame
+        with variables_of(frame) as variables:
+            outer = frame.f_builtins | frame.f_globals
+            local = {*frame.f_code.co_varnames, *frame.f_code.co_cellvars}
+            values = [look_up(n, variables, {} if n in local else outer) for n in self._way.reads]
+            del variables
+        if not self._todo or any(each is MISSING for each in values) or sys.gettrace():
+            return False
+        frame.f_trace = self._trace
+        sys.settrace(getattr)  # as in `Exits`
+        return True
+
+    def end(self) -> None:
+        if self._frame.f_trace == self._trace:
+            self._frame.f_trace = None
+            sys.settrace(None)
+
+    def _trace(self, frame: FrameType, event: str, _: Any) -> None:
+        sent_to, self._sent_to = self._sent_to, 0
+        if event != "line" or frame.f_lineno == self._first or frame.f_lineno == sent_to:
+            return
+        # Nothing can jump into a `with`, so that is entered first.
+        line = (self._blocks or self._todo).pop(0)
+        if line != frame.f_lineno:
+            try:
+                frame.f_lineno = self._sent_to = line  # type: ignore[misc]
+            except ValueError as error:
+                self.end()
+                raise RuntimeError(f"cannot leave this loop as the job did: {error}") from None
+        if not self._todo:
+            self.end()
+
+
+def _line_at(frame: FrameType, offset: int) -> int:
+    return next(line or 0 for start, end, line in frame.f_code.co_lines() if start <= offset < end)
+
+
+def _text_of(path: str, statement: ast.stmt) -> int:
+    return hash_of(linecache.getlines(path)[statement.lineno - 1 : statement.end_lineno])
+
+
+def _ways_out(suite: list[ast.stmt], may_break: bool) -> Iterator[tuple[ast.stmt, list[ast.stmt]]]:
+    for statement in suite:
+        if isinstance(statement, ast.Return) or (may_break and isinstance(statement, ast.Break)):
+            yield statement, suite
+        elif not isinstance(statement, ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef):
+            is_a_loop = isinstance(statement, ast.For | ast.While)
+            parts = *getattr(statement, "handlers", ()), *getattr(statement, "cases", ())
+            for part in statement, *parts:
+                for name in ("body", "orelse", "finalbody"):
+                    inner = may_break and not (is_a_loop and name == "body")
+                    yield from _ways_out(getattr(part, name, []), inner)
+
+
+def _sets_a_flag(statement: ast.stmt) -> bool:
+    return isinstance(statement, ast.Assign) and isinstance(statement.value, ast.Constant)

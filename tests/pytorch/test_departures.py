@@ -1,0 +1,115 @@
+"""A process that has missed a loop's last step goes on from it as the job did."""
+
+import sys
+from contextlib import nullcontext
+
+import pytest
+
+pytest.importorskip("torch")
+
+from firstfault.torch.departures import Retrace
+from firstfault.torch.exits import Exits, consumer
+
+pytestmark = pytest.mark.skipif(sys.gettrace(), reason="a debugger, or coverage, is tracing")
+
+
+def by_return(steps, ran):
+    for _ in range(2):
+        for step in steps():
+            ran.append(step)
+            if step == 7:
+                return "never"
+            if step == 1:
+                ran.append("once")
+                return len(ran) > 99
+    return "ran out"
+
+
+def past_an_else(steps, ran):
+    for _ in range(2):
+        for step in steps():
+            ran.append(step)
+            if step == 1:
+                break
+        else:
+            continue
+        return "stopped"
+    return "ran out"
+
+
+def by_a_flag(steps, ran):
+    done = False
+    for step in enumerate(steps()):
+        if step[1] == 1:
+            done = True
+            ran.append("once")
+            break
+    return done
+
+
+def from_the_block(steps, ran):
+    for step in steps():
+        ran.append(step)
+        with nullcontext():
+            ran.append(step)
+            if step == 1:
+                return "stopped"
+    return "ran out"
+
+
+def from_a_named_iterator(steps, ran):
+    ran.append(named := steps())
+    for step in named:
+        if step == 1:
+            return "stopped"
+    ran.pop()
+    return "ran out"
+
+
+def with_a_missing_value(steps, ran):
+    for step in steps():
+        score = 2 * step
+        if step == 1:
+            return score
+    return "ran out"
+
+
+def departure_of(script):
+    exits, ways = Exits(), []
+
+    def steps():
+        try:
+            for step in range(3):
+                exits.follow_for(lambda: ways.append(exits.departure()))
+                yield step
+                exits.forget_for()
+        except GeneratorExit:
+            ways.append(exits.departure())
+            exits.forget_for()
+
+    return script(steps, []), ways[0]
+
+
+def missed(script, way):
+    def steps():
+        retrace = Retrace(consumer(), way)
+        if retrace.is_for_this_loop() and retrace.begin():
+            try:
+                yield 0
+            finally:
+                retrace.end()
+
+    return script(steps, ran := []), [each for each in ran if isinstance(each, int | str)]
+
+
+@pytest.mark.parametrize(
+    "script", [by_return, past_an_else, by_a_flag, from_the_block, from_a_named_iterator]
+)
+def test_it_leaves_by_the_same_line_and_runs_no_other(script):
+    result, way = departure_of(script)
+    assert missed(script, way) == (result, []) and not sys.gettrace()
+
+
+def test_it_returns_no_value_that_it_lacks_and_follows_no_other_loops_way():
+    _, way = departure_of(with_a_missing_value)
+    assert missed(with_a_missing_value, way) == missed(by_return, way) == ("ran out", [])
