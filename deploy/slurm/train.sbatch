@@ -49,9 +49,10 @@ say() { # one field of the status. It is empty if no coordinator answers
   { firstfault status --json || true; } |
     python3 -c 'import json, sys; print(json.loads(sys.stdin.read() or "{}").get(sys.argv[1], ""))' "$1"
 }
-look() { # the coordinators' job and its condition, from one answer
+look() { # the coordinators' job and its condition. Both are empty unless a majority confirms them
   local status pattern='"job":"([^"]*)","condition":"([a-z]*)"'
-  status=$(firstfault status --json || true) job='' condition=''
+  status=$(firstfault status --json 2>&1 || true) job='' condition=''
+  if grep -q '^Warning: no majority confirmed' <<<"$status"; then return; fi
   if [[ $status =~ $pattern ]]; then job=${BASH_REMATCH[1]} condition=${BASH_REMATCH[2]}; fi
 }
 runs() { # whether that job is this one, and has not ended
@@ -75,8 +76,13 @@ is_over() { # whether Slurm says so of this id. A job that it does not show may 
 # An allocation that lost its nodes could not stop its job. That job is this one's earlier run, or
 # one that Slurm has ended. Any other is left alone.
 make_way() {
-  look
-  if [[ $condition == @(|waiting|ended) ]]; then return; fi
+  for _ in {1..60}; do
+    look
+    if [[ $condition ]]; then break; fi
+    sleep 2
+  done
+  if [[ ! $condition ]]; then give_up "no majority of the coordinators answers"; fi
+  if [[ $condition == @(waiting|ended) ]]; then return; fi
   local last=$job
   if [[ $last != "slurm-$SLURM_JOB_ID" ]] && ! { [[ $last == slurm-* ]] && is_over "${last#slurm-}"; }; then
     give_up "the coordinators are running $last. If that job is over, run \`firstfault stop --now\`"
@@ -174,5 +180,9 @@ trap 'if $elastic && runs; then firstfault stop --yes --wait 540 || true; fi' US
 
 begin
 await_the_end need_agents || give_up "$(say held)"
-how=$(failure)
+for _ in {1..30}; do # a coordinator that lags may lack the end
+  how=$(failure)
+  if [[ $how != "how the job ended is not known" ]]; then break; fi
+  sleep 2
+done
 if [[ $how ]]; then give_up "$how"; fi

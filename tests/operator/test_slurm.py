@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -9,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from firstfault.config.job import load_job
+from firstfault.coordinator.api.client import Client
 from tests.operator.staged import run, until
 
 SCRIPT = Path(__file__).parents[2] / "deploy/slurm/train.sbatch"
@@ -22,10 +24,13 @@ PROGRAMS = {
     "srun": "exec /bin/sleep 60",
     "sleep": "echo >>waiting; exec /bin/sleep 0.1",
     "firstfault": """case $1 in
-        status | history) cat "$1.json" ;;
+        status | history) if [ -s "$1.stale" ]; then
+                sed -i 1d "$1.stale"; cat "old-$1.json"; echo; cat warning >&2
+            else cat "$1.json"; fi ;;
         start) echo "$@" >>calls
             if rm refusal 2>/dev/null; then exit 1; fi
-            cp started.json status.json ;;
+            cp started.json status.json
+            if [ -e outage ]; then seq 9 >status.stale; seq 2 >history.stale; fi ;;
         *) echo "$@" >>calls ;;
     esac""",
 }
@@ -68,6 +73,18 @@ def test_a_job_that_cannot_go_on_gives_up_its_allocation(url, tmp_path, status, 
     ended = submit(stage(tmp_path, **status))
     assert ended.returncode == code and ended.stderr.strip().endswith(reason)
     assert ("stop --now" in (tmp_path / "calls").read_text()) == ("held" in status)
+
+
+def test_an_answer_that_no_majority_confirmed_ends_no_job(url, tmp_path, monkeypatch):
+    """After the start, only a coordinator that has yet to learn of it answers for a while."""
+    env = stage(tmp_path, {"job": "slurm-6", "condition": "ended"}, FINISHED, condition="ended")
+    shutil.copy(tmp_path / "status.json", tmp_path / "old-status.json")
+    (tmp_path / "old-history.json").write_text("[]")
+    monkeypatch.setattr(Client, "stale", property(lambda _: True, lambda *_: None), raising=False)
+    (tmp_path / "warning").write_text(run("status", "--json").stderr)
+    (tmp_path / "outage").touch()
+    assert submit(env).returncode == 0
+    assert (tmp_path / "status.stale").read_text() == ""
 
 
 def test_a_cancelled_allocation_stops_its_own_job(url, tmp_path):
