@@ -15,9 +15,10 @@ from msgspec.structs import replace
 
 from firstfault.agent.core.contract import Memory
 from firstfault.agent.shell import datagrams, rendezvous, spool
+from firstfault.agent.shell.health import HealthCheck
 from firstfault.agent.shell.rank_processes import RankProcesses
 from firstfault.agent.shell.setup import Paths, Seams
-from firstfault.config.cluster import load_config
+from firstfault.config.cluster import AgentTable, load_config
 from firstfault.job.view import View
 from firstfault.rank import run_folder
 from firstfault.wire.messages import Ask
@@ -238,3 +239,60 @@ def test_a_host_whose_own_name_means_loopback_answers_on_every_interface(tmp_pat
             ]
 
     uvloop.run(scenario())
+
+
+def test_an_agent_that_leaves_for_good_removes_the_run_folder_under_its_lock(tmp_path, monkeypatch):
+    """If it were paused after giving the lock up, the folder could be the next agent's."""
+
+    def remove(folder, ignore_errors):
+        with pytest.raises(spool.StateError, match="another agent"):
+            spool.Spool(agent._paths.state)
+        removed.append(folder)
+
+    async def scenario():
+        nonlocal agent
+        async with cluster_in(tmp_path) as cluster:
+            agent, _ = await cluster.train()
+            with monkeypatch.context() as watched:
+                watched.setattr("shutil.rmtree", remove)
+                agent.close(for_good=True)
+            await cluster.start("h0")
+
+    agent, removed = None, []
+    uvloop.run(scenario())
+    assert removed == [tmp_path / "h0/run"]
+
+
+def test_adopting_a_rank_does_not_write_back_what_was_read_of_it(tmp_path):
+    """A stand-in adopts with no lock, so the name may be a later rank's by the time it writes."""
+
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            agent, _ = await cluster.train()
+            records = {path: path.stat().st_mtime_ns for path in tmp_path.glob("h0/run/*.pid")}
+            agent.close()
+            await asyncio.sleep(0.05)
+            await cluster.start("h0")
+            assert records and records == {path: path.stat().st_mtime_ns for path in records}
+
+    uvloop.run(scenario())
+
+
+def test_a_health_check_that_cannot_be_killed_fails_and_is_repeated(monkeypatch):
+    def refuse(*_):
+        raise PermissionError(errno.EPERM, "it runs as another user")
+
+    async def scenario():
+        table = AgentTable(
+            health_check=["sleep", "0.3"], health_timeout_s=0.1, health_interval_s=0.1
+        )
+        check = HealthCheck(table, results.append)
+        check.set_idle(True)
+        await until(lambda: len(results) > 1)
+        check.set_idle(False)
+        await asyncio.sleep(0.5)
+
+    results = []
+    monkeypatch.setattr(os, "killpg", refuse)
+    uvloop.run(scenario())
+    assert not any(results)

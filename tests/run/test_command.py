@@ -209,3 +209,11 @@ def test_hosts_that_end_sooner_than_the_rest_after_a_signal_are_not_blamed(run, 
 
     assert job.wait() == 128 + signal.SIGTERM
     assert "Verdict" not in job.output and "Plan" not in job.output
+
+
+@pytest.mark.job
+@pytest.mark.parametrize("port", [0, 65_534])
+def test_any_master_port_that_torchrun_takes(run, port):
+    job = run(f"--master-port={port}", "--no-python", "sh", "-c", "echo port $MASTER_PORT.")
+    assert job.wait() == 0
+    assert f"port {port}." in job.output if port else "port 0." not in job.output

@@ -118,6 +118,28 @@ def test_the_console_does_not_depend_on_the_log(run, tmp_path, harm):
     assert job.wait() == 0
 
 
+@pytest.mark.job
+def test_a_loaders_complaint_as_the_waiter_starts_loses_no_output(run):
+    env = os.environ | {"LD_PRELOAD": "/no/such/library.so"}
+    job = run("--no-python", "echo", "results", env=env)
+    assert job.wait() == 0 and "results\n" in job.output
+
+
+@pytest.mark.job
+def test_a_backlog_outlives_its_waiter(run, tmp_path):
+    command, written = numbered(90_000)
+    text = (
+        f"{command}; touch {tmp_path}/a; until [ -e {tmp_path}/b ]; do sleep 0.05; done; {command}"
+    )
+    job = run("--no-python", "sh", "-c", text, stdout=subprocess.PIPE)
+    until((tmp_path / "a").exists)
+    until(lambda: next(job.folder.rglob("rank-0-g0.log")).stat().st_size == len(written))
+    children = psutil.Process(job.process.pid).children()
+    next(each for each in children if waiter.__file__ in each.cmdline()).kill()
+    (tmp_path / "b").touch()
+    assert (job.process.communicate(timeout=PATIENCE_S)[0] == 2 * written) is True
+
+
 def numbered(count):
     """A command, and what it prints: lines of 1,000 bytes."""
     return f"seq -f %0999.0f {count}", b"".join(b"%0999d\n" % n for n in range(1, count + 1))

@@ -127,13 +127,13 @@ class HostAgent:
             await asyncio.sleep(ACK_POLL_S)
             self.apply(self._core.flush)
 
-    def close(self) -> None:
+    def close(self, for_good: bool = False) -> None:
+        """The run folder goes first. Once the lock is given up, it may be the next agent's."""
         if self._open:
             self._bookmark()
             self._open = False
-            if (
-                self._rank_processes.empty
-            ):  # or ranks still use it, or a successor must learn their ends
+            # Otherwise ranks still use it, or a successor must learn their ends.
+            if for_good or self._rank_processes.empty:
                 shutil.rmtree(self._paths.run, ignore_errors=True)
             self._cleanup.close()
 

@@ -123,9 +123,11 @@ class Subprocesses:
         self._watch(assignment, spawned, on_exit)
 
     def adopt(self, assignment: Assignment, on_exit: OnExit) -> bool:
-        # An agent that died as it started the rank had yet to write the process down.
-        if spawned := find(assignment) or search(assignment):
+        # An agent that died as it started the rank had yet to write the process down. What was
+        # read is not written back: a stand-in holds no lock, and may be paused in between.
+        if (spawned := find(assignment)) is None and (spawned := search(assignment)):
             write_down(assignment, spawned)
+        if spawned:
             self._watch(assignment, spawned, on_exit)
         return spawned is not None
 

@@ -129,7 +129,7 @@ class Copier:
 
     def __init__(self, pipe: int, log: int, path: str = "", console: int | None = None) -> None:
         """`path` is the log's."""
-        self.pipe, self.log, self._path = pipe, log, path
+        self.pipe, self.log, self.path = pipe, log, path
         self._backlog = None if console is None else Backlog(console, os.path.dirname(path))
         self.has_writers = True
         self.held = bytearray()
@@ -184,12 +184,12 @@ class Copier:
         try:
             return os.write(self.log, data)
         except OSError as error:
-            if error.errno != errno.EFBIG or not os.path.samestat(
-                os.stat(self._path), os.fstat(self.log)
-            ):
-                raise  # the name may be a later rank's by now
-        os.replace(self._path, f"{self._path}.1")
-        fresh = os.open(self._path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+            if error.errno != errno.EFBIG or not self.path:
+                raise
+            if not os.path.samestat(os.stat(self.path), os.fstat(self.log)):
+                raise  # somebody else has rotated it
+        os.replace(self.path, f"{self.path}.1")
+        fresh = os.open(self.path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         os.dup2(fresh, self.log, inheritable=False)
         os.close(fresh)
         return os.write(self.log, data)
@@ -227,6 +227,7 @@ def _copy_until_exit(pid: int, output: Copier) -> bool:
 
 
 def _copy_to_the_end(output: Copier) -> None:
+    output.path = ""  # the exit has been told, so the log's name may pass to another rank
     while output.has_writers:
         output.copy(read=bool(output.wait()))
     deadline_s = time.monotonic() + LAST_RETRY_S

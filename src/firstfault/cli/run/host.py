@@ -54,7 +54,7 @@ class LocalHost:
         if self._agent:
             await self._agent.finish(timeout_s)
 
-    def close(self) -> None:
+    def close(self, for_good: bool = False) -> None:
         if self._agent:
             agent, self._agent = self._agent, None
-            agent.close()
+            agent.close(for_good)

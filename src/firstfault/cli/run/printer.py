@@ -88,10 +88,12 @@ class _Copy(_Output):
     def look(self) -> None:
         with suppress(BlockingIOError):
             while True:
-                if not (parts := socket.recv_fds(self._own_end, 1, 1)[1]):
+                _, parts, flags, _ = socket.recv_fds(self._own_end, 1, 1)
+                if flags & socket.MSG_CTRUNC:
                     raise OSError("too many open files")
-                os.set_inheritable(parts[0], False)
-                self.files += parts
+                for part in parts:  # the socket is the waiter's standard error, so text may come
+                    os.set_inheritable(part, False)
+                    self.files.append(part)
 
     def next_file(self) -> None:
         os.ftruncate(self.files[0], 0)  # which tells the waiter that it has been shown

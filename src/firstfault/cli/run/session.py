@@ -8,7 +8,6 @@ agents or coordinator fail, it starts them again, and the ranks train on meanwhi
 
 import asyncio
 import re
-import shutil
 import signal
 import time
 import traceback
@@ -281,5 +280,4 @@ class Session:
         if time.monotonic() - self._answered_at_s < RETURN_WAIT_S:
             await asyncio.gather(*(host.finish(REPORT_WAIT_S) for host in started))
         for host in started:
-            host.close()
-            shutil.rmtree(host.paths.run, ignore_errors=True)
+            host.close(for_good=True)
