@@ -106,3 +106,11 @@ def test_the_store_outlives_rank_0_and_its_agent_while_it_has_a_client(tmp_path)
         assert server.wait(PATIENCE_S) == 0
     finally:
         server.kill()
+
+
+@pytest.mark.job
+@pytest.mark.xfail(strict=True, reason="ranks run as their agent's user")
+def test_a_script_cannot_read_its_hosts_key(run):
+    job = run("--no-python", "sh", "-c", 'cat "${FIRSTFAULT_CONFIG%/*}"/credentials/host/*')
+    job.wait()
+    assert "PRIVATE KEY" not in job.output

@@ -50,7 +50,10 @@ class Partition(Site):
 
     def _make_home(self, tables):
         credentials = self.home / "credentials"
-        shutil.copytree(self.folder / "credentials/host", credentials / "host")
+        (credentials / "host").mkdir(parents=True)  # each node mounts its own there
+        for host in self.hosts:
+            (own := self.home / f"on-{host}").mkdir()
+            shutil.copy(self.folder / f"credentials/host/{host}.pem", own)
         (credentials / "tokens").mkdir()
         for name in ("ca.pem", "probe.key", "tokens/job.token"):
             shutil.copy(self.folder / "credentials" / name, credentials / name)
@@ -90,7 +93,8 @@ class Partition(Site):
         self.until("munge listens", (folder / "munge.socket").exists)
         self._daemon("slurmctld", "slurmctld", "-D")
         for host in self.hosts:
-            self._daemon(host, "slurmd", "-D", "-N", host)
+            local = f"mount --bind {self.home}/on-{host} {self.home}/credentials/host"
+            self._daemon(host, "unshare", "-m", "sh", "-c", f"{local} && exec slurmd -D -N {host}")
         self.until("the nodes are idle", lambda: set(self.nodes().values()) == {"idle"})
 
     def _daemon(self, name, *command):
