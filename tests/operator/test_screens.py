@@ -7,16 +7,20 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from firstfault.attribution import bundle
+from firstfault.attribution import bundle, rules
 from firstfault.config.cluster import load_config
 from firstfault.coordinator.api import goodput, hosts, incidents
 from firstfault.coordinator.api.history import History
+from firstfault.coordinator.decider.core import Decider
+from firstfault.coordinator.decider.stopwatch import Stopwatch
+from firstfault.effects import Now
 from firstfault.evidence.batch import seal
 from firstfault.evidence.events import Event
 from firstfault.recovery import records
 from firstfault.recovery.observed import StepTime, Suspect
 from firstfault.recovery.records import Pace
 from firstfault.store.segments import Segments
+from firstfault.wire.messages import Duty, Heartbeat
 from tests.attribution.scene import Scene
 from tests.operator.staged import Ledger, run, serving
 
@@ -77,6 +81,26 @@ def test_a_fault_is_not_given_the_errors_that_came_before_it(page, tmp_path):
         expect(page.locator(".links")).to_contain_text("none had waited by the verdict")
         expect(page.locator("#order")).to_contain_text("h0")
         expect(page.locator("#order")).not_to_contain_text("h5")
+
+
+def test_ranks_that_train_on_are_not_said_to_wait(page, tmp_path):
+    ledger, scene = begun(), Scene()
+    scene.fault(2, "device")
+    (finding,) = (verdict := scene.verdict()).findings
+    verdict = replace(
+        verdict, findings=(replace(finding, chain=finding.chain[:1], waiting_ranks=15),)
+    )
+    ledger.add(records.Ruling(verdict, bundle.encode(scene.bundle()), held="paused"))
+    with serving(tmp_path, ledger) as url:
+        page.goto(f"{url}/#incident=1")
+        expect(page.locator(".chain")).to_contain_text("15 ranks affected")
+
+
+def test_a_verdict_that_names_no_rank_took_as_long_to_notice_as_the_stall():
+    scene = Scene()
+    scene.others_wait_on_rank_2()
+    case = rules.examine(scene.bundle(stalled_s=20.0))
+    assert Stopwatch().until_decided(case, rules.conclude(case), 0.0)["notice"] == 20.0
 
 
 def test_two_incidents_of_one_epoch_each_have_their_own_errors(tmp_path):
@@ -207,6 +231,16 @@ def outage():
     return ledger
 
 
+def test_a_replica_that_is_parked_from_the_start_misses_its_steps():
+    ledger = Ledger()
+    ledger.add(records.Begin(replace(Scene().job, elastic=True), parked=(2,)), wall_ns=990 * S)
+    ledger.add(records.Healed((0, 1)), wall_ns=1000 * S, pace=Pace(0, 1, 1000 * S, 1.0))
+    ledger.add(records.Note("pace", ""), wall_ns=1090 * S, pace=Pace(0, 91, 1090 * S, 1.0))
+    report = goodput.report(folded(ledger), None, 1090 * S, None)
+    assert (report.replica_steps_dropped, report.lost_s) == (90, 0)
+    assert report.goodput == pytest.approx(2 / 3, abs=1e-3)
+
+
 def test_an_outage_counts_though_a_proposer_restarted_during_it():
     ledger = outage()
     plan = records.Plan(epoch=1, scope="full", trigger="failure", reason="", replicas=(0, 1, 2),
@@ -254,12 +288,44 @@ def test_a_host_that_is_not_heard_is_not_filed_as_a_hang():
     assert cause.label == "host unheard: down or hung"
 
 
-@pytest.mark.xfail(strict=True, reason="a cost is the gap between two stamps of wall clocks")
-def test_a_coordinators_clock_that_jumps_changes_no_cost():
-    ledger, ahead_ns = outage(), 3600 * S
+@pytest.mark.parametrize("elastic", [True, False])
+@pytest.mark.parametrize("jump_s", [0, 3600, -3600])
+@pytest.mark.parametrize("jumps_at_s", [90, 100.5, 110])
+def test_a_coordinators_clock_that_jumps_changes_no_cost(elastic, jump_s, jumps_at_s):
+    """A real decider stamps the records. The job stands still from 100 s, and steps at 131 s."""
+    history, scene = History(), Scene()
+    decider = Decider("c0", ("c0",), None, Now(0.0, 9000 * S))
+    bookkeeper = decider._drafter.bookkeeper
+
+    def at(mono_s):
+        return Now(mono_s, int((9000 + mono_s + jump_s * (mono_s >= jumps_at_s)) * S))
+
+    def add(record, mono_s):
+        draft = records.Entry(record=record, by="c0", wall_ns=0)
+        value = records.encode(bookkeeper.stamped(draft, at(mono_s)))
+        history.apply(value)
+        decider.on_chosen(value, at(mono_s))
+
+    def steps(step, mono_s):
+        view = history.state.view
+        duty = Duty(0, view.generation(0), "training", view.number, step * elastic, took_s=1.0)
+        bookkeeper.hear(Heartbeat(1, 2, 1, 0, (duty,), True), mono_s)
+
+    def cost(mono_s):
+        now = at(mono_s)
+        return goodput.Figures(history, decider.live(now), now.wall_ns).of_incident(1)
+
+    add(records.Begin(replace(scene.job, spares=("spare0",), elastic=elastic)), 0.0)
+    for step in range(1, 101):
+        steps(step, float(step))
+        if step in (1, 80, 100):
+            add(records.Healed((0, 1, 2)) if step == 1 else records.Note("pace", ""), float(step))
+    scene.fault(2, "device")
+    add(records.Ruling(scene.verdict(), bundle.encode(scene.bundle()), held="paused"), 101.0)
+    assert cost(121.0).lost_s == pytest.approx(21 - elastic)
     plan = records.Plan(epoch=1, scope="full", trigger="failure", reason="", replicas=(0, 1, 2),
                         moves={2: "spare0"}, incidents=(1,))  # fmt: skip
-    ledger.add(records.Replan(plan), wall_ns=1125 * S)
-    at_ns = 1131 * S + ahead_ns
-    ledger.add(records.Healed((0, 1, 2)), wall_ns=at_ns, pace=Pace(1, 102, at_ns, 1.0))
-    assert goodput.report(folded(ledger), None, at_ns, None).lost_s == pytest.approx(30)
+    add(records.Replan(replace(plan, closings=(records.Closing(1, "replaced", ""),))), 125.0)
+    steps(101, 131.0)
+    add(records.Healed((0, 1, 2)), 131.0)
+    assert (cost(140.0).lost_s, cost(140.0).settled) == (pytest.approx(31 - elastic), True)

@@ -146,7 +146,17 @@ def test_passes_that_are_long_operations_are_no_stall_once_any_host_is_used_to_t
 )
 def test_a_long_operation_or_pass_is_no_stall(job, doing):
     assert "stalled" not in job.run(10, *doing)
-    assert job.run(5, *doing) == ["quiet" if "declared" in doing else "training"]
+    is_a_step = "declared" not in doing and (job.job.elastic or "works" not in doing)
+    assert job.run(5, *doing) == ["training" if is_a_step else "quiet"]
+
+
+def test_a_pause_that_comes_every_few_uncounted_steps_is_not_training():
+    job = Watched(elastic=False)
+    job.run(3, *STEPS)
+    for _ in range(3):
+        assert job.run(6, "works", "works", "works")[-1] == "quiet"
+        assert job.run(64, "works", "works", "works") == ["quiet"]
+        assert job.run(1.5, *STEPS)[-1] == "training"
 
 
 @pytest.mark.parametrize("how", ["moves", "declared"])

@@ -6,10 +6,11 @@ it is its length less the usual time of the steps that it gained. A rollback rep
 so redone work counts. A script with no steps loses the period up to when it moved again, and
 whatever it redoes unseen. Steps vary, so each figure has a margin.
 
-A *charge* opens with a verdict, a sit-out or a plan, and is settled by the first step after its
-replicas train again. The charges that are open in a period share its loss equally. A replica that
-is parked costs the others no time once they have stepped without it, so then its charge only counts
-the steps that it misses. A slow host is also charged for the steps by which it was named.
+A *charge* opens with a verdict, a sit-out, a plan or a start with too few hosts, and is settled
+by the first step after its replicas train again. The charges that are open in a period share its
+loss equally. A replica that is parked costs the others no time once they have stepped without it,
+so then its charge only counts the steps that it misses. A slow host is also charged for the steps
+by which it was named.
 Nothing is decided on these figures. See journal/what-an-incident-cost.md.
 """
 
@@ -30,7 +31,7 @@ FIRST_STAMPED_FORMAT = 3  # of records
 
 
 class Charge(Struct):
-    cause: str  # a verdict's kind of trouble, a plan's trigger, "sit_out" or "regroup"
+    cause: str  # a verdict's kind of trouble, a plan's trigger, "sit_out", "regroup" or "parked"
     wall_ns: int
     replicas: set[int]  # that are out on its account
     incident: int | None = None
@@ -78,6 +79,9 @@ class Costs:
         self._note_copying(record, rejoined)
         if isinstance(record, records.Begin | records.End):
             self._end_job(entry.wall_ns)
+            if isinstance(record, records.Begin) and state.running and state.view.parked:
+                charge = self._open("parked", entry.wall_ns, state.view.parked)
+                charge.measured = entry.format >= FIRST_STAMPED_FORMAT
             return
         for charge in self._charges_of(entry):
             charge.unsettled_ns = entry.wall_ns
@@ -88,12 +92,16 @@ class Costs:
                 charge.from_ns = charge.from_ns or pace.at_ns
         for charge in self.open:
             charge.replicas &= state.unproven
-        self._pace = pace if pace and self._is_later(pace) else self._pace
+        if pace and (self._is_later(pace) or self._begins_afresh(pace)):
+            self._pace = pace
         self._usual = pace if pace and pace.step_s else self._usual
         for charge in self.open:
             charge.settled = not charge.replicas and not self._pays(charge, pace)
         self.open = [charge for charge in self.open if not charge.settled]
         self._paying = [charge for charge in self.open if self._pays(charge, pace)]
+        for charge in self.open:
+            if not self._pays(charge, pace):
+                charge.unsettled_ns = 0  # whatever a clock says later
 
     def forget_settled(self) -> None:
         """For one that only needs to know what is still open."""
@@ -118,6 +126,12 @@ class Costs:
         if last is None or not pace.step:
             return last is None or pace.at_ns > last.at_ns
         return (pace.lineage, pace.step) > (last.lineage, last.step)
+
+    def _begins_afresh(self, pace: Pace) -> bool:
+        """A clock may have been set since the last stamp, so a disturbance starts from its own."""
+        last = self._pace
+        is_same = last is not None and (pace.lineage, pace.step) == (last.lineage, last.step)
+        return is_same and not self._paying
 
     def _count(self, pace: Pace, charges: list[Charge], rejoined: set[int]) -> None:
         last, job = self._pace, self._state.job

@@ -15,6 +15,7 @@ from firstfault.wire.messages import Duty, Heartbeat
 
 STEPS_KEPT = 9
 STEP_NEWS_S = 3.0  # for so long after a step, an operator is told that the job moves
+UNCOUNTED_PAUSE_S = 5.0  # the longest stillness that is shown as training, if no steps are told
 
 
 def is_in_the_view(duty: Duty, view: View) -> bool:
@@ -29,6 +30,7 @@ class Motion:
         self.moving_at_s = -inf  # when a rank was last known to be moving
         self.moved_at_s = -inf  # when one last really moved
         self._stepped_at_s = self._declared_at_s = -inf
+        self._busy_at_s = -inf  # when an unchanged script's rank was last outside any operation
         self._is_over = False
         self._took_s: deque[float] = deque(maxlen=STEPS_KEPT)  # by the hosts' own clocks
         self._steps: deque[tuple[int, float]] = deque(maxlen=STEPS_KEPT)  # each, and when seen
@@ -52,6 +54,8 @@ class Motion:
                     self.moving_at_s = now_s
                 if now_s - duty.least_still_s > self.moved_at_s:
                     self.moved_at_s = now_s - duty.least_still_s
+                if not (job.elastic or duty.only_waits):
+                    self._busy_at_s = now_s
                 if duty.declared:
                     self._declared_at_s = now_s
                 if seen_to_step:
@@ -78,11 +82,15 @@ class Motion:
         """Since any rank really moved, once no step can account for that; otherwise 0.
 
         It goes by the quickest of the latest steps, since most of them may have held a pause.
+        Where no steps are told, nothing shows that a stillness outside operations is part of one.
         """
         still_s, step_s = now_s - self.moved_at_s, min(self._took_s, default=timing.step_s)
         if now_s - self._declared_at_s <= timing.settle_s:
             step_s = 0.0
-        return still_s if inf > still_s > 2 * (step_s + timing.settle_s) else 0.0
+        limit_s = 2 * (step_s + timing.settle_s)
+        if now_s - self._busy_at_s <= timing.settle_s and not self._took_s:
+            limit_s = min(limit_s, max(UNCOUNTED_PAUSE_S, 2 * timing.settle_s))
+        return still_s if inf > still_s > limit_s else 0.0
 
     def went_on_after(self, at_s: float, timing: Timing, has_steps: bool) -> bool:
         """Whether the job has since done work that needed every rank of the view."""

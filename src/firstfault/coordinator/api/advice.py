@@ -20,6 +20,7 @@ CAUSES = {
     "raised": "error in the job",
     "recurring": "recurring error in the job",
     "healing": "rejoin stalled",
+    "parked": "too few hosts at the start",
     "slow": "slow host",
     "flaky": "flaky host",
     "passed": "ranks gave up",

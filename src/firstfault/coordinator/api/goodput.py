@@ -20,7 +20,9 @@ class Figures:
 
     def __init__(self, history: History, live: Live | None, now_ns: int) -> None:
         self._history, costs = history, history.costs
-        so_far = costs.so_far(live.pace if live else None, now_ns)
+        so_far = (
+            costs.so_far(live.pace, now_ns - live.jumped_ns) if live else costs.so_far(None, now_ns)
+        )
         self._current = dict(zip(map(id, costs.open), so_far, strict=True))
 
     def of_incident(self, number: int) -> Cost:

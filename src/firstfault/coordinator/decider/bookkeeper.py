@@ -1,23 +1,50 @@
 """Sees to it that the ledger holds what its readers need to work out each incident's cost."""
 
+from msgspec.structs import replace
+
 from firstfault.effects import Now
 from firstfault.recovery import records
 from firstfault.recovery.costs import Costs
 from firstfault.recovery.pace import Pacer
-from firstfault.recovery.records import Entry, Record
+from firstfault.recovery.records import Entry, Pace, Record
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Heartbeat
+
+JUMP_NS = 5 * 10**8
 
 
 class Bookkeeper:
     def __init__(self, state: JobState) -> None:
         self._state, self.costs = state, Costs(state)
         self.pacer = Pacer()
+        self._began_at: Now | None = None  # the disturbance that is under way
 
     def hear(self, beat: Heartbeat, now_s: float) -> None:
         self.pacer.hear(beat, self._state.view, self.costs.disturbed, now_s)
 
-    def apply(self, entry: Entry) -> None:
+    def jumped_ns(self, now: Now) -> int:
+        """How far this machine's clock has been set since the disturbance began.
+
+        Its records are stamped without that, since a cost is the time between two of them.
+        """
+        if self._began_at is None or not self.costs.disturbed:
+            return 0
+        passed_ns = int((now.mono_s - self._began_at.mono_s) * 1e9)
+        jumped_ns = now.wall_ns - self._began_at.wall_ns - passed_ns
+        return jumped_ns if abs(jumped_ns) > JUMP_NS else 0
+
+    def steady(self, now: Now) -> Now:
+        return Now(now.mono_s, now.wall_ns - self.jumped_ns(now))
+
+    def pace(self, now: Now) -> Pace | None:
+        return self.pacer.pace(self.steady(now))
+
+    def stamped(self, draft: Entry, now: Now) -> Entry:
+        return replace(draft, wall_ns=self.steady(now).wall_ns, pace=self.pace(now))
+
+    def apply(self, entry: Entry, now: Now) -> None:
+        if self._began_at is None or not self.costs.disturbed:
+            self._began_at = now
         self.costs.apply(entry)
         self.costs.forget_settled()
         if isinstance(entry.record, records.Begin):
@@ -25,6 +52,6 @@ class Bookkeeper:
 
     def next_record(self, now: Now) -> Record | None:
         """A rejoin has a record of its own. Other disturbances end with a step, which has none."""
-        if self.costs.disturbed and self.costs.is_due(self.pacer.pace(now)):
+        if self.costs.disturbed and self.costs.is_due(self.pace(now)):
             return records.Note("pace", "the job is moving again")
         return None

@@ -148,7 +148,7 @@ class Decider:
         if entry.lost:  # their hosts tell of them again, under the slots that the ledger now has
             self._open_evidence.forget_faults_after(state.slot)
             self._drafter.fatal_records.forget_after(state.slot)
-        self._drafter.bookkeeper.apply(entry)
+        self._drafter.bookkeeper.apply(entry, now)
         self._drafter.laggards.apply(entry)
         self._drafter.forget_recorded_requests()
         if state.view.lineage != before.lineage or isinstance(entry.record, records.Begin):
@@ -168,9 +168,9 @@ class Decider:
         if self.active and (plan := records.plan_of(entry.record)):
             served = self._investigation.silences.served
             self._investigation.leavers.on_plan(plan, before, served, now.mono_s)
-            view = state.view.number
+            view, steady = state.view.number, self._drafter.bookkeeper.steady(now)
             self._drafter.stopwatch.on_plan(
-                plan.incidents, entry, state.slot, view, roster.step, now
+                plan.incidents, entry, state.slot, view, roster.step, steady
             )
         self._draft, self._draft_since_s, self._investigation.case = None, inf, None
         self._rests.end(now.mono_s)
@@ -251,8 +251,7 @@ class Decider:
         if now.mono_s < due_s:
             self.wake_at = min(self.wake_at, due_s)
             return None
-        pace = self._drafter.bookkeeper.pacer.pace(now)
-        return records.encode(replace(self._draft, wall_ns=now.wall_ns, pace=pace))
+        return records.encode(self._drafter.bookkeeper.stamped(self._draft, now))
 
     def request(self, request: Request, request_id: str, actor: str, now: Now) -> None:
         if request_id in self.state.requests:
@@ -291,7 +290,8 @@ class Decider:
             phases=dict(roster.phases),
             refused=roster.refused,
             spent_s=self._drafter.stopwatch.spent_s,
-            pace=self._drafter.bookkeeper.pacer.pace(now),
+            pace=self._drafter.bookkeeper.pace(now),
+            jumped_ns=self._drafter.bookkeeper.jumped_ns(now),
             step_times=self._drafter.bookkeeper.pacer.step_times(now),
         )
 

@@ -26,3 +26,4 @@ class Live(Struct, frozen=True, kw_only=True):
     slow: tuple[SlowHost, ...] = ()  # slower than their twins beyond doubt; the costliest first
     pace: Pace | None = None
     step_times: tuple[StepTime, ...] = ()  # the latest, oldest first
+    jumped_ns: int = 0  # by which the clock has been set, and that of `pace` has not

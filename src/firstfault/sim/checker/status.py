@@ -59,8 +59,7 @@ def _is_fenced(run: Run, step: Step) -> bool:
 def _usual_s(run: Run, report: Reported) -> float:
     """Until a host has seen its ranks take steps, it has only the figure that it was told.
 
-    An unchanged script shows no steps, so it must be seen to run for as long as that figure. And
-    nothing tells a pause that comes within each such time from a part of one long step.
+    An unchanged script shows no steps, so it must be seen to run for as long as that figure.
     """
     true_s, told_s = run.scenario.timing.step_s, run.job.timing.step_s
     at_s = report.at_s - run.zero_s
@@ -71,5 +70,4 @@ def _usual_s(run: Run, report: Reported) -> float:
     has_only_told = steps <= USUAL_STEPS
     if not run.job.elastic:
         has_only_told |= steps <= told_s / true_s + USUAL_STEPS
-        has_only_told |= any(pause.every_steps * true_s <= told_s for pause in run.scenario.pauses)
     return USUAL_STEPS * (max(true_s, told_s) if has_only_told else true_s)
