@@ -14,4 +14,4 @@ One cut gave four plans, and both hosts ended in quarantine.
 **What failed.** The first version heeded any prober. A second tester (last-1) cut an idle spare's link, which nothing notices.
 That spare was asked to be a witness again and again, and kept a sound host out for good.
 
-**What is left.** If none of a host's three witnesses holds a place, an answer from its own rack can still bring it back, once the older probes have lapsed.
+It also left [a gap](a-host-returned-on-its-racks-word.md) where none of a host's witnesses held a place.

@@ -22,6 +22,7 @@ class Site(Script):
         self.state = self._state = self._decider.state
         self._hosts = [host for host in (*self.job.hosts, *pool) if host not in unheard]
         self.steps = {}  # of replicas that are out of the view
+        self.probes = {}  # by prober
         self.sick, self.dead = set(), set()  # hosts that fail their check; whose rank has ended
 
     @classmethod
@@ -87,6 +88,14 @@ class Site(Script):
         orders = (each.message for each in sent if isinstance(each, Send))
         return next((each for each in orders if isinstance(each, Orders)), None)
 
+    def probers(self, target):
+        """The hosts that are asked to probe it."""
+        self._now_s += self.job.timing.settle_s / 2
+        for host in self._hosts:
+            self._decider.on_heartbeat(host, self._beat(host), self._now())
+        asks = (each for each in self._decider.tick(self._now()) if isinstance(each, Send))
+        return {each.to for each in asks if target in each.message.probe}
+
     def _beat(self, host):
         beat = super()._beat(host)
         duties = tuple(
@@ -96,4 +105,4 @@ class Site(Script):
         duties = tuple(replace(d, step=self.steps.get(d.replica, d.step)) for d in duties)
         if host in self.sick:
             return replace(beat, duties=(), healthy=False, broken=True)
-        return replace(beat, duties=duties)
+        return replace(beat, duties=duties, probes=self.probes.get(host, ()))

@@ -232,6 +232,48 @@ def test_one_end_of_a_dead_path_sits_out_once_all_wait():
     assert site.after() == (1,)
 
 
+def all_wait_for_the_path(site, prober, target):
+    for rank in range(len(site.beats)):
+        site.rank(rank, FURTHER, "across", for_s=3.0)
+    for host in (prober, target):
+        site.probes(host, "answered", by=site.beats.keys() - {prober, target})
+    site.probes(target, "silent", by=[prober])
+    site.probes(prober, "silent", by=[target])
+
+
+def test_a_dead_path_between_the_last_holder_and_a_joiner_drops_the_joiner():
+    site = Site(dp=2)
+    site.record(records.SitOut((0,), "a test"))
+    site.record(records.Admit((0,), at_once=True))
+    all_wait_for_the_path(site, "h0", "h2")
+    assert site.after(3.0) == (0,)
+
+
+def test_a_replica_that_waits_to_be_let_in_does_not_keep_a_cut_off_one_in():
+    site = Site()
+    site.record(records.SitOut((3,), "a test"))
+    all_wait_for_the_path(site, "h0", "h2")
+    site.record(records.Admit((3,)))
+    for rank in (6, 7):
+        site.rank(rank, FURTHER, phase="ready")
+    assert site.after(3.0) == (1,)
+
+
+def test_a_host_that_is_out_is_apart_while_a_path_that_it_needs_is_dead_and_that_is_probed_on():
+    site = Site()
+    site.record(records.SitOut((1,), "a test"))
+    site.probes("h5", "silent", by=["h2"])
+    site.after()
+    assert site.model.apart() == set()  # those two exchange no data
+    site.probes("h4", "silent", by=["h2"])
+    asks = [ask for _ in range(5) if not site.after() for ask in site.asks]
+    assert site.model.apart() == {"h2"}
+    assert ("h2", ("h4",)) in [(ask.to, ask.message.check) for ask in asks]
+    del site.beats["h4"], site.beats["h5"]
+    site.after(1.0)
+    assert site.model.apart() == set()  # their agents may only have stalled
+
+
 def test_a_suspended_process_sits_out_whatever_its_step_takes_unless_the_whole_job_is():
     site = Site()
     for rank in range(8):

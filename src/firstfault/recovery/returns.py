@@ -2,6 +2,7 @@
 
 from firstfault.attribution.verdict import Finding
 from firstfault.recovery import records
+from firstfault.recovery.placement import places_of
 from firstfault.recovery.records import Record
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.sanctions import confirmation
@@ -19,6 +20,22 @@ def candidates(state: JobState, roster: Roster, now_s: float) -> list[str]:
     ]
 
 
+def vouchers(state: JobState, roster: Roster, now_s: float) -> set[str]:
+    """The hosts whose probes count: those that the job trains on, or any while there are none.
+
+    Hosts that are cut off together still answer each other, and an idle one may be cut off too.
+    """
+    named = {host for incident in state.held() for host in incident.verdict.hosts}
+    sound = {
+        host
+        for host in state.known.keys() - state.aside.keys() - named
+        if roster.silent_s(host, now_s) <= roster.patience_s and not roster.beats[host].unplugged
+    }
+    members = state.view.members(state.job) if state.running else ()
+    holders = {state.view.holder(state.job, p) for p in places_of(state.topology, members)}
+    return sound & holders or sound
+
+
 def next_record(state: JobState, roster: Roster, now_s: float) -> Record | None:
     for host in state.aside:
         if (beat := roster.beats.get(host)) and beat.broken:
@@ -28,13 +45,14 @@ def next_record(state: JobState, roster: Roster, now_s: float) -> Record | None:
     doubted = (host for host, why in state.aside.items() if why.standing in ("suspect", "held"))
     if cleared := tuple(host for host in doubted if _is_cleared(state, host)):
         return records.Release(cleared, automatic=True)
-    # Hosts that are cut off together still answer each other, and an idle one may be cut off too.
-    sound = [
-        host
-        for host in candidates(state, roster, now_s)
-        if roster.answers(host, now_s)
-        and (roster.cannot_reach(host, now_s) & state.places.keys()) <= state.aside.keys()
-    ]
+    waiting = candidates(state, roster, now_s)
+    ours = vouchers(state, roster, now_s) if waiting else set()
+    sound = []
+    for host in waiting:
+        probes = roster.probes_of(host, now_s).items()
+        results = {probe.result for by, probe in probes if by in ours}
+        if "answered" in results and "silent" not in results:
+            sound.append(host)
     return records.Return(tuple(sound)) if sound else None
 
 

@@ -42,8 +42,7 @@ class Roster:
         self._leaving: set[str] = set()
         self._knocked_at_s: dict[str, float] = {}
         self._idle: set[str] = set()
-        self._answered_at_s: dict[str, float] = {}  # a probe, while it has failed none since
-        self._failed_at_s: dict[str, dict[str, float]] = {}  # by target, and then by prober
+        self._probed: dict[str, dict[str, tuple[Probe, float]]] = {}  # by target, then by prober
         self._name, self.majority = name, coordinators // 2 + 1
         self._heard_at_s: dict[str, float] = {}  # longest silent first
         self._heard_any_at_s = now_s
@@ -94,9 +93,8 @@ class Roster:
             if duty.phase != "training":
                 self.phases[host] = duty.phase
         for probe in beat.probes:  # a report tells only of a change, which may be long past
-            self._note_answer(probe, now_s)
-            if probe.result == "silent" and probe.host in self.beats:
-                self._failed_at_s.setdefault(probe.host, {})[host] = now_s
+            if probe.host in self.beats:
+                self._probed.setdefault(probe.host, {})[host] = probe, now_s
         self._knocked_at_s.update((each, now_s) for each in beat.knocked if each in self.beats)
         (self._leaving.add if beat.leaving else self._leaving.discard)(host)
         if beat.checkpoint_trouble:
@@ -142,30 +140,21 @@ class Roster:
 
     def hear_of(self, probe: Probe, now_s: float) -> None:
         """A host that responds to probes is only cut off. Its silence starts when that ends."""
-        self._note_answer(probe, now_s)
         if probe.result != "silent":
             if probe.host in self._heard_at_s:
                 self._alive_until_s[probe.host] = inf
         elif self._alive_until_s.get(probe.host) == inf:
             self._alive_until_s[probe.host] = now_s - probe.for_s
 
-    def _note_answer(self, probe: Probe, now_s: float) -> None:
-        if probe.host in self.beats:
-            self._answered_at_s[probe.host] = now_s if probe.result == "answered" else -inf
-
     def may_be_backlog(self, host: str, now_s: float) -> bool:
         """Whether a heartbeat may have been queued, in a cut or while this process was paused."""
         back_at_s = max(self.listening_since_s, self._back_at_s.get(host, -inf))
         return now_s - back_at_s < self.fresh_s / 2
 
-    def answers(self, host: str, now_s: float) -> bool:
-        """Whether it has just been reached on the training network."""
-        return now_s - self._answered_at_s.get(host, -inf) <= self.timing.settle_s
-
-    def cannot_reach(self, host: str, now_s: float) -> set[str]:
-        """The hosts whose probes of it are failing."""
-        failures = self._failed_at_s.get(host, {}).items()
-        return {prober for prober, at_s in failures if now_s - at_s <= self.patience_s}
+    def probes_of(self, host: str, now_s: float) -> dict[str, Probe]:
+        """How it now responds on the training network, by prober."""
+        results = self._probed.get(host, {}).items()
+        return {by: probe for by, (probe, at_s) in results if now_s - at_s <= self.patience_s}
 
     def kernel_answers(self, host: str, now_s: float) -> bool:
         return now_s - self._knocked_at_s.get(host, -inf) <= 2 * self.timing.settle_s

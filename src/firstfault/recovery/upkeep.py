@@ -4,7 +4,7 @@ A restarted replica is *healing* until all its ranks are ready, and is then admi
 boundary. It is *healed*, and can be a donor, only once it has trained a step with the others.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from firstfault.effects import Now
 from firstfault.job.spec import Job
@@ -26,8 +26,11 @@ CHECKPOINT_EVERY_S = 2.0  # at most. Ranks prune only what such a record has sup
 
 
 class Upkeep:
-    def __init__(self, state: JobState, roster: Roster, job: Job | None) -> None:
-        self._state, self._roster, self._first_job = state, roster, job
+    def __init__(
+        self, state: JobState, roster: Roster, job: Job | None, apart: Callable[[], set[str]]
+    ) -> None:
+        """`apart` gives the hosts that are out of the view, and cannot reach it."""
+        self._state, self._roster, self._first_job, self._apart = state, roster, job, apart
         self._comebacks = Comebacks(state, roster)
         self._stalled_healing = StalledHealing(state, roster)
         self._evictions = WaitingEvictions(state, roster)
@@ -55,10 +58,11 @@ class Upkeep:
             return None
         if state.is_rescuing:  # no replica is left to join
             return self._checkpoint(now_s)
+        kept_out = self._apart().union(suspected) if state.view.healing else suspected
         return (
             self._healed(now_s)
-            or self._comebacks.next_record(suspected, now_s)
-            or self._admit(suspected)
+            or self._comebacks.next_record(kept_out, now_s)
+            or self._admit(kept_out)
             or self._evict(now)
             or self._replan(suspected, now)
             or self._checkpoint(now_s)

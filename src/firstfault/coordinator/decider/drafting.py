@@ -48,7 +48,7 @@ class Drafter:
         self.ending = JobEnd(state, roster)
         self.sit_outs = SitOuts(state, roster)
         self.laggards = Laggards(state, roster)
-        self.upkeep = Upkeep(state, roster, first_job)
+        self.upkeep = Upkeep(state, roster, first_job, self.sit_outs.apart)
         self.stopwatch = Stopwatch()
         self.bookkeeper = Bookkeeper(state)
         self._requests: dict[str, tuple[Request, str]] = {}  # by id, each with who asked

@@ -30,18 +30,21 @@ class Inquiry:
         case: Case | None,
         unseen: list[str],
         returning: list[str],
+        vouchers: Sequence[str],
         pulled: list[str],
         now_s: float,
     ) -> list[Send]:
         """`unseen` hosts run ranks, and their own reports are not getting here.
 
-        `returning` hosts were away, and need only answer a probe to be back in the pool. `pulled`
-        hosts have a stall to tell of.
+        `returning` hosts were away, and are back in the pool once they answer one of `vouchers`.
+        `pulled` hosts have a stall to tell of.
         """
         relay = self._assign(unseen[:MAX_TARGETS], (), now_s)
         tested = [*returning, *self._replacements()][:MAX_TARGETS]
         tested += sorted(case.want_witnesses.difference(tested)) if case else []
         probe = self._assign(tested, case.want_witnesses if case else (), now_s)
+        for host in returning[:MAX_TARGETS] if vouchers else ():
+            probe.setdefault(vouchers[crc32(host.encode()) % len(vouchers)], set()).add(host)
         refresh: Collection[str] = ()
         report: Collection[str] = ()
         watch = set(pulled)

@@ -49,7 +49,7 @@ class SitOuts:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._reach = Reach(state, roster)
-        self.hear_again = self._reach.hear_again
+        self.hear_again, self.apart = self._reach.hear_again, self._reach.apart
         self._heard = Heard(state, roster, self._reach)
         self._limits, self._twins = Limits(roster.timing), Twins(state, self._heard)  # of a look
         self._has_news = False
@@ -211,11 +211,23 @@ class SitOuts:
         absent = state.topology.closure(cut_off)
         others = [replica for replica in state.view.members(state.job) if replica not in absent]
         waiting = (each for r in others if r in troubles for each in troubles[r].late("across"))
-        return any(
-            heard.still_s(part, late)
-            >= limits.late_s(limits.warm_up_s if late.needed_s is None else late.needed_s)
+        late_ones = (
+            part.duty
             for part, late in waiting
-        ) and all(part.duty.waits_across for replica in others for part in heard.parts_of(replica))
+            if heard.still_s(part, late)
+            >= limits.late_s(limits.warm_up_s if late.needed_s is None else late.needed_s)
+        )
+        if (member := next(late_ones, None)) is None:
+            return False
+        needed = (replica for replica in others if not self._stands_by(replica, member))
+        return all(part.duty.waits_across for replica in needed for part in heard.parts_of(replica))
+
+    def _stands_by(self, replica: int, member: Duty) -> bool:
+        """Whether it is admitted, and waits for the step's end, so that nobody waits for it."""
+        if replica not in self._joiners or replica not in self._state.unproven:
+            return False
+        steps = {part.duty.step for part in self._heard.parts_of(replica)}
+        return not self._has_let_in(member, replica, steps)
 
     def _left_behind(self, troubles: dict[int, Trouble]) -> dict[int, Cause]:
         """The one replica that is stuck in an operation across replicas that the rest completed."""

@@ -16,6 +16,9 @@ none of these shows that the ranks are cut off, until some are late for want of 
 host is no longer taken to be cut off once the job has taken steps that needed its ranks.
 
 A host is *gone*, with no such doubt, if its kernel answers the knocks of neither of two others.
+
+A host that is out of the view is *apart* while a path that it would need is known to be dead. Its
+replica is not admitted, and that path is probed for as long.
 """
 
 from collections import Counter, OrderedDict, defaultdict
@@ -102,6 +105,7 @@ class Reach:
         self._probes: dict[str, tuple[Probe, ...]] = {}  # by prober
         self._unanswered: dict[str, tuple[str, ...]] = {}  # by the host that knocks
         self._asked_at_s: dict[str, float] = {}  # by target
+        self._followed_at_s = -inf  # the paths that keep hosts apart
         self.cut_off: dict[str, str] = {}  # host -> why
         self.away: list[str] = []  # those of them that are silent or unplugged, and no path's end
         self.reached: set[str] = set()  # hosts that respond to a probe
@@ -208,7 +212,37 @@ class Reach:
         first = self._one_of_each_replica(unheard, reached)
         unplugged = filter(trains, self._unplugged)
         targets = list(dict.fromkeys([*first, *unplugged, *polls, *open_ends, *unheard]))
-        return self._ask(targets, {*open_ends, *unheard}, polls, now_s)
+        return self._ask(targets, {*open_ends, *unheard}, polls, now_s) + self._follow(now_s)
+
+    def apart(self) -> set[str]:
+        return set(self._keeping_apart())
+
+    def _keeping_apart(self) -> dict[str, list[str]]:
+        """For each host that is apart, hosts of the view that show it."""
+        state, healing, found = self._state, set(self._state.view.healing), {}
+        failed, passed = self._results() if healing else ({}, {})
+        shut: dict[str, set[str]] = defaultdict(set)
+        # A stalled agent answers nobody, which says nothing of the paths to its host.
+        for host in (host for host in failed if host in passed or self.is_heard(host)):
+            shut[host].update(failed[host])
+            for prober in failed[host]:
+                shut[prober].add(host)
+        for host in (host for host in shut if not healing.isdisjoint(state.replicas_on([host]))):
+            members = sorted(filter(self._trains, shut[host]))
+            is_reached = any(map(self._trains, passed.get(host, ())))
+            if needed := [member for member in members if self._talk(host, member)]:
+                found[host] = needed[:1]
+            elif len(members) >= WITNESSES_NEEDED and not is_reached:
+                found[host] = members[:WITNESSES_NEEDED]
+        return found
+
+    def _follow(self, now_s: float) -> list[Send]:
+        """Probes lapse unless they are asked for, which would pass for the end of a cut."""
+        if now_s - self._followed_at_s < self._roster.timing.settle_s:
+            return []
+        self._followed_at_s = now_s
+        apart = islice(self._keeping_apart().items(), MAX_TARGETS)
+        return [Send(host, Ask(check=tuple(members))) for host, members in apart]
 
     def _polls(
         self, hosts: list[str], failed: dict[str, dict[str, float]], passed: dict[str, set[str]]
@@ -268,17 +302,21 @@ class Reach:
     def _ends_of(
         self, paths: list[tuple[tuple[str, str], bool]], polls: dict[str, _Poll]
     ) -> dict[str, str]:
-        """One end of each is enough: on the weaker side, or unheard, or else on more paths."""
+        """One end of each is enough: a joiner, on the weaker side, unheard, or on more paths."""
         told = {host: poll.weakness for host, poll in polls.items() if poll.is_over}
         settled = (ends for ends, is_known in paths if is_known and told.keys() >= set(ends))
         known = sorted({(min(ends), max(ends)) for ends in settled})
         count = Counter(host for ends in known for host in ends)
+        holders = self._state.holders_of_state() if known else set()
+
+        def dispensable(host: str) -> tuple[bool, tuple[bool, str], bool, int]:
+            joins = holders.isdisjoint(self._state.replicas_on([host]))
+            return joins, told[host], not self.is_heard(host), count[host]
+
         chosen: dict[str, str] = {}
         for one, other in known:
             if one not in chosen and other not in chosen:
-                far, end = sorted(
-                    (one, other), key=lambda h: (told[h], not self.is_heard(h), count[h])
-                )
+                far, end = sorted((one, other), key=dispensable)
                 chosen[end] = f"no probe passes between it and {far}"
         return chosen
 
