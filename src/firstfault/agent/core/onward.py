@@ -33,19 +33,34 @@ class Onward:
             proofs.add(_has_reached_others(process.rank, start, at, job.ranks_per_host))
         return True in proofs and False not in proofs
 
+    def waiting_on_the_untried(self, processes: Sequence[Process], job: Job) -> list[Process]:
+        """Those that wait for other hosts in a channel which has not gone on. Ask the above first."""
+        found = []
+        for process in processes:
+            at, start = process.progress, self._starts.get((process.rank, process.generation))
+            if start and at.pending:
+                tried = _channels_tried(process.rank, start, at, job.ranks_per_host)
+                found += [] if tried.get(at.pending[0].channel, True) else [process]
+        return found
+
 
 def _has_reached_others(rank: int, start: Progress, at: Progress, per_host: int) -> bool | None:
     """Whether it has done so since `start`. None if it talks to no other host."""
     if at.step - start.step >= STEPS_NEEDED:
         return True
+    tried = _channels_tried(rank, start, at, per_host)
+    return any(tried.values()) if tried else None
+
+
+def _channels_tried(rank: int, start: Progress, at: Progress, per_host: int) -> dict[str, bool]:
+    """Its channels to other hosts, and whether each has gone on since `start`."""
     begun = start.done | {op.channel: op.seq for op in start.pending}
-    reached = None
+    has_stepped, tried = at.step - start.step >= STEPS_NEEDED, {}
     for channel in {*at.done, *(op.channel for op in at.pending)}:
         members = channels.members(channel)
-        if members[0] // per_host == members[-1] // per_host == rank // per_host:
-            continue
-        needed = SENDS_NEEDED if ">" in channel else COLLECTIVES_NEEDED
-        if at.done.get(channel, 0) - begun.get(channel, 0) >= needed:
-            return True
-        reached = False
-    return reached
+        if not members[0] // per_host == members[-1] // per_host == rank // per_host:
+            needed = SENDS_NEEDED if ">" in channel else COLLECTIVES_NEEDED
+            tried[channel] = (
+                has_stepped or at.done.get(channel, 0) - begun.get(channel, 0) >= needed
+            )
+    return tried

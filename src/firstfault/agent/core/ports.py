@@ -5,6 +5,9 @@ and never keeps the host from being healthy. Either of these shows that:
 
 - the job has no other host;
 - since the port went down, every rank that talks to other hosts has gone on doing so.
+
+One group's traffic may have a port of its own. So for as long as a step may take, a port counts
+again if a rank stalls in a channel that has not gone on since.
 """
 
 import re
@@ -28,6 +31,11 @@ _LATER_PORT = re.compile(r"Port: ([2-9])")  # of an adapter that has several und
 class _Port:
     down_at_s: float
     since: Onward = field(default_factory=Onward)
+    passed_at_s: float | None = None  # since when the ranks have gone on without it
+
+    @property
+    def counts(self) -> bool:
+        return self.passed_at_s is None
 
 
 class Ports:
@@ -40,10 +48,10 @@ class Ports:
 
     @property
     def down_at_s(self) -> dict[str, float]:
-        return {name: port.down_at_s for name, port in self._down.items()}
+        return {name: port.down_at_s for name, port in self._down.items() if port.counts}
 
     def down_s(self, now_s: float) -> float | None:
-        return now_s - min(self.down_at_s.values()) if self._down else None
+        return now_s - min(down.values()) if (down := self.down_at_s) else None
 
     def went_down(self, reading: Reading, line: str, now_s: float) -> bool:
         """Whether that is news."""
@@ -57,32 +65,46 @@ class Ports:
     def came_up(self, reading: Reading, line: str, now_s: float) -> float | None:
         """How long it was down, if it was. A link that is up has its cable in, too."""
         names = {*_names(reading, line), ""}.intersection(self._down)
-        if not names:
+        ports = [self._down.pop(name) for name in names]
+        if not (counted := [port.down_at_s for port in ports if port.counts]):
             return None
         self.changed = True
-        return now_s - min([self._down.pop(name).down_at_s for name in names])
+        return now_s - min(counted)
 
     def look(self, processes: Sequence[Process], timing: Timing, now_s: float) -> bool:
         """Whether to report."""
         self.wake_at = inf
-        unused = [name for name, port in self._down.items() if self._is_unused(port, processes)]
-        for name in unused:
-            del self._down[name]
-            self.changed = True
+        counted = self.down_at_s
+        for name, port in list(self._down.items()):
+            if self._follow(port, processes, timing, now_s):
+                del self._down[name]
+        is_news = counted != self.down_at_s
+        self.changed |= is_news
         down_s = self.down_s(now_s)
         if down_s is None:
             self._crossed = 0
-            return bool(unused)
+            return is_news
         limits_s = (timing.stall_limit_s, timing.collective_timeout_s)
         before, self._crossed = self._crossed, bisect_right(limits_s, down_s)
         if self._crossed < len(limits_s):
             self.wake_at = now_s + limits_s[self._crossed] - down_s + PAST_S
-        return self._crossed > before or bool(unused)
+        return self._crossed > before or is_news
 
-    def _is_unused(self, port: _Port, processes: Sequence[Process]) -> bool:
-        if self.job is None:
+    def _follow(
+        self, port: _Port, processes: Sequence[Process], timing: Timing, now_s: float
+    ) -> bool:
+        """Returns whether it can be forgotten."""
+        if self.job is None or len(self.job.hosts) == 1:
+            return self.job is not None
+        has_gone_on = port.since.has_gone_on(processes, self.job)
+        waiting = port.since.waiting_on_the_untried(processes, self.job)
+        if any(process.stall for process in waiting):
+            port.passed_at_s = None
+        elif has_gone_on and port.counts:
+            port.passed_at_s = now_s
+        if port.passed_at_s is None or waiting:
             return False
-        return len(self.job.hosts) == 1 or port.since.has_gone_on(processes, self.job)
+        return now_s - port.passed_at_s >= max(timing.stall_limit_s, 2 * timing.step_s)
 
 
 def _names(reading: Reading, line: str) -> tuple[str, str]:
