@@ -9,7 +9,7 @@ Each was read by a model that had not written it.
 | The audit's scope | It was widened for the same plans | It trusted the verdict's own ranks, and the audit injects no exception. The change was undone |
 | Two tests of `analyze` | A host with no logs, and a damaged dump, no longer convict | Still exact, but they ask for less |
 | `run`'s escapes | A file now gets a rank's bytes unchanged | Looser on purpose. A new test checks a terminal |
-| Observe-only stops nothing | It asserted that a job's end stops no rank, which was a bug | Weaker: what is left would pass under any policy |
+| Observe-only stops nothing | It asserted that a job's end stops no rank, which was a bug | Weaker: what was left would pass under any policy. Two tests now run under both policies, one of the agent and one of the decider. Nobody else has read those |
 | Two worlds of the ledger's model | One was wrong, since one disk of two is no minority | Its replacement and another new world never finished, so neither is a proof |
 | The script for K1 | A thread now writes checkpoints, so the old one could not set up | Fair, but it no longer covers the survivors' look at the folder |
 

@@ -41,7 +41,6 @@ in the agent. The second rank had logged its peer's reset a second before, in th
 exception was judged to be a victim's exit. Virtual time had not shown it, because a simulated rank
 takes a whole pass to reach its next error.
 
-## Not solved
+## Drains
 
-A drain hook that ran for the first host is not undone when that host is cleared. It runs only for a
-hang, since a first crash is only a strike.
+A drain hook cannot be undone when its host is cleared, so [it waits](a-cleared-host-stayed-drained.md).

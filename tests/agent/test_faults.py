@@ -186,6 +186,15 @@ def test_observe_only_stops_nothing_until_the_job_ends():
     assert driver.of(StopRank) == [StopRank(1, 0)]
 
 
+@pytest.mark.parametrize("observes", [False, True])
+def test_observe_only_stops_nothing_where_any_other_policy_would(observes):
+    """Those are the only ranks that an agent stops unbidden: the ones of a ledger that is gone."""
+    before = Driver.training(replace(JOB, policy=Policy(observe_only=observes)))
+    after = Driver(board=before.board, memory=before.core.legacy(8), alive=[(0, 0), (1, 0)])
+    after.wait(5)
+    assert after.of(StopRank) == ([] if observes else [StopRank(0, 0), StopRank(1, 0)])
+
+
 def test_a_host_with_other_code_starts_nothing():
     driver = Driver(settings={"code": "old"})
     driver.do("on_message", "c0", orders(job=replace(JOB, code="new")))

@@ -32,6 +32,10 @@ class Site(Script):
         site.load(*range(site.job.dp))
         return site
 
+    @property
+    def waiting_for(self):
+        return self._decider.live(self._now()).waiting_for
+
     def ask(self, request):
         self._decider.request(request, str(self._now_s), "ana", self._now())
         self.wait(2)

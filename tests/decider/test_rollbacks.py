@@ -1,6 +1,11 @@
 """No replica that trains on sound state is discarded for another's trouble."""
 
+import pytest
+
+from firstfault.evidence.positions import Probe
 from firstfault.recovery import records
+from firstfault.recovery.requests import Refused
+from firstfault.recovery.retries import MAX_FAILED_STARTS
 from tests.decider.site import Site
 
 
@@ -132,3 +137,81 @@ def test_a_death_that_no_heartbeat_tells_of_counts_for_a_shared_error():
     site.dead.remove(("h5", 0))
     site.wait(4)
     assert plans(site) == [("full", tuple(range(6)))]
+
+
+@pytest.mark.parametrize("observes", [False, True])
+@pytest.mark.parametrize("trouble", ["record", "kill", "shared error", "eviction", "restart"])
+def test_observe_only_gives_no_order_that_would_stop_a_rank(trouble, observes):
+    site = Site.training(observe_only=observes)
+    view = site.state.view
+    if trouble == "record":
+        site.break_gpu("h2")
+    elif trouble == "kill":
+        site.die("h2")
+    elif trouble == "shared error":
+        for host in site.job.hosts:
+            site.die(host, "exception", "KeyError")
+    else:
+        site.operator(*(("evict", "h2") if trouble == "eviction" else ("restart",)))
+    site.wait(8)
+    assert site.state.running and (site.state.view == view) == observes
+
+
+def test_an_eviction_that_would_leave_no_room_for_a_waiting_one_is_refused():
+    site = Site.training(spares=0, pp=3)
+    site.probes["h0"] = (Probe("h3", "silent", 2.0),)
+    site.choose(records.SitOut((0,), "it is cut off"))
+    site.operator("evict", "h3")
+    with pytest.raises(Refused, match="h3 is about to leave the job too"):
+        site.ask(records.Evict(("h0", "h1", "h2")))
+    site.probes.clear()
+    site.wait(2)
+    assert (list(site.state.aside), site.state.view.parked) == (["h3"], (1,))
+
+
+def test_an_eviction_for_which_a_fault_left_no_room_is_told_of_and_done_once_there_is():
+    site = Site.training(spares=0, pp=3)
+    site.probes["h0"] = (Probe("h3", "silent", 2.0),)
+    site.choose(records.SitOut((0,), "it is cut off"))
+    site.operator("evict", "h3")
+    site.break_gpu("h0", "h1", "h2")
+    assert site.waiting_for.startswith("h3 must leave the job, but a full restart is needed")
+    site._broken.clear()
+    site.operator("release", "h1")
+    site.wait(6)
+    assert "h3" not in site.state.places
+
+
+def test_a_waiting_eviction_is_not_carried_out_under_a_pause():
+    site = Site.training(spares=6)
+    site.break_gpu("h0", "h2")
+    site.operator("evict", "h5")
+    site.operator("pause")
+    site.load(0, 1)
+    site.wait(10)
+    assert "h5" in site.state.places
+    site.operator("resume")
+    assert plans(site) == [("partial", (0, 1)), ("partial", (2,))]
+
+
+def test_a_replica_that_fails_in_a_new_way_at_each_start_does_not_use_up_the_spares():
+    site = Site.training(pp=1, spares=20, max_strikes=1)
+    for count in range(20):
+        if not site.state.stopped:
+            site.die(site.state.view.holder(site.job, 2), "killed", f"signal {count}")
+            site.wait(3)
+    assert (len(site.state.plans), site.state.stopped) == (8, {2})
+    site.operator("resume")
+    site.load(2)
+    assert site.state.holders_of_state() == set(range(6))
+
+
+def test_a_replica_that_only_lacks_a_host_is_not_stopped_with_another_of_its_plan():
+    site = Site.training(pp=1, spares=0)
+    site.die("h0")
+    site.wait(3)
+    site.state.failed_starts[0] = MAX_FAILED_STARTS
+    site.die("h0", signature="signal 7")
+    site.die("h1", "device", "")
+    site.wait(3)
+    assert (site.state.plans[-1].parked, site.state.stopped) == ((0, 1), {0})

@@ -64,3 +64,13 @@ def test_a_wrong_guess_at_the_step_neither_drops_a_sound_replica_nor_delays_a_dr
     job = play(fault("gpu_hang", "h3", at_s=52), timing=timing, duration_s=80)
     assert job.sit_outs == [(1,)]
     assert job.longest_step_s() < 13
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_short_freeze_in_one_of_two_replicas_drops_no_more_training_than_waiting():
+    freeze = fault("host_freeze", "h3", at_s=39, for_s=4)
+    sat_out, waited = (
+        play(freeze, job={"dp": 2}, policy=policy, duration_s=100).outcome.cost
+        for policy in ({}, {"observe_only": True})
+    )
+    assert 2 * sat_out.lost_s + 10 * sat_out.replica_steps_dropped <= 2 * waited.lost_s

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from firstfault.attribution.verdict import Failure, Proof
 from firstfault.coordinator.api.history import History
 from firstfault.coordinator.api.status import status
+from firstfault.effects import Now
 from firstfault.recovery import records, returns
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.roster import Roster
@@ -144,7 +145,7 @@ def test_a_fatal_record_clears_the_other_suspects_only_of_a_stall(shape, release
     cluster, either = Cluster(spares=2), verdict("h2", "h3", outcome="ambiguous", trouble="stuck")
     cluster.fail(replace(either, findings=(replace(either.findings[0], proof=Proof(shape)),)))
     roster = Roster("c0", 1, 0.0)
-    assert returns.next_record(cluster.state, roster, 0.0) is None
+    assert returns.next_record(cluster.state, roster, Now(0.0, 0)) is None
     cluster.apply(records.SetAside({"h3": records.Aside("quarantined", "Xid 79")}))
     expected = records.Release(("h2",), automatic=True) if released else None
-    assert returns.next_record(cluster.state, roster, 0.0) == expected
+    assert returns.next_record(cluster.state, roster, Now(0.0, 0)) == expected

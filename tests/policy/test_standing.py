@@ -3,7 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from firstfault.coordinator.api.history import History
 from firstfault.effects import Now
+from firstfault.job.view import Checkpoint
 from firstfault.recovery import records
 from firstfault.recovery.fatal_records import FatalRecords
 from firstfault.recovery.planner import Planner
@@ -57,6 +59,53 @@ def test_a_dead_gpu_is_not_cleared_with_the_bad_batch_that_shared_its_verdict():
         duration_s=120,
     )
     assert (job.aside, job.state.strikes) == ({"h1": "quarantined"}, {})
+
+
+@pytest.mark.parametrize(
+    ("kind", "aside"), [("gpu_hang", {"h3": "quarantined"}), ("host_crash", {})]
+)
+def test_a_host_that_stopped_with_no_agent_stays_out_only_if_it_proves_to_have_hung(kind, aside):
+    job = play(
+        fault("reporter_crash", "h3", at_s=30, for_s=120, stand_in=False),
+        fault(kind, "h3", at_s=33, **({"for_s": 5} if kind == "host_crash" else {})),
+        duration_s=170,
+    )
+    assert (job.answers, job.aside) == ([("attributed", "h3")], aside)
+
+
+def to_be_drained(cluster):
+    history = History()
+    for value in cluster.values:
+        history.apply(value)
+    return [each.host for each in history.quarantines]
+
+
+@pytest.mark.parametrize(
+    ("then", "drained"), [("it recurs", []), ("heal", ["h1"]), ("end", ["h1"]), ("Xid", ["h1"])]
+)
+def test_a_host_that_hung_is_drained_only_once_the_hang_cannot_be_the_jobs(then, drained):
+    cluster = Cluster(spares=4)
+    cluster.fail(verdict_of(finding("h1", "stuck", "hang")))
+    assert (list(cluster.state.aside), to_be_drained(cluster)) == (["h1"], [])
+    if then == "it recurs":
+        clear(cluster, "hang", 1)
+        cluster.heal()
+    elif then == "heal":
+        cluster.heal()
+    elif then == "end":
+        cluster.apply(records.End("stopped"))
+    else:
+        logs_a_fatal_record(cluster, "h1")
+    assert to_be_drained(cluster) == drained
+
+
+def test_after_a_rollback_a_host_that_hung_is_drained_at_the_next_checkpoint():
+    cluster = Cluster(spares=4, elastic=False)
+    cluster.fail(verdict_of(finding("h1", "stuck", "hang")))
+    cluster.apply(records.Healed((0, 1, 2, 3)))
+    assert to_be_drained(cluster) == []
+    cluster.apply(records.Checkpointed(Checkpoint(1, 20)))
+    assert to_be_drained(cluster) == ["h1"]
 
 
 def test_clearing_one_error_leaves_another_that_shared_its_verdict():

@@ -2,6 +2,7 @@
 
 import pytest
 
+from firstfault.effects import Now
 from firstfault.evidence.positions import Probe
 from firstfault.job.spec import Job
 from firstfault.recovery import records, returns
@@ -27,7 +28,7 @@ def test_only_the_jobs_side_of_a_cut_can_keep_a_host_out(outside, inside, comes_
         beat = Heartbeat(1, 1, 1, 0, (), True, probes=(Probe("s0", result, 5.0),))
         roster.hear(prober, beat, 0, 0.1)
     expected = records.Return(("s0",)) if comes_back else None
-    assert returns.next_record(state, roster, 0.2) == expected
+    assert returns.next_record(state, roster, Now(0.2, 2)) == expected
 
 
 def test_an_idle_spare_that_is_cut_off_keeps_nobody_out():
@@ -40,4 +41,4 @@ def test_an_idle_spare_that_is_cut_off_keeps_nobody_out():
     for prober, result in (("s1", "silent"), ("h0", "answered")):
         beat = Heartbeat(1, 1, 1, 0, (), True, probes=(Probe("s0", result, 5.0),))
         roster.hear(prober, beat, 0, 0.1)
-    assert returns.next_record(state, roster, 0.2) == records.Return(("s0",))
+    assert returns.next_record(state, roster, Now(0.2, 2)) == records.Return(("s0",))

@@ -1,7 +1,8 @@
 """Evictions that would roll the job back now, and need not once another replica has rejoined.
 
 Such a host is set aside at once, and keeps its ranks until then, or for the job's time-out, but
-only while the job moves.
+only while the job moves. No later eviction may leave too few hosts for it. If a fault does, it waits
+for spares.
 """
 
 from math import inf
@@ -28,25 +29,30 @@ def is_worth_a_wait(
     return state.job.elastic and len(staying) >= state.job.min_replicas
 
 
+def waiting_hosts(state: JobState) -> list[str]:
+    parked = set(state.view.parked)
+    return [
+        host
+        for host in state.aside
+        if state.standings.has(host, "eviction") and not state.replicas_on([host]) <= parked
+    ]
+
+
 class WaitingEvictions:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._since_s = inf
 
     def hosts(self) -> list[str]:
-        state, parked = self._state, set(self._state.view.parked)
-        hosts = [
-            host
-            for host in state.aside
-            if state.standings.has(host, "eviction") and not state.replicas_on([host]) <= parked
-        ]
+        hosts = waiting_hosts(self._state)
         self._since_s = self._since_s if hosts else inf
         return hosts
 
-    def plan(self, hosts: list[str], supply: Supply, now_s: float) -> Plan | None:
+    def plan(self, hosts: list[str], supply: Supply, now_s: float) -> Plan | Hold | None:
         state, self._since_s = self._state, min(self._since_s, now_s)
         plan = Planner(state, supply, {}).for_eviction(hosts, state.aside[hosts[0]].reason)
         timing = state.job.timing
         is_patient = now_s - self._since_s < timing.collective_timeout_s + timing.resync_s
-        waits = is_patient and is_worth_a_wait(state, self._roster, plan, hosts, now_s)
-        return plan if isinstance(plan, Plan) and not waits else None
+        if is_patient and is_worth_a_wait(state, self._roster, plan, hosts, now_s):
+            return Hold("other replicas have yet to get the state")
+        return plan

@@ -16,6 +16,7 @@ from firstfault.recovery.placement import Placement, places_of
 from firstfault.recovery.records import Closing, Escalation, Plan, Trigger
 from firstfault.recovery.retries import (
     AFTER_A_FIX,
+    MAX_FAILED_STARTS,
     MAX_HEALING_RETRIES,
     Hold,
     RestartCap,
@@ -163,13 +164,19 @@ class Planner:
             return None
         if escalation := self._escalation(replicas):
             return self._full(trigger, escalation, reason)
+        tries = self._state.failed_starts if trigger != "eviction" else {}
+        if worn_out := {r for r in replicas if tries.get(r, 0) >= MAX_FAILED_STARTS}:
+            given_up, moving = given_up | worn_out, moving - worn_out
+            reason += f"; replica {min(worn_out)} has failed to start {MAX_FAILED_STARTS + 1} times"
         placement = self._swap(replicas, self._topology.closure(moving) & replicas, trigger)
         staying = placement.hosts()
         in_place = (each for each in self._findings if staying.issuperset(each.hosts))
         hopeless = self._replicas_that_failed(futile(self._state, in_place)).union(given_up)
         stopped = self._topology.closure(hopeless) & replicas
+        vacant = tuple(sorted(placement.parked - stopped)) if stopped else ()
         placement.parked.update(stopped)
-        return replace(self._plan(placement, replicas, trigger, reason), stopped=bool(stopped))
+        plan = self._plan(placement, replicas, trigger, reason)
+        return replace(plan, stopped=bool(stopped), vacant=vacant)
 
     def _swap(self, replicas: set[int], moving: set[int], trigger: Trigger) -> Placement:
         """Those that are `moving` go to spares whole, if that leaves one for each other suspect."""

@@ -66,6 +66,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     closings: tuple[Closing, ...] = ()  # one for each of those
     stopped: bool = False  # its parked replicas wait for `resume`, and not for a host
     follows_progress: bool = False  # the full restart before this one was not in vain
+    vacant: tuple[int, ...] = ()  # those of a `stopped` plan's that do only wait for a host
 
 
 class _Record(Struct, frozen=True, kw_only=True, tag=True):

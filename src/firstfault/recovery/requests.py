@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from firstfault.job.hostlist import MAX_HOSTS, brief
 from firstfault.recovery import records
-from firstfault.recovery.evictions import is_worth_a_wait
+from firstfault.recovery.evictions import is_worth_a_wait, waiting_hosts
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import Record, Request
 from firstfault.recovery.retries import Hold
@@ -59,6 +59,7 @@ def resolve(
                 return records.Evict(request.hosts, request.reason)
             reason = request.reason or "an operator asked"
             plan = _acting(state, planner, not state.paused).for_eviction(request.hosts, reason)
+            _keep_room_for(waiting_hosts(state), request.hosts, planner)
             holders = [host for host in request.hosts if host in state.places]
             if not holders or is_worth_a_wait(state, roster, plan, holders, now_s):
                 plan = None
@@ -67,6 +68,16 @@ def resolve(
             plan = _acting(state, planner, True).for_operator(request.reason)
             return records.Replan(_unless_held(plan))
     return request
+
+
+def _keep_room_for(
+    waiting: list[str], more: Iterable[str], planner: Callable[[bool], Planner]
+) -> None:
+    """An eviction that has been granted must stay possible."""
+    if waiting and not isinstance(planner(False).for_eviction(waiting, ""), Hold):
+        both = planner(False).for_eviction({*waiting, *more}, "")
+        if isinstance(both, Hold):
+            raise Refused(f"{brief(waiting)} is about to leave the job too, and then {both}")
 
 
 def _stop(request: records.StopJob, state: JobState, roster: Roster) -> Record:

@@ -4,10 +4,11 @@
 |---|---|
 | The same error, with no progress between | `MAX_REPEATS` repeats |
 | A replica's healing, with nobody blamed | `MAX_HEALING_RETRIES` restarts in a row |
+| A replica's start, whoever is blamed | `MAX_FAILED_STARTS` restarts in a row |
 | The whole job, with no new checkpoint | `policy.max_full_restarts` restarts in a row |
 | The whole job, whatever it has saved | `policy.max_restarts` restarts in all |
 
-`firstfault resume` starts the first and third counts afresh.
+`firstfault resume` starts the first, third and fourth counts afresh.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -21,6 +22,7 @@ from firstfault.recovery.state import JobState
 
 MAX_REPEATS = 2
 MAX_HEALING_RETRIES = 3
+MAX_FAILED_STARTS = 6  # each may use up a spare, and so many are not all broken
 AFTER_A_FIX = "fix the cause, then run `firstfault resume`"
 _TO_ASK_FOR_RESTARTS = (
     "if the script resumes from its own checkpoint, run `firstfault resume` to restart it once, "

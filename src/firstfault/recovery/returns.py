@@ -1,11 +1,15 @@
 """What becomes of a host that was replaced: it proves broken, or sound and back in the pool."""
 
+from msgspec.structs import replace
+
 from firstfault.attribution.verdict import Finding
+from firstfault.effects import Now
 from firstfault.recovery import records
+from firstfault.recovery.closings import part_of
 from firstfault.recovery.placement import places_of
 from firstfault.recovery.records import Record
 from firstfault.recovery.roster import Roster
-from firstfault.recovery.sanctions import confirmation
+from firstfault.recovery.sanctions import Sanctions, confirmation
 from firstfault.recovery.state import JobState
 
 _STALLS = ("stall", "unseen_stall")
@@ -36,12 +40,17 @@ def vouchers(state: JobState, roster: Roster, now_s: float) -> set[str]:
     return sound & holders or sound
 
 
-def next_record(state: JobState, roster: Roster, now_s: float) -> Record | None:
+def next_record(state: JobState, roster: Roster, now: Now) -> Record | None:
+    now_s = now.mono_s
     for host in state.aside:
         if (beat := roster.beats.get(host)) and beat.broken:
             why = f"{host} has a fatal record, or failed its health check"
             if closing := confirmation(state, host, why):
                 return records.Close((closing,))
+    if closing := next(
+        filter(None, (_of_a_hang(state, roster, h, now) for h in state.aside)), None
+    ):
+        return records.Close((closing,))
     doubted = (host for host, why in state.aside.items() if why.standing in ("suspect", "held"))
     if cleared := tuple(host for host in doubted if _is_cleared(state, host)):
         return records.Release(cleared, automatic=True)
@@ -54,6 +63,20 @@ def next_record(state: JobState, roster: Roster, now_s: float) -> Record | None:
         if "answered" in results and "silent" not in results:
             sound.append(host)
     return records.Return(tuple(sound)) if sound else None
+
+
+def _of_a_hang(state: JobState, roster: Roster, host: str, now: Now) -> records.Closing | None:
+    """Ranks that stopped unseen may have gone in a reboot. If they are still there, they hung."""
+    why, generation = state.aside[host], roster.still_holds.get(host)
+    if not (why.returns and why.incident) or generation is None:
+        return None
+    incident = state.incidents[why.incident - 1]
+    hung = [f for f in incident.verdict.findings if f.trouble == "stuck" and host in f.hosts]
+    if not hung or host in incident.cleared or generation >= incident.epoch:
+        return None
+    verdict = part_of(incident.verdict, [replace(hung[0], hosts=(host,))])
+    reason = f"{host} has not rebooted, and its ranks still held still"
+    return Sanctions(state, now.wall_ns).close(incident.number, verdict, "confirmed", reason, ())
 
 
 def _is_cleared(state: JobState, host: str) -> bool:

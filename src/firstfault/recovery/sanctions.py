@@ -58,6 +58,28 @@ def confirmation(state: JobState, host: str, reason: str) -> Closing | None:
     return None
 
 
+def may_be_cleared(state: JobState, host: str) -> bool:
+    """Whether it is quarantined only for failures that may yet turn out to be the job's."""
+    reasons = state.standings.reasons.get(host, ())
+    return all(
+        each.rests_on and each.incident and _may_come_back(state, each.incident)
+        for each in reasons
+        if each.kind == "record" or (each.aside and each.aside.standing == "quarantined")
+    )
+
+
+def _may_come_back(state: JobState, number: int) -> bool:
+    """Until the job has got past that point: in the same rank, and with the same batch."""
+    incident = state.incidents[number - 1]
+    if not state.running or incident.slot < state.begun:
+        return False
+    later = (each for each in state.unsettled.values() if each.number > number)
+    if number in state.unsettled or any(f.repeats for each in later for f in each.failures()):
+        return True
+    rolled_back = incident.plan is not None and incident.plan.scope == "full"
+    return bool(state.sitting or (rolled_back and state.full_restarts))
+
+
 class Sanctions:
     """Drafts what one record holds against hosts."""
 

@@ -88,6 +88,7 @@ class JobState:
         self.since: dict[int, int] = {}  # replica -> the view in which it last left or joined
         self.stopped: set[int] = set()  # parked replicas that wait for `resume`
         self.healing_retries: Counter[int] = Counter()  # in a row, by replica
+        self.failed_starts: Counter[int] = Counter()  # likewise, whoever was blamed
         self.planned = 0  # `slot` at the latest plan, or at the job's start
         self.resumed = 0  # `slot` at the latest `resume`
         self.retried = 0  # likewise, of one that ended no pause, and so asks for another try
@@ -223,7 +224,7 @@ class JobState:
                 self.unproven.difference_update(record.replicas)
                 self.untrained.difference_update(record.replicas)
                 for replica in record.replicas:
-                    del self.healing_retries[replica]
+                    del self.healing_retries[replica], self.failed_starts[replica]
                 self._stop_sitting(record.replicas)
                 self._trained_lineage = self.view.lineage
             case records.Checkpointed():
@@ -247,7 +248,7 @@ class JobState:
             case records.Resume():
                 self.retried = self.retried if self.paused else self.slot
                 self.paused, self.full_restarts = False, 0
-                self.stopped, self.resumed = set(), self.slot
+                self.stopped, self.resumed, self.failed_starts = set(), self.slot, Counter()
                 self.resumed_in_view = self.view.number
             case records.Stop():
                 self._next_view(False, stopping=True)
@@ -305,7 +306,7 @@ class JobState:
         self.known = {host: None for host in listed if host not in self.removed}
         self.unproven, self.sitting = set(range(record.job.dp)), {}
         self.untrained, self.planned = set(self.unproven), self.slot
-        self.healing_retries = Counter()
+        self.healing_retries, self.failed_starts = Counter(), Counter()
 
     def _rule(self, record: records.Ruling, wall_ns: int) -> None:
         incident = Incident(
@@ -358,6 +359,10 @@ class JobState:
             named = self.replicas_on(incident.verdict.hosts)
             incident.restarted |= not named.isdisjoint(plan.replicas)
         started = _without(plan.replicas, plan.parked)
+        if plan.scope == "full":
+            self.failed_starts.clear()
+        elif plan.trigger in ("failure", "stalled_healing"):
+            self.failed_starts.update(self.untrained.intersection(plan.replicas))
         self.unproven.update(plan.replicas)
         self.untrained.update(plan.replicas)
         self.planned = self.slot
@@ -366,7 +371,7 @@ class JobState:
             self.healing_retries[replica] = self.healing_retries[replica] + 1 if is_retry else 0
         self._stop_sitting(plan.replicas)
         self.stopped.difference_update(plan.replicas)
-        self.stopped.update(plan.parked if plan.stopped else ())
+        self.stopped.update(_without(plan.parked, plan.vacant) if plan.stopped else ())
         changes: dict[str, object] = {
             "epoch": plan.epoch,
             "moved": view.moved | plan.moves,

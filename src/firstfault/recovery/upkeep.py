@@ -7,6 +7,7 @@ boundary. It is *healed*, and can be a donor, only once it has trained a step wi
 from collections.abc import Callable, Collection
 
 from firstfault.effects import Now
+from firstfault.job import hostlist
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records, returns
@@ -51,7 +52,7 @@ class Upkeep:
         if joining := tuple(host for host in welcome if host not in state.known):
             return records.AddSpares(joining)
         self.volunteers.clear()
-        if returned := returns.next_record(state, self._roster, now_s):
+        if returned := returns.next_record(state, self._roster, now):
             return returned
         if not state.running:
             self.waiting_for = f"the job has {state.ended}; run `firstfault start` for another"
@@ -131,8 +132,9 @@ class Upkeep:
         if not hosts or state.paused or state.view.stopping or self._roster.is_shutting_down(state):
             return None
         plan = self._evictions.plan(hosts, self._roster.supply(state, now), now.mono_s)
-        self.waiting_for = "" if plan else f"{hosts[0]} leaves once other replicas hold the state"
-        return records.Replan(plan) if plan else None
+        if isinstance(plan, Hold):
+            self.waiting_for = f"{hostlist.brief(hosts)} must leave the job, but {plan}"
+        return records.Replan(plan) if isinstance(plan, records.Plan) else None
 
     def _replan(self, suspected: Collection[str], now: Now) -> Record | None:
         state, view = self._state, self._state.view
@@ -152,7 +154,7 @@ class Upkeep:
         if vacant := set(view.parked) - state.stopped:
             if plan := Planner(state, supply, {}).for_refill():
                 return records.Replan(plan)
-            self.waiting_for = f"no spare is ready for replica {min(vacant)}"
+            self.waiting_for = self.waiting_for or f"no spare is ready for replica {min(vacant)}"
         retry = self._stalled_healing.plan(suspected, supply, now.mono_s)
         return records.Replan(retry) if retry else None
 

@@ -20,6 +20,7 @@ from firstfault.recovery import records
 from firstfault.recovery.costs import Charge, Costs
 from firstfault.recovery.packed import PackedList, PageStore
 from firstfault.recovery.records import Aside, Entry
+from firstfault.recovery.sanctions import may_be_cleared
 from firstfault.recovery.state import JobState
 
 ROWS_IN_A_PAGE = 1024
@@ -84,6 +85,7 @@ class Quarantine(Struct, frozen=True):
     wall_ns: int
     host: str
     aside: Aside
+    due_ns: int = 0  # when it could no longer turn out to be the job's error
 
 
 class History:
@@ -101,6 +103,7 @@ class History:
         self.charges: PackedList[Charge] = PackedList(BRIEFS_IN_A_PAGE)
         self.to_follow_up: set[int] = set()  # the incidents that have had none
         self.quarantines: PackedList[Quarantine] = PackedList(BRIEFS_IN_A_PAGE)
+        self._in_doubt: dict[str, Quarantine] = {}  # those that have yet to join them
         self.hook_outcomes: Counter[str] = Counter()
         self.hosts: dict[str, None] = {}  # of this job and every earlier one
         self._sat_out_wall_ns: dict[int, int] = {}  # by replica
@@ -141,9 +144,7 @@ class History:
             self.hook_outcomes[record.text.partition(" ")[0]] += 1
         elif isinstance(record, records.Begin | records.AddSpares):
             self.hosts.update(state.known)
-        for host, now in state.aside.items():
-            if now.standing == "quarantined" and _standing(aside.get(host)) != "quarantined":
-                self.quarantines.append(Quarantine(slot, entry.wall_ns, host, now))
+        self._note_quarantines(aside, slot, entry.wall_ns)
         routine = isinstance(record, records.Checkpointed) or (
             isinstance(record, records.Note) and record.topic == "pace"
         )
@@ -156,6 +157,18 @@ class History:
         for packed in (self.rows, self.courses, self.briefs, self.quarantines):
             packed.pack()
         self.charges.pack(lambda charge: not charge.settled)
+
+    def _note_quarantines(self, before: dict[str, Aside], slot: int, wall_ns: int) -> None:
+        """A drain cannot be undone, so none is due while its host may yet be cleared."""
+        for host, now in self.state.aside.items():
+            if now.standing == "quarantined" and _standing(before.get(host)) != "quarantined":
+                self._in_doubt[host] = Quarantine(slot, wall_ns, host, now)
+        for host, quarantine in list(self._in_doubt.items()):
+            if _standing(self.state.aside.get(host)) != "quarantined":
+                del self._in_doubt[host]
+            elif not may_be_cleared(self.state, host):
+                del self._in_doubt[host]
+                self.quarantines.append(replace(quarantine, due_ns=wall_ns))
 
     def _charge(self, entry: Entry) -> None:
         """The costs keep only the charges that are open, and this keeps them all."""

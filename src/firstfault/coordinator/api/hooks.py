@@ -95,12 +95,12 @@ def _drains(history: History, cap: int, since_ns: int) -> Iterator[Owed]:
     """The cap counts by the ledger's own stamps, so every coordinator caps the same hosts."""
     recent: deque[int] = deque()
     for entry in history.quarantines:
-        while recent and recent[0] <= entry.wall_ns - _HOUR_NS:
+        while recent and recent[0] <= entry.due_ns - _HOUR_NS:
             recent.popleft()
         if not (capped := len(recent) >= cap):
-            recent.append(entry.wall_ns)
+            recent.append(entry.due_ns)
         released = history.state.released.get(entry.host, 0) > entry.slot
-        if entry.wall_ns >= since_ns and entry.host in history.state.aside and not released:
+        if entry.due_ns >= since_ns and entry.host in history.state.aside and not released:
             name = f"drain-{entry.host}-{entry.wall_ns:x}"
             about = {"host": entry.host, "reason": entry.aside.reason}
             yield Owed(
