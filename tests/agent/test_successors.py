@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from firstfault.agent.core.contract import Memory, Remember, StartRank
+from firstfault.job.view import View
 from tests.agent.driver import XID_79, Driver, orders
 
 ALIVE = {(0, 0), (1, 0)}
@@ -80,6 +81,18 @@ def test_a_jobs_first_ranks_start_only_once_the_health_check_has_passed():
     assert not driver.of(StartRank)
     driver.do("on_health", True)
     assert len(driver.of(StartRank)) == 2
+
+
+def test_a_plan_starts_no_rank_on_a_host_that_has_yet_to_pass_its_first_check():
+    driver = Driver(settings={"checks_health": True})
+    driver.do("on_message", "c0", orders())
+    driver.do("on_message", "c0", orders(2, View(number=1, epoch=1, regroup=1, lineage=1)))
+    assert not driver.of(StartRank)
+    driver.do("on_health", True)
+    driver.do("on_message", "c0", orders(3, View(number=2, epoch=2, regroup=2, lineage=2)))
+    for rank in (0, 1):
+        driver.do("on_exit", rank, 1, -9)
+    assert [each.generation for each in driver.of(StartRank)] == [1, 1, 2, 2]
 
 
 def test_heartbeats_tell_of_code_that_has_changed():

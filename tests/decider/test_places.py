@@ -219,3 +219,22 @@ def test_a_restart_from_a_checkpoint_waits_only_so_long_for_an_agent():
     site.operator("restart")
     site.wait(4)
     assert [plan.moves for plan in site.state.plans] == [{}, {1: "spare0"}]
+
+
+def test_a_spare_that_fails_its_check_as_it_gets_a_place_is_replaced_at_once():
+    site = Site.training(spares=3, pp=1)
+    site.die("h2")
+    while not site.state.plans:
+        site.wait(0.1)
+    site.sick.add("spare0")
+    site.wait(1)
+    assert [plan.moves for plan in site.state.plans] == [{2: "spare0"}, {2: "spare1"}]
+
+
+def test_a_start_that_is_short_of_spares_names_the_ready_ones_that_it_does_not_list():
+    site = Site.training(elastic=False, spares=1)
+    site.stop()
+    site.post("h1")
+    site.wait(1)
+    with pytest.raises(Refused, match="add spare0, which is ready, to the job's `spares`"):
+        site.start(spares=())

@@ -126,6 +126,18 @@ def test_a_job_does_not_finish_without_a_replica_that_evaluates():
     assert job.after(0) is None and job.after(100) is None
 
 
+@pytest.mark.parametrize(
+    ("out", "ends"), [("training", False), ("terminated", True), ("down", True)]
+)
+def test_a_signal_to_the_only_trainer_ends_the_job_only_if_no_rank_that_is_out_runs_on(out, ends):
+    job = Pair()
+    job.say(1, out, 10)
+    job.apply(records.SitOut((1,), "it is still", b""))
+    job.say(0, "terminated", 20)
+
+    assert job.after(0) == (records.End("terminated") if ends else None)
+
+
 def test_saving_the_same_step_again_is_no_progress():
     job, plans = Pair(policy=Policy(max_full_restarts=2)), []
     for lineage in range(3):

@@ -11,7 +11,7 @@ import re
 import sys
 from math import inf
 
-from firstfault.rank.progress import Progress
+from firstfault.rank.progress import SLICE, Progress
 
 VARIABLE = "FIRSTFAULT_GPU"  # for a rank that does not compute through torch.cuda
 RETRY_S = 1.0
@@ -36,7 +36,7 @@ class OwnGpu:
 
 
 def _busiest_gpu() -> str | None:
-    """Empty if it has none yet, and None if it has a slice of one, which others share."""
+    """Empty if it has none yet, and None if PyTorch is too old to give an address."""
     cuda = sys.modules.get("torch.cuda")
     if cuda is None or not cuda.is_initialized():
         return ""
@@ -44,6 +44,7 @@ def _busiest_gpu() -> str | None:
     if not reserved:
         return ""
     gpu = cuda.get_device_properties(index)
-    if "MIG" in gpu.name or not hasattr(gpu, "pci_bus_id"):  # older releases give no address
+    if not hasattr(gpu, "pci_bus_id"):
         return None
-    return f"{gpu.pci_domain_id:04x}:{gpu.pci_bus_id:02x}:{gpu.pci_device_id:02x}"
+    address = f"{gpu.pci_domain_id:04x}:{gpu.pci_bus_id:02x}:{gpu.pci_device_id:02x}"
+    return address + SLICE if "MIG" in gpu.name else address

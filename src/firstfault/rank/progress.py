@@ -6,6 +6,7 @@ from firstfault.evidence.positions import Op, RankState
 from firstfault.job.view import Checkpoint
 
 START_ALLOWANCE_S = 10.0  # beyond twice the job's `resync_s`, until a rank first publishes
+SLICE = " slice"  # follows the address of a GPU of which a rank has only a MIG instance
 
 
 class Progress(Struct, frozen=True, array_like=True, gc=False):

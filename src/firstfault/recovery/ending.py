@@ -13,6 +13,7 @@ from collections.abc import Callable, Container, Iterable
 
 from firstfault.attribution.recurrence import OF_LIVE_RANKS
 from firstfault.job import hostlist
+from firstfault.recovery.placement import places_of
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import End, Replan
 from firstfault.recovery.retries import Hold
@@ -67,6 +68,7 @@ class JobEnd:
             return None
         unheard = roster.agreed_unheard_s(state.places, now_s)
         everyone = self._count_phases(state.view.members(state.job), unheard)
+        everyone += self._count_those_out(unheard)
         if 2 * everyone["terminated"] > everyone.total():
             return End("terminated", roster.checkpoint)
         # A replica that was admitted after the others' last vote never joins them.
@@ -146,6 +148,20 @@ class JobEnd:
             duty.between_steps and duty.phase == "training" and duty.replica in state.sitting
             for host in (state.places if state.sitting else ())
             for duty in (beats[host].duties if host in beats else ())
+        )
+
+    def _count_those_out(self, unheard: Container[str]) -> Counter[str]:
+        """A scheduler's signal reaches these too. Dead and unheard ones cannot show if it did."""
+        state, beats = self._state, self._roster.beats
+        hosts = (
+            state.view.holder(state.job, p) for p in places_of(state.topology, state.view.healing)
+        )
+        return Counter(
+            duty.phase
+            for host in hosts
+            for duty in (beats[host].duties if host in beats else ())
+            if duty.replica in state.view.healing and _is_current(duty, state)
+            if duty.phase == "terminated" or (duty.phase != "down" and host not in unheard)
         )
 
     def _count_phases(self, replicas: Iterable[int], unheard: Container[str]) -> Counter[str]:

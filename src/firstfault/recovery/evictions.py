@@ -1,8 +1,8 @@
 """Evictions that would roll the job back now, and need not once another replica has rejoined.
 
 Such a host is set aside at once, and keeps its ranks until then, or for the job's time-out, but
-only while the job moves. No later eviction may leave too few hosts for it. If a fault does, it waits
-for spares.
+only while the job moves. No later eviction may leave too few hosts for it. If a fault does,
+it waits for spares.
 """
 
 from math import inf

@@ -3,6 +3,7 @@
 | The replica | Is restarted |
 |---|---|
 | Has a rank that exited | After a short wait for a verdict, with or without a spare |
+| Has a host that says why it starts no rank | At once, with or without a spare |
 | Has a host that is unheard | At its deadline, if there is a spare |
 | Is only slow | After `SLOW_HEALING` deadlines, if there is a spare |
 
@@ -66,6 +67,10 @@ class StalledHealing:
         if attempt.exited_s is not None and now_s - attempt.exited_s >= wait_s:
             down = self._movable(self._hosts_down(replica))
             return Planner(self._state, supply, {}).for_dead_healing(replica, down)
+        unstarted = (host for host, phase in self._phases(replica).items() if phase == "absent")
+        unfit = self._movable(host for host in unstarted if host in supply.unfit)
+        if unfit and replica not in self._state.sitting and not may_get_a_verdict:
+            return Planner(self._state, supply, {}).for_stalled_healing(replica, unfit)
         stuck = self._stuck_hosts(replica, healing_s, now_s)
         if stuck and supply.spares and not may_get_a_verdict:
             return Planner(self._state, supply, {}).for_stalled_healing(replica, stuck)

@@ -76,7 +76,16 @@ class Upkeep:
         barred = {host for host in job.hosts if roster.is_unfit(host, job.code, state)}
         barred.update(state.standings.unplaceable, state.removed, missing)
         spares = [host for host in job.spares if roster.is_ready_spare(host, job.code, now_s)]
-        return begin(job, restore, barred, spares)
+        record = begin(job, restore, barred, spares)
+        if not isinstance(record, Hold):
+            return record
+        unlisted = set(state.known).difference(barred, job.hosts, job.spares)
+        ready = sorted(host for host in unlisted if roster.is_ready_spare(host, job.code, now_s))
+        if not ready:
+            return record
+        are = "are" if ready[1:] else "is"
+        advice = f"add {hostlist.brief(ready)}, which {are} ready, to the job's `spares`"
+        return Hold(record.reason, f"{advice}, or run `firstfault start` with no file")
 
     def _begin_first_job(self, now_s: float) -> Record | None:
         job, beats = self._first_job, self._roster.beats

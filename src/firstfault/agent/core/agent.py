@@ -35,6 +35,7 @@ from firstfault.agent.core.probes import Prober
 from firstfault.agent.core.process import Process
 from firstfault.agent.core.pulse import Pulse
 from firstfault.agent.core.recorder import Recorder
+from firstfault.agent.core.releases import Releases
 from firstfault.agent.core.reporter import Reporter
 from firstfault.agent.core.stillness import Pauses
 from firstfault.agent.core.supervisor import Supervisor
@@ -88,9 +89,11 @@ class Agent:
             inventory,
             now.mono_s,
         )
+        self._releases = Releases(self._pauses, now.mono_s)
         self._triage = Triage(
-            settings.host, classify, self._recorder, self._reporter, self._ports, self._hardware
-        )
+            settings.host, classify, self._recorder, self._reporter, self._ports, self._hardware,
+            self._releases,
+        )  # fmt: skip
         self._orders: Orders | None = None
         self._view = memory.view
         adopted = tuple((started.rank, started.generation) for started in memory.started)
@@ -98,6 +101,7 @@ class Agent:
         self._from_first_release = adopted if old is None else old
         # None: the check has not run since the host last had ranks.
         self._passed_check: bool | None = None if settings.checks_health else True
+        self._has_run = -1  # the latest generation of which it has had a rank
         self._vitals = Vitals(self._supervisor, self._pauses)
         self._pulse = Pulse(
             settings, self._supervisor, self._recorder, self._vitals, self._prober, self._knocker,
@@ -180,13 +184,15 @@ class Agent:
             if message.refresh:
                 self._reporter.refresh(now.mono_s)
         else:
-            return self._leave(now, look=self._on_orders(message, now))
+            self._releases.on_orders(coordinator, message, now.mono_s)
+            return self._leave(now, look=self._on_orders(coordinator, message, now))
         return self._leave(now)
 
     def on_connected(self, coordinator: str, lane: Lane, now: Now) -> list[Effect]:
         self._enter(now)
         self._recorder.on_connected(coordinator, lane)
         if lane == "urgent":
+            self._releases.on_connected(coordinator)
             self._pulse.due_at_s = now.mono_s
         return self._leave(now)
 
@@ -315,6 +321,7 @@ class Agent:
         look = look or self._pulse.look_at <= now_s or reporter.look_at <= now_s
         if look:
             reporter.look(now_s)
+            self._triage.look(now)
         reporter.send_if_due(now)
         self._recorder.tick(now_s)
         if self._hardware.changed:  # a sync now would hold up a fault's own batch
@@ -350,7 +357,7 @@ class Agent:
         self._vitals.set_job(job or Job(hosts=()))
         self._triage.hosts = job.hosts if job else ()
 
-    def _on_orders(self, orders: Orders, now: Now) -> bool:
+    def _on_orders(self, coordinator: str, orders: Orders, now: Now) -> bool:
         """Whether they were news."""
         self._recorder.clock.observe(orders.hlc)
         held = self._orders
@@ -375,7 +382,9 @@ class Agent:
             self._out.append(Announce(self._job, orders.view))
         self._reporter.learn(orders.view, now.mono_s)
         if released:
-            self._triage.release(orders.released[self._settings.host])
+            host = self._settings.host
+            later = self._releases.lines_after(coordinator, orders, host)
+            self._triage.release(orders.released[host], later, self.idle, now)
         if is_first:
             self._supervisor.changed = True  # so that even a spare's successor knows a slot
             # A new agent reads no backlog, so its records came after any release. Coordinators
@@ -393,9 +402,11 @@ class Agent:
     def _obey(self, now: Now) -> None:
         if not self._job or not self._orders:
             return
-        # A spare has passed its check by the time that it gets a place. A listed host may not have.
-        view = self._orders.view
-        is_checked = bool(self._passed_check) or view.epoch > view.first_epoch or not self.idle
+        # A host that has run this job's ranks need not wait for the check that their end began.
+        running = (p for p in self._supervisor.processes.values() if not p.stopping)
+        self._has_run = max([self._has_run, *(process.generation for process in running)])
+        has_run = self._has_run >= self._orders.view.first_epoch
+        is_checked = bool(self._passed_check) or has_run or not self.idle
         may_start = is_checked and self._job.code in ("", self._settings.code)
         effects, lost = self._supervisor.obey(self._job, self._orders, may_start, now.mono_s)
         if lost:

@@ -32,6 +32,7 @@ from firstfault.agent.core.supervisor import Supervisor
 from firstfault.evidence.events import LINK_ERROR
 from firstfault.evidence.logs.classify import MAX_LINE_CHARS, Reading
 from firstfault.evidence.positions import NotedRecord
+from firstfault.rank.progress import SLICE
 
 CONTAINED = "ecc_contained"
 DRAIN_ADVISED = "gpu_drain_advised"
@@ -45,6 +46,7 @@ MAX_NOTED_CHARS = 500  # it goes into every report
 _GAUGE = re.compile(r"\b(DCGM_FI_\w+)\{(.*)\} (\d+)")
 _SERIES = re.compile(r'\b(?:gpu|pci_bus_id|err_code)="[^"]*"')
 _KILLS_NO_RANK = (DRAIN_ADVISED, ADAPTER_FAULT)
+_OF_EVERY_SLICE = ("gpu_off_bus", "gsp_")  # a GPU has one link to its host, and one firmware
 
 
 class Hardware:
@@ -90,7 +92,7 @@ class Hardware:
     def weigh(self, clue: Clue, idle: bool, slot: int) -> bool:
         """Whether the record convicts now. If not, it may be noted."""
         reading, before = clue.reading, self.deferred
-        if self._is_stale(clue) or self.fatal_slot is not None:
+        if self.fatal_slot is not None:
             return False
         if reading.kind == LINK_ERROR and clue.at_s - self._link_told_at_s < LINK_EVERY_S:
             return False
@@ -137,7 +139,7 @@ class Hardware:
         if self.deferred and slot > self.deferred.slot:
             self.deferred = None
         self.links = tuple(each for each in self.links if slot <= each.slot)
-        self._contained, self.changed = None, True
+        self._contained, self._link_told_at_s, self.changed = None, -inf, True
 
     def forget_echoes(self, to_ns: int) -> None:
         """Another host's dead GPU explains the errors of links up to this stamp."""
@@ -148,7 +150,11 @@ class Hardware:
         """Whether the record names a process that is known not to be the job's."""
         return self._process_use(reading) == "unused"
 
-    def _is_stale(self, clue: Clue) -> bool:
+    def is_a_ranks_by_now(self, reading: Reading) -> bool:
+        """For the noted record. A link's is left out, since only its own moment shows an echo."""
+        return _weight(reading.kind) > _weight(LINK_ERROR) and self._names_a_ranks_gpu(reading)
+
+    def is_stale(self, clue: Clue) -> bool:
         """A gauge shows a GPU's last fault for ever, so only its first sighting is a record."""
         shown = _gauge(clue.line) if "gauge" in clue.reading.fields else None
         if shown is None or shown in self._gauges:
@@ -168,7 +174,10 @@ class Hardware:
     def _names_a_ranks_gpu(self, reading: Reading) -> bool:
         supervisor = self._supervisor
         said = {supervisor.peek(process).gpu for process in supervisor.processes.values()}
-        return _pci_slot(str(reading.fields.get("pci", ""))) in set(map(_pci_slot, said - {""}))
+        if reading.kind.startswith(_OF_EVERY_SLICE):
+            said = {each.removesuffix(SLICE) for each in said}
+        whole = {_pci_slot(each) for each in said if each and not each.endswith(SLICE)}
+        return _pci_slot(str(reading.fields.get("pci", ""))) in whole
 
     def _process_use(self, reading: Reading) -> str:
         pid, name = reading.fields.get("pid"), str(reading.fields.get("process", ""))

@@ -34,7 +34,7 @@ class Onward:
         return True in proofs and False not in proofs
 
     def waiting_on_the_untried(self, processes: Sequence[Process], job: Job) -> list[Process]:
-        """Those that wait for other hosts in a channel which has not gone on. Ask the above first."""
+        """Those that wait in a channel to other hosts that has not gone on. Ask the above first."""
         found = []
         for process in processes:
             at, start = process.progress, self._starts.get((process.rank, process.generation))

@@ -20,6 +20,7 @@ from firstfault.agent.core.last_words import Clue
 from firstfault.agent.core.ports import Ports
 from firstfault.agent.core.process import Process
 from firstfault.agent.core.recorder import Recorder
+from firstfault.agent.core.releases import Releases
 from firstfault.agent.core.reporter import Reporter
 from firstfault.effects import Now
 from firstfault.evidence.events import SYMPTOM_ROLES, Fault
@@ -43,6 +44,7 @@ class Triage:
         reporter: Reporter,
         ports: Ports,
         hardware: Hardware,
+        releases: Releases,
     ) -> None:
         self._host = host
         self._classify = classify
@@ -50,6 +52,7 @@ class Triage:
         self._reporter = reporter
         self._ports = ports
         self._hardware = hardware
+        self._releases = releases
         reporter.noted = hardware.noted
         self._view = 0
         self._kinds: set[str] = set()  # seen in that view
@@ -127,9 +130,18 @@ class Triage:
         then = Now(now.mono_s, record.wall_ns or now.wall_ns)
         self._record_with_snapshot(record.kind, record.line, then, Fault("device"))
 
-    def release(self, slot: int) -> None:
+    def release(self, slot: int, later: list[tuple[Clue, Now]], idle: bool, now: Now) -> None:
+        """The `later` lines came after it, so they are weighed again, each at its own time."""
         self._hardware.release(slot)
         self._reporter.noted = self._hardware.noted
+        for clue, written in later:
+            self._weigh(clue, idle, Now(now.mono_s, written.wall_ns))
+
+    def look(self, now: Now) -> None:
+        """A rank may say which GPU is its own only after that one's record was noted."""
+        noted = self._hardware.deferred
+        if noted and self._hardware.is_a_ranks_by_now(self._classify(noted.line)):
+            self.convict(noted.kind, noted.line, now)
 
     def _record_with_snapshot(self, kind: str, line: str, now: Now, fault: Fault | None) -> None:
         self._reporter.noted = self._hardware.noted
@@ -147,6 +159,9 @@ class Triage:
                 self._kill = clue
             return False
         if reading.kind not in ("port_down", "port_up"):
+            if self._hardware.is_stale(clue):
+                return False
+            self._releases.note(clue, now)
             return self._weigh(clue, idle, now)
         if not self._port_changed(clue):
             return False

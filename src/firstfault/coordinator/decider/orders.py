@@ -55,11 +55,14 @@ class Dispatcher:
         self._ran: dict[str, set[tuple[int, int]]] = {}  # by host: replicas, with generations
         self._blank: dict[str, tuple[int, float]] = {}  # an agent with no memory, and its wait
         self._echoed_at: dict[str, int] = {}  # host -> the slot at its latest echo
+        self._released_at_s: dict[str, float] = {}  # when this coordinator learned of each
+        self._now_s = 0.0
         self._doubted: dict[str, Heartbeat] = {}  # of agents that may have seen such records
 
     def start_afresh(self) -> None:
         """The state has come from a snapshot, so there are no recent orders to amend."""
         self.changed_at_slot = self._state.slot
+        self._released_at_s.clear()  # it may hold later releases
         self._recent.clear()
         self._recent.append((self._state.slot, self._state.view))
 
@@ -75,7 +78,9 @@ class Dispatcher:
     def announce(self, record: Record, hosts: list[str], now_s: float) -> list[Send | Broadcast]:
         if isinstance(record, _NOT_FOR_AGENTS):
             return []
-        state = self._state
+        state, self._now_s = self._state, now_s
+        if isinstance(record, records.Release) and not record.automatic:
+            self._released_at_s.update(dict.fromkeys(record.hosts, now_s))
         if astray := {host for host, beat in self._doubted.items() if state.contradicts(beat)}:
             hosts = [host for host in hosts if host not in astray]
         if isinstance(record, records.Checkpointed):
@@ -98,7 +103,7 @@ class Dispatcher:
         return [Broadcast(self._in_turn(hosts, acting), self._amended())]
 
     def catch_up(self, host: str, beat: Heartbeat, now_s: float) -> list[Send | Broadcast]:
-        state = self._state
+        state, self._now_s = self._state, now_s
         lacks_job = beat.begun < state.begun or beat.ledger not in (0, state.ledger)
         behind = lacks_job or beat.slot < self.changed_at_slot
         if not behind or not state.begun or now_s < self._delivered_by_s or state.contradicts(beat):
@@ -138,17 +143,19 @@ class Dispatcher:
                 name: _changed(getattr(view, name), [getattr(each, name) for each in earlier])
                 for name in GROWING
             }
+            released = {host: slot for host, slot in whole.released.items() if slot > since}
             amendment = replace(
                 whole,
                 view=replace(view, **tables),
-                released={host: slot for host, slot in whole.released.items() if slot > since},
+                released=released,
+                released_at_s={h: at_s for h, at_s in whole.released_at_s.items() if h in released},
                 amends=since,
                 echoed={
                     h: ns for h, ns in whole.echoed.items() if self._echoed_at.get(h, 0) > since
                 },
             )
             self._amendment = amendment if len(self._recent) > 1 else whole
-        return replace(self._amendment, hlc=self.hlc)
+        return replace(self._amendment, hlc=self.hlc, sent_s=self._now_s)
 
     def _tell_the_writer(self, hosts: list[str]) -> list[Send | Broadcast]:
         """One rank prunes checkpoints. If it misses this, it prunes after the next."""
@@ -181,6 +188,8 @@ class Dispatcher:
             ledger=state.ledger,
             echoed=dict(state.echoed),
             mark=state.mark(state.slot),
+            sent_s=self._now_s,
+            released_at_s=dict(self._released_at_s),
         )
 
 

@@ -1,0 +1,16 @@
+# A GPU that died after a release was forgotten
+
+**Found by** the model that [made that trade](what-convicts-a-host.md#an-old-line-after-a-release), as K50, for an agent that was down. An independent model tester showed it for one that was only cut off, as core-b4.
+
+**How it showed.** A host was released, and 5 s later its GPU fell off the bus. Once its agent was heard again, it was a ready spare and got the next place.
+
+**Cause.** An agent took a release to be of every line that it had read by the time that it heard of it.
+
+**Fix.** Orders say when each release was made, and when they were sent, by their sender's steady clock. The quickest orders on a connection show how that clock stands to the host's.
+The agent weighs again any line that was written later. A line that it read as it came is dated by that, and one from a backlog by its uptime.
+
+**Test.** `tests/agent/test_releases.py`.
+
+**What was rejected.** Wall clocks, since a host whose clock is ahead could then never be released. A release's age at sending alone, since orders wait in TCP's queue during a cut.
+
+**Limits.** A backlog's line with no uptime counts as old, and so does any line if the agent or all coordinators restart before the release is heard of. The kernel's stamps can drift from the steady clock, so an old line of a backlog may need a second release.
