@@ -6,7 +6,7 @@
 
 **Cause.** Any answer brought a host back, unless a holder's probe failed. No holder need have been asked.
 
-**Fix.** Only the hosts that the job trains on can vouch for it, and one of them is always asked. While there is none, any sound host can.
+**Fix.** Only the hosts that the job trains on can vouch for it, and three of them are asked. While none is heard, [any host can](all-hosts-stayed-absent.md).
 
 **Test.** `tests/decider/test_cuts.py::test_a_host_returns_to_the_pool_only_on_the_word_of_one_that_trains`.
 

@@ -22,6 +22,7 @@ class Site(Script):
         self.state = self._state = self._decider.state
         self._hosts = [host for host in (*self.job.hosts, *pool) if host not in unheard]
         self.steps = {}  # of replicas that are out of the view
+        self.signalled = set()  # hosts whose rank has ended on SIGTERM
         self.probes = {}  # by prober
         self.sick, self.dead = set(), set()  # hosts that fail their check; whose rank has ended
 
@@ -107,6 +108,8 @@ class Site(Script):
             for duty in (beat.duties if self.state.running else ())
         )
         duties = tuple(replace(d, step=self.steps.get(d.replica, d.step)) for d in duties)
+        if host in self.signalled:
+            duties = tuple(replace(duty, phase="terminated", moving=False) for duty in duties)
         if host in self.sick:
             return replace(beat, duties=(), healthy=False, broken=True)
         return replace(beat, duties=duties, probes=self.probes.get(host, ()))

@@ -36,3 +36,15 @@ def test_a_host_returns_to_the_pool_only_on_the_word_of_one_that_trains():
     site.probes |= dict.fromkeys(asked, site.probes["spare1"])
     site.wait(1)
     assert not site.state.aside
+
+
+def test_hosts_that_were_all_away_vouch_for_each_other():
+    site = Site.training(spares=0)
+    site.stop()
+    away = records.Aside("absent", "rebooted", returns=True)
+    for host in site.job.hosts:
+        site.state.standings.add(host, Reason("absence", "rebooted", 1, None, away))
+    site.wait(1)
+    site.probes = dict.fromkeys(site.probers("h0"), (Probe("h0", "answered", 2.0),))
+    site.wait(1)
+    assert sorted(site.state.aside) == ["h1", "h2", "h3", "h4", "h5"]

@@ -1,8 +1,13 @@
 """A dead GPU fails the links of its peers on other hosts."""
 
 import pytest
+from msgspec.structs import replace
 
+from firstfault.evidence.batch import seal
+from tests.agent.driver import Driver, orders
 from tests.decider.site import Site
+
+OTHER_GPUS_LINK = "NVRM: Xid (PCI:0000:af:00): 74, NVLink: fatal error detected on link 2"
 
 
 @pytest.mark.parametrize("gap_s", [-0.5, 0.5])
@@ -55,3 +60,29 @@ def test_only_an_agents_record_of_a_dead_gpu_explains_a_link_error(other):
     site.post("h3", kind="nvlink_error")
     site.wait(3)
     assert "h3" in site.state.aside
+
+
+@pytest.mark.parametrize(("gap_s", "is_noted"), [(0.5, False), (5, True)])
+def test_a_link_error_that_is_only_noted_may_be_an_echo_too(gap_s, is_noted):
+    site = Site.training(spares=6)
+    site.post("h0", by_agent=True)
+    site.wait(gap_s)
+    agent, now = Driver.training(), site._now()
+    agent.now_s = now.wall_ns / 1e9
+    agent.do("on_lines", [OTHER_GPUS_LINK])
+    (event,) = (each for each in agent.events() if each.kind == "nvlink_error")
+    site._decider.on_batch(seal([replace(event, host="h3")]), now)
+    site.wait(3)
+    assert ("h3" in site.state.standings.noted) == is_noted
+    agent.do("on_message", "c0", orders(2, echoed={"h0": site.state.echoed.get("h3", 0)}))
+    assert agent.beat.broken == is_noted
+
+
+def test_an_echo_does_not_take_a_later_noted_link_error_with_it():
+    agent = Driver.training()
+    agent.do("on_lines", [OTHER_GPUS_LINK])
+    echoed = {"h0": agent.now.wall_ns}
+    agent.wait(5)
+    agent.do("on_lines", [OTHER_GPUS_LINK])
+    agent.do("on_message", "c0", orders(2, echoed=echoed))
+    assert agent.beat.broken

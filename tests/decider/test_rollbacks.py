@@ -6,6 +6,7 @@ from firstfault.evidence.positions import Probe
 from firstfault.recovery import records
 from firstfault.recovery.requests import Refused
 from firstfault.recovery.retries import MAX_FAILED_STARTS
+from firstfault.wire.messages import Unheard
 from tests.decider.site import Site
 
 
@@ -215,3 +216,44 @@ def test_a_replica_that_only_lacks_a_host_is_not_stopped_with_another_of_its_pla
     site.die("h1", "device", "")
     site.wait(3)
     assert (site.state.plans[-1].parked, site.state.stopped) == ((0, 1), {0})
+
+
+def one_sits_out_at_step_25():
+    site = Site.training(pp=3)
+    site.wait(20)
+    site.choose(records.SitOut((0,), "it is late"))
+    site._decider._drafter.upkeep.next_record = lambda *_: None  # it has yet to be admitted
+    site.steps[0] = 25
+    return site
+
+
+def test_a_signal_to_the_only_trainer_has_the_replica_that_sits_out_save():
+    site = one_sits_out_at_step_25()
+    site.steps[1] = 26
+    site.dead.update((host, 0) for host in ("h4", "h5"))
+    site.signalled.add("h3")
+    site.wait(7)
+    assert (plans(site), site.state.view.rescuer) == ([], 0)
+
+
+def test_a_coordinator_does_not_roll_back_past_a_host_that_only_it_misses():
+    site = one_sits_out_at_step_25()
+    site._decider.set_coordinators(("c0", "c1", "c2"))
+    site.lose_agent("h1")
+    site.wait(2)
+    site.break_gpu("h3")
+    assert (plans(site), site.state.view.rescuer) == ([], 0)
+
+
+@pytest.mark.parametrize("others_miss_it", [False, True])
+def test_a_coordinator_that_alone_misses_a_spare_lets_the_others_plan(others_miss_it):
+    site = Site.training(pp=1, spares=1)
+    site._decider.set_coordinators(("c0", "c1", "c2"))
+    site.lose_agent("spare0")
+    for tenth in range(25):
+        if others_miss_it:
+            site._decider.on_unheard("c1", Unheard({"spare0": 2.0}), site._now())
+        if tenth == 20:
+            site.post("h2")
+        site.wait(0.1)
+    assert bool(plans(site)) == others_miss_it

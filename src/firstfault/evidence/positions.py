@@ -100,6 +100,7 @@ class NotedRecord(Struct, frozen=True, array_like=True, gc=False):
 
     kind: str
     text: str
+    wall_ns: int = 0  # when it was read; 0 if that is not known
 
 
 class Snapshot(Struct, frozen=True, array_like=True, gc=False):

@@ -51,7 +51,8 @@ class FatalRecords:
             if event.snapshot and event.kind.startswith(_OF_A_DEAD_GPU):
                 self._roots.append(event)
         elif event.snapshot and event.snapshot.noted:
-            if _notes_a_link(event) and event.host not in self._noting:
+            known = self._noting.get(event.host)
+            if _notes_a_link(event) and not (known and _link_ns(known) == _link_ns(event)):
                 self._linked_at_s = now_s
             _keep_latest(self._noting, event)
 
@@ -68,11 +69,11 @@ class FatalRecords:
             host: event
             for host, event in self._noting.items()
             if self._is_news(event) and host not in standings.noted
+            if not 0 < _link_ns(event) <= state.echoed.get(host, 0)
         }
         self._of_links = {h: e for h, e in self._of_links.items() if self._is_news(e)}
         if echoes := self._echoes():
-            last_ns = max(self._of_links[host].wall_ns for host in echoes)
-            return records.SetAside(echoes=echoes, echoes_to_ns=last_ns)
+            return echoes
         of_links = self._of_links if self._links_have_settled(now.mono_s) else {}
         fatal = {
             host: _words(host, event)
@@ -104,14 +105,19 @@ class FatalRecords:
         }
         return records.SetAside(noted=noted) if noted else None
 
-    def _echoes(self) -> dict[str, str]:
-        return {
-            host: root.host
-            for host, event in self._of_links.items()
+    def _echoes(self) -> records.SetAside | None:
+        found = [
+            (host, root.host, at_ns)
+            for host, event in (*self._noting.items(), *self._of_links.items())
             if event.slot <= self._state.slot and host not in self._convicting
+            if (at_ns := _link_ns(event))
             for root in self._roots
-            if root.host != host and abs(root.wall_ns - event.wall_ns) <= ECHO_NS
-        }
+            if root.host != host and abs(root.wall_ns - at_ns) <= ECHO_NS
+        ]
+        if not found:
+            return None
+        last_ns = max(at_ns for _, _, at_ns in found)
+        return records.SetAside(echoes={h: root for h, root, _ in found}, echoes_to_ns=last_ns)
 
     def _links_have_settled(self, now_s: float) -> bool:
         return now_s - self._linked_at_s >= LINK_MOMENT_S
@@ -130,6 +136,14 @@ class FatalRecords:
 def _notes_a_link(event: Event) -> bool:
     noted = event.snapshot.noted if event.snapshot else None
     return noted is not None and noted.kind == LINK_ERROR
+
+
+def _link_ns(event: Event) -> int:
+    """When its host logged the link's error that it is or notes; 0 if there is none."""
+    if event.is_link_record:
+        return event.wall_ns
+    noted = event.snapshot.noted if event.snapshot else None
+    return noted.wall_ns if noted and noted.kind == LINK_ERROR else 0
 
 
 def _keep_latest(events: dict[str, Event], event: Event) -> None:

@@ -43,11 +43,16 @@ class Rescues:
         return records.Rescue(replica, step) if is_worth_it else None
 
     def _step_held(self, replica: int, now_s: float) -> int:
-        """0 unless all its ranks have applied one step, and have not stopped in the next."""
+        """0 unless all its ranks have applied one step, and have not stopped in the next.
+
+        A host that only others hear is taken to hold it. If it does not, they will make the plan.
+        """
         state, roster = self._state, self._roster
-        steps = set()
+        steps, elsewhere = set(), roster.missed_only_here(state, now_s)
         for place in state.topology.places_of(replica):
             host = state.view.holder(state.job, place)
+            if host in elsewhere:
+                continue
             duty = roster.duty(host, replica, state)
             if not duty or roster.silent_s(host, now_s) > roster.patience_s:
                 return 0
@@ -57,4 +62,4 @@ class Rescues:
             runs = duty.phase in ("loading", "training")
             runs &= all(late.doing != "suspended" for late in duty.late)
             steps.add(duty.step if can_save or (runs and duty.between_steps) else 0)
-        return steps.pop() if len(steps) == 1 else 0
+        return 0 if len(steps) > 1 else max(steps, default=roster.step)

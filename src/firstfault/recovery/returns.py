@@ -24,20 +24,21 @@ def candidates(state: JobState, roster: Roster, now_s: float) -> list[str]:
     ]
 
 
-def vouchers(state: JobState, roster: Roster, now_s: float) -> set[str]:
-    """The hosts whose probes count: those that the job trains on, or any while there are none.
+def witnesses(state: JobState, roster: Roster, now_s: float) -> tuple[list[str], bool]:
+    """The hosts whose probes count, and whether those are the ones that the job trains on.
 
-    Hosts that are cut off together still answer each other, and an idle one may be cut off too.
+    Hosts that are cut off together still answer each other, and an idle one may be cut off too. So
+    others count only while there is no such host, and then even those that wait to return do.
     """
-    named = {host for incident in state.held() for host in incident.verdict.hosts}
-    sound = {
+    heard = {
         host
-        for host in state.known.keys() - state.aside.keys() - named
+        for host in state.known
         if roster.silent_s(host, now_s) <= roster.patience_s and not roster.beats[host].unplugged
     }
     members = state.view.members(state.job) if state.running else ()
     holders = {state.view.holder(state.job, p) for p in places_of(state.topology, members)}
-    return sound & holders or sound
+    holders.difference_update(state.aside, *(each.verdict.hosts for each in state.held()))
+    return sorted(heard & holders or heard), not heard.isdisjoint(holders)
 
 
 def next_record(state: JobState, roster: Roster, now: Now) -> Record | None:
@@ -55,12 +56,14 @@ def next_record(state: JobState, roster: Roster, now: Now) -> Record | None:
     if cleared := tuple(host for host in doubted if _is_cleared(state, host)):
         return records.Release(cleared, automatic=True)
     waiting = candidates(state, roster, now_s)
-    ours = vouchers(state, roster, now_s) if waiting else set()
+    asked, they_train = witnesses(state, roster, now_s) if waiting else ([], False)
+    ours = set(asked)
     sound = []
     for host in waiting:
         probes = roster.probes_of(host, now_s).items()
         results = {probe.result for by, probe in probes if by in ours}
-        if "answered" in results and "silent" not in results:
+        is_alone = len(state.known) == 1
+        if is_alone or ("answered" in results and not (they_train and "silent" in results)):
             sound.append(host)
     return records.Return(tuple(sound)) if sound else None
 

@@ -202,6 +202,13 @@ class Roster:
         own = {host: for_s for host, for_s in self.unheard_s(now_s).items() if host in hosts}
         return {each.host: each.for_s for each in self._agreed(own, now_s)}
 
+    def missed_only_here(self, state: JobState, now_s: float) -> set[str]:
+        """Holders and spares that other coordinators have had time to miss too, and have not."""
+        long_s = 2 * self.patience_s
+        missed = {h for h, for_s in self.unheard_s(now_s).items() if for_s > long_s}
+        missed = set(filter(state.may_be_needed, missed))
+        return missed - self.agreed_unheard_s(missed, now_s).keys() if missed else missed
+
     def overdue_s(self, now_s: float) -> dict[str, float]:
         overdue: dict[str, float] = {}
         until_s = min(now_s, self.read_to_s)
@@ -270,7 +277,8 @@ class Roster:
     def supply(self, state: JobState, now: Now) -> Supply:
         now_s, standings = now.mono_s, state.standings
         ready = [host for host in state.pool() if self.is_ready_spare(host, state.job.code, now_s)]
-        unheard, used = self.unheard_s(now_s), set(state.job.hosts)
+        unheard = self.unheard_s(now_s).keys() - self.missed_only_here(state, now_s)
+        used = set(state.job.hosts)
         returned, struck = standings.returned_at_ns, standings.strikes
         ready.sort(key=lambda h: (h in unheard, h in returned, h in struck, h in used))
         # This coordinator may have heard less than the ledger holds, and earlier ones get pruned.
@@ -292,5 +300,6 @@ class Roster:
             duty.replica
             for host in self.phases
             for duty in self.beats[host].duties
-            if duty.phase == "down" and duty.generation == state.view.generation(duty.replica)
+            if duty.phase in ("down", "terminated")
+            and duty.generation == state.view.generation(duty.replica)
         }

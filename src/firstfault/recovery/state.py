@@ -164,6 +164,10 @@ class JobState:
         taken = self.places.keys() | self.standings.unplaceable
         return [host for host in self.known if host not in taken]
 
+    def may_be_needed(self, host: str) -> bool:
+        """Whether it holds a place, or may be given one."""
+        return host in self.places or (host in self.known and host not in self.aside)
+
     def held(self) -> list[Incident]:
         return [incident for incident in self.unsettled.values() if incident.status == "held"]
 

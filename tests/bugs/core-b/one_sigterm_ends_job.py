@@ -24,7 +24,8 @@ def scenario(s, control):
     if ends := s.records("End"):
         return True, f"ended as {ends[0]['reason']} at step {reached}, with {ends[0]['checkpoint']}"
     s.need(s.whole(60), "the job did not recover")
-    return False, f"the job trains on, from {s.plans()[0]['restore']}"
+    step = (s.plans()[0]["restore"] or (0, 0))[1]
+    return step < 60, f"the job trains on, from step {step}"
 
 
 main(scenario)

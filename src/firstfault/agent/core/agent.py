@@ -392,7 +392,7 @@ class Agent:
             for event in list(self._recorder.faults) if released else ():
                 if event.incarnation == self._recorder.incarnation and event.is_fatal_record:
                     self._triage.convict(event.kind, event.text, now)
-        self._hardware.forget_echoes(orders.echoed.get(self._settings.host, -1))
+        self._triage.forget_echoes(orders.echoed.get(self._settings.host, -1))
         fatal = self._hardware.fatal or next(iter(self._hardware.links), None)
         if not held and fatal and not self._recorder.faults:
             self._triage.repeat(fatal, now)  # a power loss or a restore may have taken its event

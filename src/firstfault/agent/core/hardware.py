@@ -68,7 +68,7 @@ class Hardware:
     @property
     def noted(self) -> NotedRecord | None:
         record = self.deferred
-        return NotedRecord(record.kind, record.line[:MAX_NOTED_CHARS]) if record else None
+        return record and NotedRecord(record.kind, record.line[:MAX_NOTED_CHARS], record.wall_ns)
 
     def remembered(self, memory: Memory) -> Memory:
         return replace(
@@ -89,7 +89,7 @@ class Hardware:
                 self._gauges.remove(each)
                 self.changed = True
 
-    def weigh(self, clue: Clue, idle: bool, slot: int) -> bool:
+    def weigh(self, clue: Clue, idle: bool, slot: int, wall_ns: int) -> bool:
         """Whether the record convicts now. If not, it may be noted."""
         reading, before = clue.reading, self.deferred
         if self.fatal_slot is not None:
@@ -103,8 +103,8 @@ class Hardware:
         if reading.kind == CONTAINED:
             if not self.is_anothers(reading):
                 self._contained, self.changed = clue, True
-        elif not before or _weight(before.kind) < _weight(reading.kind):
-            self.deferred, self.changed = Record(reading.kind, clue.line, slot), True
+        elif not before or _supersedes(reading.kind, wall_ns, before):
+            self.deferred, self.changed = Record(reading.kind, clue.line, slot, wall_ns), True
         return False
 
     def suspect(self, now_s: float) -> Clue | None:
@@ -145,6 +145,8 @@ class Hardware:
         """Another host's dead GPU explains the errors of links up to this stamp."""
         before, self.links = self.links, tuple(each for each in self.links if each.wall_ns > to_ns)
         self.changed |= self.links != before
+        if (noted := self.deferred) and noted.kind == LINK_ERROR and 0 < noted.wall_ns <= to_ns:
+            self.deferred, self.changed = None, True
 
     def is_anothers(self, reading: Reading) -> bool:
         """Whether the record names a process that is known not to be the job's."""
@@ -182,6 +184,12 @@ class Hardware:
     def _process_use(self, reading: Reading) -> str:
         pid, name = reading.fields.get("pid"), str(reading.fields.get("process", ""))
         return self._inventory.process(pid, name) if isinstance(pid, int) else "unknown"
+
+
+def _supersedes(kind: str, wall_ns: int, noted: Record) -> bool:
+    """A link's later error is news, since the earlier one may turn out to be an echo."""
+    is_again = kind == noted.kind == LINK_ERROR and wall_ns - noted.wall_ns > LINK_EVERY_S * 1e9
+    return is_again or _weight(noted.kind) < _weight(kind)
 
 
 def _weight(kind: str) -> int:

@@ -137,6 +137,10 @@ class Triage:
         for clue, written in later:
             self._weigh(clue, idle, Now(now.mono_s, written.wall_ns))
 
+    def forget_echoes(self, to_ns: int) -> None:
+        self._hardware.forget_echoes(to_ns)
+        self._reporter.noted = self._hardware.noted
+
     def look(self, now: Now) -> None:
         """A rank may say which GPU is its own only after that one's record was noted."""
         noted = self._hardware.deferred
@@ -175,7 +179,7 @@ class Triage:
 
     def _weigh(self, clue: Clue, idle: bool, now: Now) -> bool:
         hardware, kind, before = self._hardware, clue.reading.kind, self._hardware.deferred
-        if hardware.weigh(clue, idle, self._recorder.slot):
+        if hardware.weigh(clue, idle, self._recorder.slot, now.wall_ns):
             self.convict(kind, clue.line, now)
             return True
         # An adapter that has failed is a port that stays down: the ranks show if they need it.

@@ -35,7 +35,7 @@ __all__ = ["Decider", "Refused"]
 
 ANSWERS_S = 0.04  # after a fault's record, for its neighbours' positions, which make its chain
 TURN_S = 0.08  # each coordinator proposes this long after the one before it
-DEAF_S = 1.0  # one that hears no host knows of no spare, so it lets the others go first
+DEAF_S = 1.0  # one that misses hosts which others hear would plan worse, so it lets them go first
 DRAFT_KEEPS_S = 0.4  # the rules rest this long while a draft goes through the ledger
 BETWEEN_BLOCKS_S = 0.05
 MAX_EARLY_BATCHES = 1 << 16  # that name a ledger, and come before this one has a first entry
@@ -70,6 +70,7 @@ class Decider:
         self._think_at_s = self._gathered_at_s = now.mono_s
         self._rests = Rests(now.mono_s)
         self._told_peers_at_s = -inf
+        self._misses_some = False  # of the hosts that other coordinators hear
 
     def set_coordinators(self, names: tuple[str, ...]) -> None:
         self._peers = tuple(peer for peer in names if peer != self.name)
@@ -246,7 +247,8 @@ class Decider:
         if self._draft is None or not self.active:
             return None
         # An operator's request is known only here, so it waits for nobody.
-        wait_s = turn * TURN_S + (DEAF_S if self._peers and self._roster.is_deaf(now.mono_s) else 0)
+        is_deaf = self._misses_some or self._roster.is_deaf(now.mono_s)
+        wait_s = turn * TURN_S + (DEAF_S if self._peers and is_deaf else 0)
         due_s = self._draft_since_s + (0.0 if self._draft.request_id else wait_s)
         if now.mono_s < due_s:
             self.wake_at = min(self.wake_at, due_s)
@@ -315,14 +317,17 @@ class Decider:
     def _think(self, now: Now) -> Effects:
         state, roster, now_s = self.state, self._roster, now.mono_s
         self._rests.doing = "rules"
+        leavers, missed_s = self._investigation.leavers, roster.unheard_s(now_s).items()
+        told_s = {h: for_s for h, for_s in missed_s if state.may_be_needed(h) or h in leavers}
         unheard_s = {
             host: silent_s
-            for host, silent_s in roster.unheard_s(now_s).items()
-            if (host in state.places or host in self._investigation.leavers) and state.running
+            for host, silent_s in told_s.items()
+            if (host in state.places or host in leavers) and state.running
         }
+        self._misses_some = bool(roster.missed_only_here(state, now_s))
         effects: Effects = [*self._investigation.look(unheard_s, now_s)]
-        if unheard_s and now_s - self._told_peers_at_s >= roster.timing.heartbeat_s / 2:
-            effects.append(Broadcast(self._peers, Unheard(unheard_s)))
+        if told_s and now_s - self._told_peers_at_s >= roster.timing.heartbeat_s / 2:
+            effects.append(Broadcast(self._peers, Unheard(told_s)))
             self._told_peers_at_s = now_s
         self._drafter.laggards.look(now_s)
         self._keep(

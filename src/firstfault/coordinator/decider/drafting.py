@@ -117,10 +117,15 @@ class Drafter:
             return None
         inquiring = self._investigation.may_yet_rule(now.mono_s)
         record = self.ending.last_resort(partial(self._planner, now), inquiring, now.mono_s)
-        if record and not (self._state.job.elastic or self._state.held()):
+        if record and not self._state.held() and self._needs_an_incident(now):
             case = self._investigation.of_a_failure(self.ending.failure)
             return self._incidents.next_record(case, now) or record
         return record
+
+    def _needs_an_incident(self, now: Now) -> bool:
+        """Only under one is an unchanged script held, or a replica that sits out asked to save."""
+        state, dead = self._state, self._roster.supply(self._state, now).dead
+        return not state.job.elastic or bool(state.sitting and state.holders_of_state() <= {*dead})
 
     def _resolve(self, request: Request, now: Now) -> Record:
         planner = partial(self._planner, now)

@@ -29,6 +29,7 @@ class Inquiry:
         self,
         case: Case | None,
         unseen: list[str],
+        left: list[str],
         returning: list[str],
         vouchers: Sequence[str],
         pulled: list[str],
@@ -36,15 +37,19 @@ class Inquiry:
     ) -> list[Send]:
         """`unseen` hosts run ranks, and their own reports are not getting here.
 
-        `returning` hosts were away, and are back in the pool once they answer one of `vouchers`.
-        `pulled` hosts have a stall to tell of.
+        Those that have `left` are unheard too. `returning` hosts were away, and are back in the
+        pool once they answer `vouchers`. `pulled` hosts have a stall to tell of.
         """
         relay = self._assign(unseen[:MAX_TARGETS], (), now_s)
-        tested = [*returning, *self._replacements()][:MAX_TARGETS]
+        tested = [*left, *self._replacements()][:MAX_TARGETS]
         tested += sorted(case.want_witnesses.difference(tested)) if case else []
         probe = self._assign(tested, case.want_witnesses if case else (), now_s)
-        for host in returning[:MAX_TARGETS] if vouchers else ():
-            probe.setdefault(vouchers[crc32(host.encode()) % len(vouchers)], set()).add(host)
+        for host in returning[:MAX_TARGETS]:
+            start, count = crc32(host.encode()), len(vouchers)
+            legs = range(WITNESSES if vouchers else 0)
+            spread = {vouchers[(start + leg * count // WITNESSES) % count] for leg in legs}
+            for voucher in spread - {host}:
+                probe.setdefault(voucher, set()).add(host)
         refresh: Collection[str] = ()
         report: Collection[str] = ()
         watch = set(pulled)

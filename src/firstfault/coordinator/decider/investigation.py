@@ -56,9 +56,9 @@ class Investigation:
         self._troubled = [hosts for hosts, _ in case.open_ends()] if case else []
         unseen = self._unseen(case, unheard_s, now_s)
         returning = returns.candidates(self._state, self._roster, now_s)
-        vouchers = sorted(returns.vouchers(self._state, self._roster, now_s)) if returning else []
+        vouchers = returns.witnesses(self._state, self._roster, now_s)[0] if returning else []
         pulled = self.pull.hosts(case, now_s)
-        return self.inquiry.ask(case, unseen, returning + probed, vouchers, pulled, now_s)
+        return self.inquiry.ask(case, unseen, probed, returning, vouchers, pulled, now_s)
 
     def of_a_failure(self, reason: str) -> Case:
         """The present evidence, with the fact that the job has failed whatever that shows."""
