@@ -2,12 +2,14 @@
 
 import pytest
 
+from firstfault.attribution.verdict import Finding
 from firstfault.evidence.positions import Probe
 from firstfault.recovery import records
 from firstfault.recovery.requests import Refused
 from firstfault.recovery.retries import MAX_FAILED_STARTS
 from firstfault.wire.messages import Unheard
 from tests.decider.site import Site
+from tests.recovery.test_any_order import verdict_of
 
 
 def plans(site):
@@ -233,6 +235,15 @@ def test_a_signal_to_the_only_trainer_has_the_replica_that_sits_out_save():
     site.dead.update((host, 0) for host in ("h4", "h5"))
     site.signalled.add("h3")
     site.wait(7)
+    assert (plans(site), site.state.view.rescuer) == ([], 0)
+
+
+def test_a_stall_with_no_root_has_the_replica_that_sits_out_save():
+    site = one_sits_out_at_step_25()
+    stall = Finding("no_root", "unattributed", (), (), "stuck", (), trouble="stalled")
+    site._decider._roster.motion.hear = lambda *_: None  # no rank moves from here on
+    site.choose(records.Ruling(verdict_of(stall), b"", held="it may resume"))
+    site.wait(1)
     assert (plans(site), site.state.view.rescuer) == ([], 0)
 
 

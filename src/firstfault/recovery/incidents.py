@@ -167,7 +167,7 @@ class Incidents:
 
     def _rescue(self, agenda: _Agenda, now: Now, *new: Verdict) -> records.Rescue | None:
         verdicts = [*(each.verdict for each in self._state.held()), *new]
-        return self._rescues.wanted(verdicts, agenda.supply, now.mono_s)
+        return self._rescues.wanted(verdicts, agenda.plan, agenda.supply, now.mono_s)
 
     def _agenda(self, new: dict[int, Verdict], case: Case | None, now: Now) -> _Agenda:
         state, holds, now_s = self._state, self._holds, now.mono_s

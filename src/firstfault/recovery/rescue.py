@@ -9,6 +9,7 @@ from collections.abc import Collection
 
 from firstfault.attribution.verdict import Verdict
 from firstfault.recovery import records
+from firstfault.recovery.retries import Hold
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supply import Supply
@@ -20,13 +21,18 @@ class Rescues:
         self._since_s: dict[tuple[int, int], float] = {}  # by lineage and the step to be saved
 
     def wanted(
-        self, verdicts: Collection[Verdict], supply: Supply, now_s: float
+        self,
+        verdicts: Collection[Verdict],
+        plan: records.Plan | Hold | None,
+        supply: Supply,
+        now_s: float,
     ) -> records.Rescue | None:
-        """The save that a plan for these verdicts should wait for, if there is one."""
+        """The save that a plan for these verdicts should wait for. `plan` is due now."""
         state, timing = self._state, self._roster.timing
         named = state.replicas_on(host for verdict in verdicts for host in verdict.hosts)
         lost, checkpoint = state.topology.closure(named.union(supply.dead)), supply.checkpoint
-        if not lost.issuperset(state.holders_of_state()):
+        is_stuck = isinstance(plan, records.Plan) and plan.escalation == "no_root"
+        if not (is_stuck or lost.issuperset(state.holders_of_state())):
             return None
         held = (
             (self._step_held(replica, now_s), replica) for replica in state.sitting.keys() - lost
