@@ -6,6 +6,6 @@
 
 **Cause.** A save was asked for only if every holder of the state was named or dead.
 
-**Fix.** It is also asked for once a full restart with no root is due.
+**Fix.** It is also asked for once a full restart is due.
 
 **Test.** `tests/decider/test_rollbacks.py::test_a_stall_with_no_root_has_the_replica_that_sits_out_save`.

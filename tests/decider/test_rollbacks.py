@@ -247,6 +247,32 @@ def test_a_stall_with_no_root_has_the_replica_that_sits_out_save():
     assert (plans(site), site.state.view.rescuer) == ([], 0)
 
 
+def test_a_restart_for_too_few_replicas_has_the_one_that_sits_out_save():
+    site = Site.training()
+    site.stop()
+    site.start(min_replicas=2)
+    site.load(0, 1, 2)
+    site.wait(20)
+    site.probes["h0"] = (Probe("h2", "silent", 2.0),)
+    site.choose(records.SitOut((0,), "it is cut off"))
+    site.steps[0] = 25
+    site.break_gpu("h2")
+    assert (plans(site), site.state.view.rescuer) == ([], 0)
+
+
+def test_a_replica_that_healed_while_nothing_could_be_recorded_holds_the_state():
+    site = Site.training(pp=3, spares=6)
+    site.break_gpu("h0")
+    site.choose(records.Admit((0,)))
+    site._decider.active = False
+    site.load(0)
+    site.post("h3")
+    site.wait(1)
+    site._decider.active = True
+    site.wait(2)
+    assert plans(site) == [("partial", (0,)), ("partial", (1,))]
+
+
 def test_a_coordinator_does_not_roll_back_past_a_host_that_only_it_misses():
     site = one_sits_out_at_step_25()
     site._decider.set_coordinators(("c0", "c1", "c2"))

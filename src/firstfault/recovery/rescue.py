@@ -1,4 +1,4 @@
-"""When the replicas that train are lost, one that sits out may be newer than the checkpoint.
+"""When the job must roll back, a replica that sits out may be newer than the checkpoint.
 
 It is asked to save, and the full restart waits for that checkpoint and then names it. So there is
 still one way to start a lineage, and the lost replicas are fenced like any others. The wait is
@@ -31,8 +31,8 @@ class Rescues:
         state, timing = self._state, self._roster.timing
         named = state.replicas_on(host for verdict in verdicts for host in verdict.hosts)
         lost, checkpoint = state.topology.closure(named.union(supply.dead)), supply.checkpoint
-        is_stuck = isinstance(plan, records.Plan) and plan.escalation == "no_root"
-        if not (is_stuck or lost.issuperset(state.holders_of_state())):
+        rolls_back = isinstance(plan, records.Plan) and plan.scope == "full"
+        if not (rolls_back or lost.issuperset(state.holders_of_state())):
             return None
         held = (
             (self._step_held(replica, now_s), replica) for replica in state.sitting.keys() - lost

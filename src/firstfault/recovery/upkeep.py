@@ -110,18 +110,23 @@ class Upkeep:
     def _phases(self, replica: int) -> dict[str, str]:
         return phases_of(replica, self._state, self._roster)
 
-    def _healed(self, now_s: float) -> Record | None:
-        state = self._state
-        joined = sorted(filter(state.view.trains, state.unproven))
-        # A step needs every rank of the view, so one host that has trained speaks for the rest.
+    def healed(self) -> records.Healed | None:
+        """A step needs every rank of the view, so one host that has trained speaks for the rest."""
+        joined = sorted(filter(self._state.view.trains, self._state.unproven))
         healed = tuple(r for r in joined if "training" in self._phases(r).values())
-        if not healed:
+        return records.Healed(healed) if healed else None
+
+    def _healed(self, now_s: float) -> Record | None:
+        """It waits a moment for the others that joined, so that they share one record."""
+        state = self._state
+        if (record := self.healed()) is None:
             self._trained_since_s = None
             return None
         if self._trained_since_s is None:
             self._trained_since_s = now_s
         patient = now_s - self._trained_since_s < self._roster.patience_s
-        return None if patient and len(healed) < len(joined) else records.Healed(healed)
+        joined = sum(map(state.view.trains, state.unproven))
+        return None if patient and len(record.replicas) < joined else record
 
     def _admit(self, suspected: Collection[str]) -> Record | None:
         state = self._state

@@ -2,6 +2,7 @@
 
 1. A fatal record that gets no verdict, since a verdict's plan might otherwise place its host.
 2. The job's end, a verdict or its plan, the restart of a failed job, and then a sit-out.
+   A plan goes by who holds the state, so the replicas that have healed are recorded before it.
 3. An operator's request.
 4. Whatever can wait: notes, admissions and refills, slow hosts, and the job's pace.
 
@@ -97,6 +98,9 @@ class Drafter:
             or self._end_without_a_verdict(now)
             or self.sit_outs.next_record()
         )
+        is_decisive = isinstance(record, records.Ruling | records.Replan | records.Rescue)
+        if is_decisive and (healed := self.upkeep.healed()):
+            return healed
         if case and isinstance(record, records.Ruling):
             spent_s = self.stopwatch.until_decided(case, record.verdict, now.mono_s)
             return replace(record, spent_s=spent_s)
