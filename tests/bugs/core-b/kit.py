@@ -26,3 +26,12 @@ def drop_arp(s):
     for m in s.ip:
         for net in s.ip[m]:
             s.inside(m, "ip", "ntable", "change", "name", "arp_cache", "dev", net, *SHORT_ARP)
+
+
+def declare_sections(s):
+    """Has the agents run sections.py in place of rank.py."""
+    here = Path(__file__).resolve().parent
+    for file in s.root.glob("**/firstfault.toml"):
+        old = str(here.parent / "site/rank.py")
+        file.write_text(file.read_text().replace(old, str(here / "sections.py")))
+    return s
