@@ -67,8 +67,9 @@ class Hardware:
 
     @property
     def noted(self) -> NotedRecord | None:
-        record = self.deferred
-        return record and NotedRecord(record.kind, record.line[:MAX_NOTED_CHARS], record.wall_ns)
+        if (record := self.deferred) is None:
+            return None
+        return NotedRecord(record.kind, record.line[:MAX_NOTED_CHARS], record.wall_ns)
 
     def remembered(self, memory: Memory) -> Memory:
         return replace(
