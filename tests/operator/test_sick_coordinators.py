@@ -11,6 +11,7 @@ from fastapi import HTTPException
 from firstfault.config.cluster import load_config
 from firstfault.coordinator.api import models, schema
 from firstfault.coordinator.api.client import Client
+from firstfault.coordinator.api.errors import Rejected
 from firstfault.coordinator.api.history import History
 from firstfault.coordinator.api.status import status
 from firstfault.coordinator.api.transport import Answer
@@ -154,6 +155,21 @@ def test_large_bodies_that_never_end_hold_bounded_memory_and_keep_no_small_one_o
 
     refused = asyncio.run(scenario())
     assert [(type(each), each.status_code) for each in refused] == [(HTTPException, 503)] * 4
+
+
+def test_an_absent_coordinator_that_decides_is_not_given_up(monkeypatch):
+    def exchange(endpoint, trust, target, headers, timeout_s, body=None):
+        assert not body
+        states = {"c0": "unreachable", "c1": "catching_up", "c2": "catching_up"}
+        states = {"c0": "voting"} if endpoint.host == "c0" else states
+        members = {name: Standing(name, state, 0, 0.0) for name, state in states.items()}
+        quorum = describe(members[endpoint.host], tuple(members.values()), "", known_loss="new")
+        assert "firstfault recover" not in quorum.waiting_for
+        return Answer(endpoint, 200, msgspec.json.encode(status(History(), None, quorum, ())), True)
+
+    monkeypatch.setattr("firstfault.coordinator.api.client.exchange", exchange)
+    with pytest.raises(Rejected, match="c0 is not lost"):
+        Client(["c0", "c1", "c2"]).recover("ana", absent_lost=True)
 
 
 def test_recover_goes_to_a_coordinator_that_asks_for_it(monkeypatch):

@@ -353,7 +353,7 @@ class CoordinatorCore:
             self._ever_peers.update(self.peers)
             self.decider.set_coordinators(self.members.names)
             for store in self._stores:
-                store.set_peers(self.peers, self.members.number)
+                store.set_peers(self.peers, self.members.number, self.members.digest)
 
     def _activate(self, now: Now) -> None:
         member, state = self.ledger.member, self.decider.state

@@ -28,6 +28,7 @@ from firstfault.evidence.batch import Batch
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import MAX_COORDINATOR_FRAME_BYTES, MAX_HOST_FRAME_BYTES
 from firstfault.wire.members import Members
+from firstfault.wire.messages import Heartbeat
 from firstfault.wire.network import Network
 from firstfault.wire.peers import Peer
 from firstfault.wire.pipe import Pipe
@@ -48,6 +49,8 @@ class Front:
         network = Network(Peer("coordinator", name), config.credentials, machine.gate)
         self._endpoint = Endpoint(network, config.names)
         self._parent = Pipe(ToHosts | Disconnect | Members, self._on_parent, stop, UNREAD_BYTES)
+        self._in_file = Members(config.names, locations=config.locations)
+        self._listed = 0  # the digest of that list, while this coordinator serves under it
         self._agenda = Agenda()
         self._round_is_due = asyncio.Event()
         self._alarm = Alarm(self._round_is_due.set)
@@ -86,6 +89,9 @@ class Front:
             select.select([parent], [] if self._parent.writable else [parent], [], wait_s)
 
     def _on_host(self, host: str, message: FromHost) -> None:
+        listed = message.listed if isinstance(message, Heartbeat) else 0
+        if self._listed and listed not in (0, self._listed):
+            self._endpoint.send((host,), frame(self._in_file))  # the file has been edited
         pressing = isinstance(message, Batch) and not is_routine(message)
         is_kept = self._backlog.add(host, message, pressing=pressing)
         if pressing and is_kept:
@@ -106,7 +112,9 @@ class Front:
             for tell in message.tells:
                 self._tell(tell)
         elif isinstance(message, Members):
-            self._endpoint.greet_hosts(frame(message))
+            self._listed = 0 if message.number else message.digest
+            if message.number:
+                self._endpoint.greet_hosts(frame(message))
         elif connection := self._endpoint.hosts.get(message.host):
             connection.refuse(message.reason)
 

@@ -73,8 +73,8 @@ class FrontLinks:
         self._tells.append(Tell(hosts, msgspec.Raw(msgspec.msgpack.encode(message)), can_wait))
 
     def announce(self, members: Members) -> None:
-        """Every host is told, now and whenever it connects. The file's list needs no telling."""
-        for pipe in self._pipes if members.number else ():
+        """Every host that may hold another list is told, now and whenever it connects."""
+        for pipe in self._pipes:
             pipe.send(frame(members))
 
     def flush(self) -> None:

@@ -111,7 +111,7 @@ class Gateway:
     def _follow(self, members: Members) -> None:
         is_member = members.includes(self._name, self._me)
         self._members, self._peers = members, members.peers_of(self._name) if is_member else ()
-        self._store.set_peers(self._peers, members.number)
+        self._store.set_peers(self._peers, members.number, members.digest)
         located = (each for each in members.locate(self._in_file).items() if each[0] in self._peers)
         self._endpoint.link_to(
             {p: Address(at.host, at.bulk_ports[self._shard]) for p, at in located}, members.names

@@ -162,25 +162,25 @@ class Ledger:
                 f"`recover` would not help. {quorum.waiting_for} A coordinator that is lost for"
                 " good can be started under its old name with an empty data directory."
             )
-        if (known_loss := self._known_loss(quorum)) and not absent_lost:
+        if (known_loss := self._known_loss(quorum.members)) and not absent_lost:
             raise CannotRecover(known_loss)
         return self.waive_absent(now)
 
-    def _known_loss(self, quorum: Quorum) -> str:
+    def _known_loss(self, standings: Iterable[Standing]) -> str:
         """Why `recover` is unsafe, unless the whole disks that are up meet every majority."""
         member = self.member
         whole = {member.name} if member.memory.is_whole else set()
         for peer, seen in self._seen.items():
             if seen.ping.is_whole and member.is_current(peer, seen.life):
                 whole.add(peer)
-        present = _present(quorum)
+        present = _present(standings)
         if len(whole.intersection(present)) + self._members.majority > len(self._members.names):
             return ""
         return describe_loss(name for name in present if name not in whole)
 
     def waive_absent(self, now: Now) -> list[Effect]:
         """Raises CannotRecover."""
-        member, present = self.member, _present(self.quorum(now))
+        member, present = self.member, _present(self.quorum(now).members)
         if not member.keeps_enough(present):
             raise CannotRecover(
                 f"the file's list has changed, and {', '.join(present)} are under half of the last"
@@ -441,15 +441,15 @@ class Ledger:
             standings[member.name], tuple(standings.values()), proposer,
             can_catch_up=member.are_enough(covers),
             excused=excused(member.memory.lives, self._members),
+            known_loss=self._known_loss(standings.values()),
         )  # fmt: skip
         hearing = (seen[name].ping.hears_hosts for name in names if self._is_up(name, now_s))
         is_deaf = self.hosts_unheard_s >= DEAF_S and any(hearing)
-        risk = quorum.risk and (self._known_loss(quorum) or quorum.risk)
-        return replace(quorum, caught_up=member.caught_up, is_deaf=is_deaf, risk=risk)
+        return replace(quorum, caught_up=member.caught_up, is_deaf=is_deaf)
 
 
-def _present(quorum: Quorum) -> list[str]:
-    return [each.name for each in quorum.members if each.state in ("voting", "catching_up")]
+def _present(standings: Iterable[Standing]) -> list[str]:
+    return [each.name for each in standings if each.state in ("voting", "catching_up")]
 
 
 def _standing(name: str, seen: _Sighting, now_s: float) -> Standing:

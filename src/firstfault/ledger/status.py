@@ -48,6 +48,7 @@ def describe(
     *,
     can_catch_up: bool = False,
     excused: str = "",
+    known_loss: str = "",
 ) -> Quorum:
     """`can_catch_up` says whether those that vote are enough for a member that has started."""
 
@@ -66,9 +67,10 @@ def describe(
         start = "" if needs_recover else f": start {'it' if len(absent) == 1 else 'them'}"
         reasons.append(f"{', '.join(absent)} cannot be reached{start}")
     if needs_recover:
+        otherwise = "`firstfault coordinators add` any that is new" if known_loss else ""
         reasons.append(
-            f"{', '.join(stale)} must catch up, and with so few peers caught up, that"
-            " takes every coordinator: bring back the absent, or run `firstfault recover`"
+            f"{', '.join(stale)} must catch up, and with so few peers caught up, that takes every"
+            f" coordinator: bring back the absent, or {otherwise or 'run `firstfault recover`'}"
         )
     elif stale:
         reasons.append(f"{', '.join(stale)} must catch up")
@@ -89,7 +91,7 @@ def describe(
         has_quorum=has_quorum,
         needs_recover=needs_recover,
         waiting_for=waiting_for,
-        risk=RECOVER_RISK if needs_recover else "",
+        risk=(known_loss or RECOVER_RISK) if needs_recover else "",
         proposer=proposer if has_quorum else "",
         members=members,
         excused=excused,

@@ -54,6 +54,7 @@ class EvidenceStore:
         self.held = held  # synced
         self._lives: dict[str, int] = {}
         self.members = 0  # the number of the list of coordinators that its acks count under
+        self._listed = 0  # that list's digest
         self.serving = False
         self.full = False  # agents' new batches are refused; what peers hold is still fetched
         self.has_reserve_for: Callable[[str], bool] = lambda host: False  # though it is full
@@ -91,8 +92,8 @@ class EvidenceStore:
         self.serving = serving
         return self._pay()
 
-    def set_peers(self, peers: tuple[str, ...], members: int) -> None:
-        self._peers, self.members = peers, members
+    def set_peers(self, peers: tuple[str, ...], members: int, listed: int = 0) -> None:
+        self._peers, self.members, self._listed = peers, members, listed
         self.gaps.set_peers(peers)
 
     def knows(self, batch: Batch) -> bool:
@@ -123,7 +124,7 @@ class EvidenceStore:
         if not self.serving or (self.knows(header) and not is_held):
             return []
         firsts = (header.first,) if is_held else ()
-        return [Send(sender, Ack(header.incarnation, self.lane, firsts, self.lives, self.members))]
+        return [Send(sender, self._ack(header.incarnation, firsts))]
 
     def on_confirm(self, sender: str, ask: Confirm, now: Now) -> list[Effect]:
         return [*self._census.begin(sender, ask, self._peers, now.mono_s), *self._confirm()]
@@ -252,12 +253,15 @@ class EvidenceStore:
             self._owed.setdefault((sender, batch.incarnation), []).append(batch.first)
             self._owed_count += 1
 
+    def _ack(self, incarnation: int, firsts: tuple[int, ...]) -> Ack:
+        return Ack(incarnation, self.lane, firsts, self.lives, self.members, self._listed)
+
     def _pay(self) -> list[Effect]:
         if not self.serving:
             return []
         owed, self._owed, self._owed_count = self._owed, {}, 0
         return [
-            Send(sender, Ack(incarnation, self.lane, tuple(firsts), self.lives, self.members))
+            Send(sender, self._ack(incarnation, tuple(firsts)))
             for (sender, incarnation), firsts in owed.items()
         ]
 

@@ -54,6 +54,11 @@ class Members(Struct, frozen=True, array_like=True, tag="members"):
     def majority(self) -> int:
         return len(self.names) // 2 + 1
 
+    @property
+    def digest(self) -> int:
+        """Tells apart the lists of two files, which both have the number 0. It is never 0."""
+        return 1 + zlib.crc32(",".join(sorted(self.names)).encode())
+
     def peers_of(self, name: str) -> tuple[str, ...]:
         return tuple(each for each in self.names if each != name)
 

@@ -114,6 +114,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     leaving: bool = False  # its launcher has been told to end, and is ending its ranks
     knocked: tuple[str, ...] = ()  # hosts whose kernels answer its knocks
     mark: int = 0  # `Orders.mark` at `slot`; 0 if it is not known
+    listed: int = 0  # the `digest` of the coordinators that it is sent to, if a file lists them
 
 
 class PackedJob(Struct, frozen=True, array_like=True):
@@ -198,6 +199,7 @@ class Ack(Struct, frozen=True, array_like=True, gc=False, tag="ack"):
     # from a life that any other ack shows to be over does not count toward a majority.
     lives: dict[str, int]
     members: int = 0  # the number of the list of coordinators under which alone it counts
+    listed: int = 0  # and that list's `digest`
 
 
 class Unheard(Struct, frozen=True, array_like=True, gc=False, tag="unheard"):

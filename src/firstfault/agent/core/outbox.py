@@ -51,6 +51,7 @@ class Outbox:
         self, coordinators: tuple[str, ...], resend_s: float, max_bytes: int, out: list[Effect]
     ) -> None:
         self.members = Members(coordinators)
+        self._listed = self.members.digest
         self._resend_s = resend_s
         self._max_bytes = max_bytes
         self._out = out
@@ -77,14 +78,15 @@ class Outbox:
             self._waiting.append(batch)
 
     def set_members(self, members: Members) -> None:
-        if members.number != self.members.number:
-            self.members = members
+        if (members.number, members.digest) != (self.members.number, self._listed):
+            self.members, self._listed = members, members.digest
             for flight in self._flying.values():
                 flight.replies = {}
                 self._out.append(Broadcast(members.names, flight.batch))
 
     def on_ack(self, coordinator: str, ack: Ack, now_s: float) -> None:
-        if ack.members != self.members.number or coordinator not in self.members.names:
+        is_under_it = ack.members == self.members.number and ack.listed in (0, self._listed)
+        if not is_under_it or coordinator not in self.members.names:
             return
         for first in ack.firsts:
             flight = self._flying.get((ack.incarnation, first))

@@ -1,6 +1,7 @@
 """An agent's connections: to each coordinator, one for bulk batches and one for all else.
 
-It starts from the cluster's file. Any coordinator that it reaches tells it of a later list.
+It starts from the cluster's file. Any coordinator that it reaches tells it of a later list, or
+of an edit of the file.
 """
 
 import time
@@ -8,13 +9,14 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from firstfault.config.cluster import Config
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Lane
 from firstfault.wire.frames import frame
 from firstfault.wire.members import Members
-from firstfault.wire.messages import Ack, Ask, Orders
+from firstfault.wire.messages import Ack, Ask, Heartbeat, Orders
 from firstfault.wire.network import Network, PeerLink
 from firstfault.wire.peers import Address, Peer
 
@@ -38,13 +40,15 @@ class Links:
 
     def start_over(self) -> None:
         """Goes back to the file, since a new ledger numbers its lists afresh."""
-        if self._members.number:
+        if self._members != Members(self._config.names):
             self.close()
             self._link_to(Members(self._config.names))
 
     def send(self, coordinators: Sequence[str], message: Struct) -> None:
         """A link that is down or backed up drops it, and the core sends it again."""
         lane = message.lane if isinstance(message, Batch) else "urgent"
+        if isinstance(message, Heartbeat) and not self._members.number:
+            message = replace(message, listed=self._members.digest)
         data = frame(message)
         for name in coordinators:
             if link := self._links.get((name, lane)):
@@ -79,10 +83,22 @@ class Links:
                 return
             if message.number > self._members.number:
                 self._link_to(message)
+            elif not message.number and message.digest != self._members.digest:
+                if not self._could_be_an_edit(message.names):
+                    return
+                # For those that this host's file has, it knows the way better.
+                self._link_to(
+                    replace(message, locations=message.locations | self._config.locations)
+                )
         self._on_message(coordinator, message)
         if isinstance(message, Ack) and self._shows_list_is_lost(coordinator, message):
             self.start_over()
             self._on_message(coordinator, self._members)
+
+    def _could_be_an_edit(self, names: Sequence[str]) -> bool:
+        """An edit keeps half of the list. One coordinator with a wrong file must take no host."""
+        lists = (self._members.names, self._config.names)
+        return any(2 * len(set(names).intersection(each)) >= len(each) for each in lists)
 
     def _shows_list_is_lost(self, coordinator: str, ack: Ack) -> bool:
         """As after a restore. No batch could be acknowledged under it, and any list is safe."""

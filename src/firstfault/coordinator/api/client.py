@@ -127,9 +127,20 @@ class Client:
         return first
 
     def recover(self, actor: str, absent_lost: bool = False) -> models.Status:
-        self.status_for_recover()
+        quorum = self.status_for_recover().quorum
+        if absent_lost and quorum:
+            self._refuse_if_deciding({m.name for m in quorum.members if m.state == "unreachable"})
         action = models.Action(actor=actor, request_id=uuid.uuid4().hex, absent_lost=absent_lost)
         return self._send("/v1/recover", action, models.Status)
+
+    def _refuse_if_deciding(self, absent: set[str]) -> None:
+        for answer in self._race("/v1/status", self.endpoints, 0.0):
+            quorum = self._decode(answer.body, models.Status).quorum if answer.code == 200 else None
+            if quorum and quorum.has_quorum and quorum.name in absent:
+                raise Rejected(
+                    f"{quorum.name} is not lost: it decides under another list of coordinators,"
+                    " so this would begin a second ledger. Use `firstfault coordinators add`"
+                )
 
     def _get(self, path: str, kind: type[_T], **params: Any) -> _T:
         return self._decode(self._read(path, params), kind)
