@@ -4,6 +4,9 @@ Each post is a stream of its own, named by a digest of all that was posted. A re
 coordinator, therefore has the same event ids and counts once, and an id that is reused for
 other lines cannot displace them. So a line's lane and number depend on the post alone, and never on
 when it is sent.
+
+A fatal line with a date or an uptime is the same record in whichever post it comes. So it is a
+stream by itself, and a monitor that sends a log again convicts nobody again.
 """
 
 import hashlib
@@ -26,25 +29,26 @@ _YEAR = re.compile(r"\b([12]\d{3})[-/]?\d\d[-/]?\d\d[T _]\d\d:|:\d\d:\d\d ([12]\
 
 
 def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
-    digest = hashlib.sha256(msgspec.msgpack.encode(posted)).digest()
-    incarnation = int.from_bytes(digest[:8]) >> 1
-    clock, seqs, made = HybridClock(), Counter[str](), []
+    of_the_post = _stream(posted)
+    clock, seqs, made = HybridClock(), Counter[tuple[int, str]](), []
     readings = list(map(classify, posted.lines))
     records = [at for at, reading in enumerate(readings) if _is_fatal(reading, posted.host)]
-    # One record is enough: the first, but for those of earlier days in a log that is sent again.
+    # The last of each kind is enough, but for those of earlier days in a log that is sent again.
     recent = (at for at in records if _are_close(posted.lines[at], posted.lines[records[-1]]))
-    urgent = next(recent, None)
+    urgent = set({readings[at].kind: at for at in recent}.values())
     convicts = not all(_is_old(posted.lines[at], wall_ns) for at in records)
     for at, (line, reading) in enumerate(zip(posted.lines, readings, strict=True)):
-        lane: Lane = "urgent" if at == urgent else "bulk"
-        seqs[lane] += 1
+        lane: Lane = "urgent" if at in urgent else "bulk"
+        is_alone = at in urgent and bool(stamps.wall(line) or stamps.uptime_s(line))
+        incarnation = _stream((posted.host, line.strip())) if is_alone else of_the_post
+        seqs[incarnation, lane] += 1
         made.append(
             Event(
                 host=posted.host,
                 incarnation=incarnation,
                 lane=lane,
-                seq=seqs[lane],
-                order=at + 1,
+                seq=seqs[incarnation, lane],
+                order=1 if is_alone else at + 1,
                 hlc=clock.stamp(wall_ns),
                 wall_ns=wall_ns,
                 epoch=epoch,
@@ -52,10 +56,14 @@ def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
                 role=reading.role,
                 kind=reading.kind,
                 text=line,
-                fault=Fault("device") if at == urgent and convicts else None,
+                fault=Fault("device") if at in urgent and convicts else None,
             )
         )
     return made
+
+
+def _stream(name: object) -> int:
+    return int.from_bytes(hashlib.sha256(msgspec.msgpack.encode(name)).digest()[:8]) >> 1
 
 
 def _is_fatal(reading: Reading, host: str) -> bool:
@@ -92,6 +100,8 @@ def _is_old(line: str, wall_ns: int) -> bool:
 
 
 def batches(made: list[Event]) -> list[Batch]:
-    """The urgent one first."""
-    lanes = [[event for event in made if event.lane == lane] for lane in ("urgent", "bulk")]
-    return [seal(lane) for lane in lanes if lane]
+    """The urgent ones first."""
+    streams: dict[tuple[int, str], list[Event]] = {}
+    for event in sorted(made, key=lambda event: event.lane != "urgent"):
+        streams.setdefault((event.incarnation, event.lane), []).append(event)
+    return list(map(seal, streams.values()))
