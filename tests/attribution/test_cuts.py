@@ -148,3 +148,36 @@ def test_a_port_convicts_a_host_that_waits_on_a_rank_which_its_data_never_reache
     for rank in (0, 4, 1, 5):
         scene.report(rank, dp(rank % 2), probes={"h2": ANSWERED, "h3": ANSWERED})
     assert scene.answer() == ("attributed", "h3")
+
+
+@pytest.mark.parametrize("state", ["loading", "running"])
+def test_an_unused_port_does_not_convict_a_host_whose_twins_pause_with_it(state):
+    scene = Scene()
+    scene.report(2, state=state, port_down_s=LONG)
+    scene.report(3, recv(2, 3))
+    for rank in (0, 4):
+        scene.report(rank, state=state, probes={"h2": ANSWERED})
+    assert not any(hosts for hosts, _ in examine(scene.bundle()).open_ends())
+
+
+def test_a_host_with_a_port_down_asks_where_the_ranks_are_that_it_waits_on():
+    scene = Scene()
+    scene.report(3, recv(2, 3), still_s=SHORT, port_down_s=SHORT)
+    scene.report(5, still_s=0.0, probes={"h3": ANSWERED})
+    assert "h2" in examine(scene.bundle()).want_report
+
+
+@pytest.mark.parametrize(
+    ("kernel_answers", "waited_s", "named"),
+    [(True, 0.0, ()), (True, SHORT, ()), (True, LONG, ("h2",)), (False, 0.0, ("h2",))],
+)
+def test_in_a_shared_pause_a_host_whose_kernel_answers_must_be_waited_for(
+    kernel_answers, waited_s, named
+):
+    scene = Scene()
+    scene.silence(2, kernel_answers=kernel_answers)
+    for rank in (0, 4):
+        scene.report(rank, probes={"h2": ("silent", LONG)})
+    if waited_s:
+        scene.report(3, recv(2, 3), still_s=waited_s)
+    assert tuple(h for claim in examine(scene.bundle()).claims for h in claim.hosts) == named

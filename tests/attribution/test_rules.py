@@ -528,3 +528,17 @@ def test_a_bundle_from_another_release_is_refused_with_the_reason(scene):
         scene.verdict(rules_version=99)
     with pytest.raises(ValueError, match="bundle format 99"):
         bundles.decode(bundles.encode(scene.bundle(format=99)))
+
+
+@pytest.mark.parametrize(
+    ("suspended", "named"), [((), ()), ((0,), ("h0",)), ((0, 1), ())], ids=["none", "one", "all"]
+)
+def test_a_suspended_rank_needs_no_twin_that_got_further(scene, suspended, named):
+    scene.job = replace(scene.job, pp=1, dp=2, hosts=scene.job.hosts[:2])
+    scene.view = View(number=1, regroup=1, healing=(1,), under_way=True)
+    scene.report(0, view=1, suspended=0 in suspended)
+    scene.report(
+        1, view=1, step=2, state="ready", still_s=LONG * (1 in suspended), suspended=1 in suspended
+    )
+    verdict = scene.verdict()
+    assert (verdict.hosts if verdict else ()) == named

@@ -38,6 +38,7 @@ class Silence(Struct, frozen=True, order=True, array_like=True):
     never_heard: bool = False  # since this coordinator started, so the silence may be far older
     # Of a host that is up, from that same report. What they had done or reached stays so.
     last: tuple[Position, ...] = ()
+    kernel_answers: bool = False  # so it may be only its agent that has stalled
 
 
 class Precedent(Struct, frozen=True, array_like=True):

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from firstfault.attribution.bundle import Bundle
-from firstfault.attribution.controls import Controls
+from firstfault.attribution.controls import Controls, progress
 from firstfault.attribution.facts import TRAINING, Facts
 from firstfault.attribution.graph import Node, WaitGraph
 from firstfault.attribution.reach import Reach
@@ -121,9 +121,11 @@ class Case:
                 nodes.setdefault(host, []).append(node)
         return nodes
 
-    def got_past(self, control: Position) -> Link:
-        host = self.facts.host(control.rank)
-        text = f"rank {control.rank} on {host} got past the same point"
+    def got_past(self, control: Position, root: Position | None = None) -> Link:
+        host, shows = self.facts.host(control.rank), "got past the same point"
+        if root and root.suspended and progress(control) <= progress(root):
+            shows = f"runs, while a signal or a debugger has stopped rank {root.rank}"
+        text = f"rank {control.rank} on {host} {shows}"
         return Link("twin", host, text, self.facts.cite(host), rank=control.rank)
 
     def entered(self, waiter: Position, verb: str) -> Link:

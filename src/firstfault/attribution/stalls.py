@@ -77,6 +77,8 @@ def _control(case: Case, at: Position) -> Position | None:
         return controls.waiter(at.rank) or _has_loaded(case, at)
     if member := controls.waiter(at.rank, as_control=True, alike=True):
         return member
+    if at.suspended and (running := _runs_on(case, at)):
+        return running
     # No sound job waits for its data until the time-out.
     if at.between_steps or (controls.may_await_data(at) and not case.timed_out):
         return None
@@ -85,6 +87,19 @@ def _control(case: Case, at: Position) -> Position | None:
     # A waiter runs other code. It serves only if no other trouble keeps a better control away.
     is_alone = facts.circle(at.rank) not in case.troubled
     return controls.waiter(at.rank, as_control=True) if is_alone else None
+
+
+def _runs_on(case: Case, suspended: Position) -> Position | None:
+    """It is neither working nor waiting for data, so any rank shows that it was not the whole job.
+
+    Suspended ranks on a second host may have the same cause, such as a scheduler.
+    """
+    facts, topology = case.facts, case.facts.topology
+    if len(facts.hosts(each.rank for each in case.graph.idle if each.suspended)) > 1:
+        return None
+    case.controls.ask(topology.data_group(suspended.rank))
+    live = (each for each in facts.positions if each and each.state in ("running", "ready"))
+    return next((each for each in live if not each.suspended), None)
 
 
 def _has_loaded(case: Case, at: Position) -> Position | None:
@@ -184,7 +199,7 @@ def _hung(
         proof=Proof("stall", window_s, limit_s, facts.cite(host), *witnesses),
         links=[
             Link("absence", host, text, facts.cite(host), first.rank, missed),
-            case.got_past(control),
+            case.got_past(control, first),
         ],
         ends=ranks,
         trouble=trouble,

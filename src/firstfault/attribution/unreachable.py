@@ -65,20 +65,18 @@ def ports(case: Case) -> None:
 
 
 def _own_stop_s(case: Case, host: str) -> float:
-    """The longest stillness of its ranks, but for those that wait on a still or silent rank.
+    """The longest wait that its port would explain: in an operation that no rank holds up.
 
-    That rank may itself be waiting for this host's data, in an operation that all have reached.
+    A rank that waits on nobody, or on one that is seen to be behind, does not wait for a port.
     """
-    facts, positions = case.facts, case.facts.positions_on(host)
-
-    def is_held_up(rank: int) -> bool:
-        node = case.graph.node_of[rank]
-        owing = node.blockers if node else ()
-        return any(facts.positions[each] or facts.host(each) in facts.silences for each in owing)
-
-    may_owe_data = any(not node.blockers for node in _stuck_between(case, host))
-    own_s = (each.still_s for each in positions if may_owe_data or not is_held_up(each.rank))
-    return max(own_s, default=0.0 if positions else inf)
+    facts, waits_s = case.facts, [0.0]
+    for node in _stuck_between(case, host):
+        case.controls.ask(node.blockers)
+        if not any(facts.positions[r] or facts.host(r) in facts.silences for r in node.blockers):
+            longest = max(node.waiters, key=lambda each: each.still_s - each.allowed_s)
+            waits_s.append(longest.still_s - longest.allowed_s)
+            case.want_ages.add(facts.host(longest.rank))
+    return max(waits_s)
 
 
 def silent_hosts(case: Case) -> None:
@@ -133,8 +131,22 @@ def _silent_s(case: Case, host: str) -> float:
         return 0.0
     probed_s = max(probe.for_s for probe in failed.values())
     waited_s = _missed_s(case, host) if silence.never_heard else case.graph.longest_wait_s
+    silent_s = median([unheard_s, probed_s, waited_s])
+    if silence.kernel_answers:
+        silent_s = min(silent_s, _awaited_s(case, host))
     # Its own word about its port needs no second clock.
-    return max(median([unheard_s, probed_s, waited_s]), silence.unplugged_s)
+    return max(silent_s, silence.unplugged_s)
+
+
+def _awaited_s(case: Case, host: str) -> float:
+    """While others pause or load, only a wait for it shows that more than its agent has stopped."""
+    facts = case.facts
+    idle = (each for each in case.graph.idle if facts.circle(each.rank) == TRAINING)
+    if facts.is_healing(host) or not (facts.bundle.moving or any(idle)):
+        return inf
+    waiters = [node.waiters[0] for node in _stuck_between(case, host)]
+    case.want_ages.update(facts.hosts(each.rank for each in waiters[:1]))
+    return max((max(w.still_s, w.apart_s) - w.allowed_s for w in waiters), default=0.0)
 
 
 def _missed_s(case: Case, host: str) -> float:

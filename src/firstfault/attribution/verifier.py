@@ -5,7 +5,8 @@ best answer, only that the evidence proves what it claims:
 
 - The events that it cites are in the bundle, and each report is its host's latest.
 - Its window is as long as the limit, and its own facts cover all of it.
-- A rank that is named for a stall waits on nobody, and its control got past it.
+- A rank that is named for a stall waits on nobody, and its control got past it, or runs while it
+  is suspended.
 - It explains no symptom that came before its window.
 
 Collected files hold no probe and no heartbeat, so there the ranks' own errors are the witnesses.
@@ -181,7 +182,8 @@ def _outside_any_operation(root: Position, proof: Proof, evidence: Evidence) -> 
     further = (control.step, control.enqueued) > (root.step, root.enqueued)
     has_loaded = root.state == "loading" and (control.state != "loading" or control.pending)
     waits = control.pending and root.rank in channels.members(control.pending[0].channel)
-    require(control.rank != root.rank and (further or has_loaded or waits), "its control is behind")
+    serves = further or has_loaded or waits or (root.suspended and not control.suspended)
+    require(control.rank != root.rank and serves, "its control is behind")
     if proof.waiter or not evidence.job.elastic:  # each step of an elastic job needs every rank
         _is_awaited(evidence.witness(proof.waiter, "waiter"), {evidence.host(root.rank)}, evidence)
 

@@ -73,6 +73,7 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     # How long it has spent on loading, less its waits. None if its start was not seen.
     loaded_s: float | None = None
     failed_after_s: float = 0.0  # how long it had been still when it was seen to give up
+    suspended: bool = False  # the kernel is not running it, so it is neither working nor waiting
 
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):

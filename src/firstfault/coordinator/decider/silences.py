@@ -56,6 +56,7 @@ class Silences:
                 served=each.host in self.served or self._stands_by(each.host, troubled, now_s),
                 unheard_s=unheard_s[each.host],
                 dropped=each.host in dropped,
+                kernel_answers=self._roster.kernel_answers(each.host, now_s),
                 never_heard=each.host not in self._roster.beats,
             )
             for each in silences
