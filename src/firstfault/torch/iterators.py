@@ -118,20 +118,3 @@ def read_by_a_cycle(streams: Sequence[object]) -> object | None:
 def keeps_a_place(generator: Any) -> bool:
     """Whether it is suspended in a `for`, whose own iterator no load could take back."""
     return generator.gi_frame is not None and any(enclosing_fors(generator.gi_frame))
-
-
-def take_up(loader: Any) -> None:
-    """A stateful DataLoader keeps a loaded state for its next iterator."""
-    if loader._iterator is None or vars(loader).get("_initial_iter_for_state_dict"):
-        iter(loader)
-
-
-def load_with_its_iterator(loader: Any, state: Any) -> None:
-    """A stateful DataLoader answers a load by dropping its iterator, which the script still reads
-    from. So that iterator is made the new one."""
-    held = None if vars(loader).get("_initial_iter_for_state_dict") else loader._iterator
-    loader.load_state_dict(state)
-    if held is not None and loader._iterator is None:
-        fresh = iter(loader)
-        held.__dict__, fresh.__dict__ = fresh.__dict__, held.__dict__
-        loader._iterator = held

@@ -16,7 +16,7 @@ import torch
 from msgspec import Struct
 from torch.utils.data import DataLoader
 
-from firstfault.torch import digests, iterators, skeleton, snapshot
+from firstfault.torch import dataloaders, digests, iterators, skeleton, snapshot
 from firstfault.torch.refusal import RefusalError
 
 MAX_BYTES = 16 << 20  # every twin gets a copy at every step
@@ -38,6 +38,9 @@ class Own:
         self._as_rewound: list[bytes] | None = None  # digests, until the next top
         self._unread: frozenset[int] = frozenset()  # the objects that the attempt had left alone
         self._as_left: list[bytes] | None = None  # digests, as the loop before it ended
+        for each in objects:
+            if isinstance(each, DataLoader):
+                dataloaders.keep_sampler_in_step(each)
         self._sources = [iterators.source_of(each) for each in objects]
         self.has_one_loader = sum(isinstance(each, Iterable) for each in objects) == 1
         self._to_repeat: dict[int, bytes | None] = {}  # digests, by object
@@ -68,10 +71,7 @@ class Own:
         return data
 
     def states(self) -> list[Any]:
-        return [
-            each.get_state() if isinstance(each, torch.Generator) else each.state_dict()
-            for each in self.objects
-        ]
+        return list(map(_state_of, self.objects))
 
     def restore(self, data: bytes, but: Collection[int] = ()) -> None:
         """Loads only what differs, since a load may disturb an iterator that the script holds."""
@@ -120,7 +120,7 @@ class Own:
         """After a load, so that the script's next `iter` begins a new pass, as its twins' did."""
         for index, each in enumerate(self.objects):
             if index in which and isinstance(each, DataLoader):
-                iterators.take_up(each)
+                dataloaders.take_up(each)
 
     def counted(self) -> None:
         self.late = {}
@@ -165,9 +165,15 @@ class Own:
         if isinstance(each, torch.Generator):
             each.set_state(state)
         elif isinstance(each, DataLoader):
-            iterators.load_with_its_iterator(each, state)
+            dataloaders.load_with_its_iterator(each, state)
         else:
             each.load_state_dict(state)
+
+
+def _state_of(each: Any) -> Any:
+    if isinstance(each, DataLoader):
+        return dataloaders.state_of(each)
+    return each.get_state() if isinstance(each, torch.Generator) else each.state_dict()
 
 
 def digests_in(data: bytes) -> list[bytes]:
