@@ -237,9 +237,9 @@ def test_agents_that_are_ahead_of_every_disk_stop_the_ledger_until_an_operator_a
     old = site.orders
     site.call("c1", "recover", "ana", "r")
     site.run(3)
-    assert site.records("c0") == (["Note", "Begin"] if kept == "nothing" else ["Begin", "End"])
+    assert site.records("c0") == (["End", "AddSpares"] if kept == "nothing" else ["Begin", "End"])
     assert all(core.decider.active for core in site.cores.values())
-    assert site.orders.ledger != old.ledger
+    assert supersedes(site.orders.ledger, old.ledger) and not site.orders.running
 
 
 def restored_without_two_restarts() -> Site:

@@ -195,7 +195,7 @@ def evict(
 @_hosts_argument
 @with_client
 def release(client: Client, hostlists: tuple[str, ...], as_json: bool) -> None:
-    """Return quarantined, suspect or evicted hosts to the spare pool, and clear their strikes."""
+    """Return quarantined, suspect, held or evicted hosts to the pool, and clear their strikes."""
     _act(client, as_json, "release", hosts=(some_hosts(hostlists),))
 
 

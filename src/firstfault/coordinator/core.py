@@ -25,6 +25,7 @@ from firstfault.coordinator.sifting import sift
 from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import BadBatch, Batch
 from firstfault.evidence.events import Lane
+from firstfault.job.ledgers import renewed
 from firstfault.job.spec import Job
 from firstfault.ledger.chosen import Trimming, Volume
 from firstfault.ledger.core import CannotRecover, Ledger
@@ -383,8 +384,9 @@ class CoordinatorCore:
             self._recovery = None
         if (entry := self._recovery) and (lost := self._rollback.lost):
             end = records.End("failed", failure=f"the coordinators lost up to {lost} records")
-            record = end if state.running else entry.record
-            wall_ns = max(now.wall_ns, self._rollback.latest_ledger)  # whatever this clock says
+            record = end if state.running or not state.begun else entry.record
+            # On empty disks this entry's time names the ledger, which agents must know for theirs.
+            wall_ns = renewed(self._rollback.latest_ledger, now.wall_ns)
             return records.encode(replace(entry, record=record, wall_ns=wall_ns, lost=lost))
         if not self.decider.active or self._rollback.objects:
             return None

@@ -46,8 +46,10 @@ class Upkeep:
     def next_record(self, suspected: Collection[str], now: Now) -> Record | None:
         state, now_s = self._state, now.mono_s
         self.waiting_for = ""
-        if not state.begun:
+        if not state.begun and not state.ended:
             return self._begin_first_job(now_s)
+        if not state.begun and (job := self._first_job):  # a `recover` over empty disks ended one
+            self.volunteers.update(dict.fromkeys(job.hosts + job.spares))
         welcome = (host for host in self.volunteers if host not in state.removed)
         if joining := tuple(host for host in welcome if host not in state.known):
             return records.AddSpares(joining)

@@ -46,7 +46,7 @@ async def serve(config: Config, name: str, local: LocalClient) -> None:
         secure["ssl_certfile"] = tls.certificate_path(config.credentials, Peer("coordinator", name))
     elif not is_loopback(host):
         raise ValueError(f"the API may not listen on {host} without credentials")
-    service = Service(name, local, Reports(EvidenceReader(me.data)), me.data)
+    service = Service(name, local, Reports(EvidenceReader(me.data)), me.data, config.job_spec())
     settings = uvicorn.Config(
         create_app(service, tokens),
         host,

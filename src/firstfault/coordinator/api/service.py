@@ -59,8 +59,10 @@ LONG_PAGE = 256  # values
 
 
 class Service:
-    def __init__(self, name: str, local: LocalClient, reports: Reports, data: Path) -> None:
-        self._name = name
+    def __init__(
+        self, name: str, local: LocalClient, reports: Reports, data: Path, in_file: Job | None
+    ) -> None:
+        self._name, self._in_file = name, in_file
         self.local = local
         self.reports = reports
         self._looking: asyncio.Task[bool] | None = None
@@ -217,7 +219,7 @@ class Service:
         if verb == "start":  # it is worded from the state
             await self._be_current()
         request_id = f"{verb}/{action.request_id or uuid.uuid4().hex}"
-        request, actor = _request(verb, action, self.state), action.actor or "api"
+        request, actor = _request(verb, action, self.state, self._in_file), action.actor or "api"
         slot = await self._submit(request, request_id, actor)
         return Done(self.reports.history.rows[slot], self.reports.history.plans.get(slot))
 
@@ -278,17 +280,20 @@ class Service:
         return tuple(event.id for event in events)
 
 
-def _request(verb: str, action: Action, state: JobState) -> records.Request:
+def _request(verb: str, action: Action, state: JobState, in_file: Job | None) -> records.Request:
     hosts = tuple(dict.fromkeys(hostlist.expand(action.hosts)))
     if bool(hosts) != (verb in ("evict", "release", "spares", "remove-spares")):
         raise ValueError(f"`{verb}` {'takes no' if hosts else 'needs'} hosts")
     if verb == "restart" and not action.reason.strip():
         raise ValueError("a full restart needs a reason")
     if verb == "start":
-        if action.job is None and not state.begun:
+        last = state.job if state.begun else in_file if state.ended else None
+        if action.job is not None:
+            job = _checked(action.job)
+        elif last:
+            job = replace(last, spares=_pool_of(last, state))
+        else:
             raise ValueError("no job has run here yet, so `start` needs one")
-        last = replace(state.job, spares=_pool_of(state))
-        job = last if action.job is None else _checked(action.job)
         try:
             PackedJob.of(job).unpack()  # as every agent will
         except hostlist.HostlistError as error:
@@ -307,9 +312,9 @@ def _request(verb: str, action: Action, state: JobState) -> records.Request:
     return requests[verb]
 
 
-def _pool_of(state: JobState) -> tuple[str, ...]:
+def _pool_of(last: Job, state: JobState) -> tuple[str, ...]:
     """The last job's spares, with those that were added while it ran."""
-    placed = set(state.job.hosts)
+    placed = set(last.hosts)
     return tuple(host for host in state.known if host not in placed)
 
 

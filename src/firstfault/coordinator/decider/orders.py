@@ -59,6 +59,11 @@ class Dispatcher:
         self._now_s = 0.0
         self._doubted: dict[str, Heartbeat] = {}  # of agents that may have seen such records
 
+    @property
+    def _has_orders(self) -> bool:
+        """A `recover` over empty disks ends a job that this ledger never began."""
+        return bool(self._state.begun or self._state.ended)
+
     def start_afresh(self) -> None:
         """The state has come from a snapshot, so there are no recent orders to amend."""
         self.changed_at_slot = self._state.slot
@@ -93,7 +98,7 @@ class Dispatcher:
         if before.lineage != state.view.lineage or isinstance(record, records.Begin):
             self._recent.clear()
         self._recent.append((state.slot, state.view))
-        if not hosts or not state.begun:
+        if not hosts or not self._has_orders:
             return []
         if isinstance(record, records.Begin):
             return [Broadcast(self._in_turn(hosts, ()), self._orders(with_job=True))]
@@ -106,7 +111,9 @@ class Dispatcher:
         state, self._now_s = self._state, now_s
         lacks_job = beat.begun < state.begun or beat.ledger not in (0, state.ledger)
         behind = lacks_job or beat.slot < self.changed_at_slot
-        if not behind or not state.begun or now_s < self._delivered_by_s or state.contradicts(beat):
+        if not behind or not self._has_orders or now_s < self._delivered_by_s:
+            return []
+        if state.contradicts(beat):
             return []
         if lacks_job or beat.slot < self._recent[0][0]:
             return self._whole_orders(host, beat, lacks_job, now_s)
