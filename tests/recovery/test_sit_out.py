@@ -326,3 +326,17 @@ def test_after_a_regroup_a_joiner_answers_for_the_group_only_once_it_runs_the_st
     assert site.after(30.0) == ()
     site.rank(1, HERE, "across", late=(Late(1, "across", 26, 0.5, "form@1:8:2"),))
     assert site.after() == out
+
+
+@pytest.mark.parametrize(("earlier", "out", "upset"), [([], 1, ""), (["h6"], 0, "h0")])
+def test_the_host_at_which_failed_paths_meet_sits_out_and_has_it_counted(earlier, out, upset):
+    site = Site()
+    site.probes("h0", "silent", by=earlier)
+    site.after()
+    for rank in range(8):
+        site.rank(rank, FURTHER, "across", for_s=3.0)
+    site.probes("h0", "silent", by=["h2"])
+    for host in ("h0", "h2"):
+        site.probes(host, "answered", by=["h4", "h5", "h6", "h7"])
+    assert site.after() == (out,)
+    assert site.model.next_record().upset == upset

@@ -106,6 +106,11 @@ class SitOuts:
         hosts = tuple(dict.fromkeys(cause.host for cause in named))
         is_lone_outage = len(hosts) == 1 and hosts == tuple(self._reach.away)
         upset = hosts[0] if is_lone_outage or [cause.why for cause in named] == [UNFORMED] else ""
+        weak = [
+            host for host in self._reach.weak if not replicas.isdisjoint(state.replicas_on([host]))
+        ]
+        if len(weak) == 1 and state.topology.closure(state.replicas_on(weak)) == replicas:
+            upset = upset or weak[0]
         return records.SitOut(tuple(sorted(replicas)), reason, hosts=hosts, upset=upset)
 
     def _is_joining(self, replica: int) -> bool:

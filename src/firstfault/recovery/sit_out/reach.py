@@ -31,6 +31,7 @@ from zlib import crc32
 from firstfault.effects import Send
 from firstfault.evidence.positions import Probe
 from firstfault.recovery.roster import Roster
+from firstfault.recovery.sit_out.weak_links import WeakLinks
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Ask, Heartbeat
 
@@ -106,6 +107,8 @@ class Reach:
         self._unanswered: dict[str, tuple[str, ...]] = {}  # by the host that knocks
         self._asked_at_s: dict[str, float] = {}  # by target
         self._followed_at_s = -inf  # the paths that keep hosts apart
+        self._weak_links = WeakLinks()
+        self.weak: set[str] = set()  # hosts at which the paths that have lately failed meet
         self.cut_off: dict[str, str] = {}  # host -> why
         self.away: list[str] = []  # those of them that are silent or unplugged, and no path's end
         self.reached: set[str] = set()  # hosts that respond to a probe
@@ -179,11 +182,13 @@ class Reach:
             if at_s > since_s and self.is_heard(host)
         }
         if self.is_quiet:
-            self.reached = set()
+            self.reached, self.weak = set(), set()
             self.in_doubt = False
             return []
         failed, passed = self._results()
         reached = set(passed)
+        failing = ((host, by) for host in filter(self.is_heard, failed) for by in failed[host])
+        self.weak = self._weak_links.look(failing, 2 * self._roster.timing.settle_s, now_s)
         self.reached, step, trains = reached, self._roster.step, self._trains
         for host, since in self._unheard.items():
             if host in reached or since > step or not trains(host):
@@ -309,9 +314,9 @@ class Reach:
         count = Counter(host for ends in known for host in ends)
         holders = self._state.holders_of_state() if known else set()
 
-        def dispensable(host: str) -> tuple[bool, tuple[bool, str], bool, int]:
+        def dispensable(host: str) -> tuple[bool, tuple[bool, str], bool, bool, int]:
             joins = holders.isdisjoint(self._state.replicas_on([host]))
-            return joins, told[host], not self.is_heard(host), count[host]
+            return joins, told[host], host in self.weak, not self.is_heard(host), count[host]
 
         chosen: dict[str, str] = {}
         for one, other in known:
