@@ -48,10 +48,10 @@ def outvoted():
     return scene(*faults, job=job, duration_s=30)
 
 
-def test_a_rank_that_is_the_odd_one_on_a_second_host_clears_the_first():
+def test_a_rank_that_is_the_odd_one_on_a_third_host_clears_the_others():
     judged = Run(outvoted(), run(outvoted()))
     rules = [each.verdict.findings[0].rule for each in judged.judgements]
-    assert rules[0] == "mismatch" and set(rules[1:]) == {"recurring_error"}
+    assert rules[:2] == ["mismatch"] * 2 and set(rules[2:]) == {"recurring_error"}
     assert not judged.state.aside
 
 

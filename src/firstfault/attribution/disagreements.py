@@ -69,7 +69,7 @@ def cycles(case: Case, circle: int) -> None:
 
 
 def _claim_unless_recurring(case: Case, claim: Claim, odd: list[Position]) -> None:
-    """A rank that is the odd one on a second host follows its code, or was right all along."""
+    """A rank that is the odd one on host after host follows its code, or was right all along."""
     if claim.outcome == "attributed" and len(claim.hosts) == 1 and not case.facts.bundle.final:
         claim = unless_recurring(case.facts, claim, min(odd, key=attrgetter("rank")), MISMATCH)
     case.claim(claim)

@@ -9,7 +9,8 @@ job from host to host. A failure *repeats* an earlier one with the same signatur
 It is the job's once it has repeated on a second host. An exception or a wrong operation says more
 than a kill or a hang does, so in the same rank it is the job's whatever came between. All hangs
 look alike, and two hosts do hang together, so a batch is blamed for hangs only on the third host,
-and never for a signal or a wrong operation.
+and never for a signal or a wrong operation. Two hosts can share the wrong package, so a wrong
+operation takes a third host too.
 """
 
 import dataclasses
@@ -93,6 +94,8 @@ def _came_back(facts: Facts, failure: Failure, evidence: Link) -> Claim | None:
     cleared = {n for each in elsewhere for n in (each.incident, *each.failure.earlier)}
     followed_rank = failure.followed_rank or not repeated
     if len(cleared) < (2 if failure.signature == HANG and not followed_rank else 1):
+        return None
+    if failure.signature == MISMATCH and len({each.failure.host for each in elsewhere}) < 2:
         return None
     hosts = name_hosts(list(dict.fromkeys([*(e.failure.host for e in elsewhere), failure.host])))
     what = failure.signature if failure.signature in OF_LIVE_RANKS else "error"
