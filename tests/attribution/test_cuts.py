@@ -160,6 +160,15 @@ def test_an_unused_port_does_not_convict_a_host_whose_twins_pause_with_it(state)
     assert not any(hosts for hosts, _ in examine(scene.bundle()).open_ends())
 
 
+def test_a_host_whose_kernel_answers_may_be_waiting_for_a_hung_rank_of_its_replica():
+    scene = Scene()
+    scene.silence(3, kernel_answers=True)
+    scene.report(2, enqueued=2)
+    for rank in (0, 4, 1, 5):
+        scene.report(rank, dp(rank % 2), probes={"h3": ("silent", LONG)})
+    assert scene.answer() == ("attributed", "h2")
+
+
 def test_a_host_with_a_port_down_asks_where_the_ranks_are_that_it_waits_on():
     scene = Scene()
     scene.report(3, recv(2, 3), still_s=SHORT, port_down_s=SHORT)

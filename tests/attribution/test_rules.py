@@ -10,6 +10,9 @@ from firstfault.attribution.rules import attribute, examine
 from firstfault.attribution.verdict import to_json
 from firstfault.evidence.positions import Op, Outage, Pause, Position
 from firstfault.job.view import View
+from firstfault.recovery import records
+from firstfault.recovery.sanctions import Sanctions, has_record
+from firstfault.recovery.state import JobState
 from tests.attribution.scene import BEAT, LONG, PING, SHORT, Scene, dp, recv
 
 SILENT, ANSWERED, REFUSED = ("silent", 5.0), ("answered", 5.0), ("refused", 5.0)
@@ -542,3 +545,13 @@ def test_a_suspended_rank_needs_no_twin_that_got_further(scene, suspended, named
     )
     verdict = scene.verdict()
     assert (verdict.hosts if verdict else ()) == named
+
+
+def test_a_lone_sigterm_is_not_held_against_its_host(scene):
+    scene.report(2, state="terminated", enqueued=2)
+    scene.others_wait_on_rank_2()
+    verdict, state = scene.verdict(ended_s={"h2": LONG}), JobState()
+    state.apply(records.Entry(record=records.Begin(scene.job), by="c0", wall_ns=1))
+    closing = Sanctions(state, 2).close(1, verdict, "confirmed", "", ())
+    assert (verdict.hosts, closing.struck, closing.aside) == (("h2",), (), {})
+    assert has_record(verdict.findings[0])

@@ -179,9 +179,10 @@ def _hung(
     what = f"never entered {name_op(missed)}" if missed else "stopped responding"
     if missed and node and not node.is_collective:
         what = f"never entered its side of {name_op(missed)}"
-    if first.state in STOPPED:
-        trouble = "crashed"
-        what = "was terminated" if first.state == "terminated" else "exited early"
+    if first.state == "terminated":
+        trouble, what = "terminated", "was terminated"
+    elif first.state in STOPPED:
+        trouble, what = "crashed", "exited early"
     elif first.state == "loading" and not first.warming_up:
         what = "never finished loading"
     elif all(position.between_steps for position in hung):

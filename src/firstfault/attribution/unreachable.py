@@ -141,9 +141,11 @@ def _silent_s(case: Case, host: str) -> float:
 def _awaited_s(case: Case, host: str) -> float:
     """While others pause or load, only a wait for it shows that more than its agent has stopped."""
     facts = case.facts
-    idle = (each for each in case.graph.idle if facts.circle(each.rank) == TRAINING)
-    if facts.is_healing(host) or not (facts.bundle.moving or any(idle)):
+    idle = [each.rank for each in case.graph.idle if facts.circle(each.rank) == TRAINING]
+    if facts.is_healing(host) or not (facts.bundle.moving or idle):
         return inf
+    if not facts.replicas_at(facts.places[host]).isdisjoint(map(facts.topology.replica, idle)):
+        return 0.0  # it may itself be waiting for that rank
     waiters = [node.waiters[0] for node in _stuck_between(case, host)]
     case.want_ages.update(facts.hosts(each.rank for each in waiters[:1]))
     return max((max(w.still_s, w.apart_s) - w.allowed_s for w in waiters), default=0.0)

@@ -26,6 +26,7 @@ Shape = Literal[
 Trouble = Literal[
     "broken",  # a fatal hardware record
     "crashed",  # a process ended, on hardware that may be sound
+    "terminated",  # another program asked a process to end, which says nothing of its host
     "lost",  # a host was away, and is back, but the job did not survive that
     "absent",  # a host is silent or unplugged, and may come back
     "cut",  # so may the path between two hosts

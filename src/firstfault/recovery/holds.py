@@ -34,7 +34,7 @@ from firstfault.recovery.sanctions import has_record, is_away
 from firstfault.recovery.state import Incident, JobState
 from firstfault.recovery.supply import Supply
 
-_NOT_A_WAIT = ("broken", "crashed", "lost", "raised")
+_NOT_A_WAIT = ("broken", "crashed", "terminated", "lost", "raised")
 _ONLY_STILL = ("stuck", "between_steps", "starting", "stalled")
 CALM_SETTLES = 2  # a new view hides a standing fault for up to one settle time
 

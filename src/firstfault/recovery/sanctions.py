@@ -4,6 +4,7 @@
 |---|---|
 | A fatal record, or a rank that hung | Is quarantined until it is released |
 | A failed process | Gets a strike, and is quarantined at `max_strikes` |
+| A process that got SIGTERM | Stays in service |
 | Silent, unplugged or rebooted | Is absent until it is sound again. The second time, quarantined |
 | Stopped, with no agent to say how | The same: from outside, a reboot looks just like that |
 | One of an ambiguous verdict's | Is a suspect until it is released, or another's record explains |
@@ -26,7 +27,7 @@ BREAKER_WINDOW_NS = 3600 * 10**9
 MIN_BREAKER_HOSTS = 4
 BREAKER_SHARE = 0.02  # of the job's hosts in an hour: a hundred times a large job's usual rate
 
-_BY_RECORD: tuple[Trouble, ...] = ("broken", "crashed", "lost", "raised", "recurring")
+_BY_RECORD: tuple[Trouble, ...] = ("broken", "crashed", "terminated", "lost", "raised", "recurring")
 _AWAY: tuple[Trouble, ...] = ("absent", "cut")
 
 
@@ -103,7 +104,7 @@ class Sanctions:
         aside: dict[str, Aside] = {}
         struck: dict[str, None] = {}
         for finding in verdict.findings if not self._state.job.policy.observe_only else ():
-            for host in finding.hosts:
+            for host in finding.hosts if finding.trouble != "terminated" else ():
                 why = None if host in spared else self._aside(host, finding, verdict, number)
                 if why:
                     aside[host] = self._unless_breaker(host, why)

@@ -8,6 +8,7 @@ from firstfault.job import hostlist
 CAUSES = {
     "broken": "hardware error",
     "crashed": "process died",
+    "terminated": "process terminated",
     "lost": "host rebooted or stood still",
     "absent": "host or port down",
     "cut": "network path down",
@@ -43,6 +44,7 @@ _BY_RULE = dict.fromkeys(
 _BY_TROUBLE = {
     "broken": "Have the device that the record names reset or replaced. " + _RELEASE,
     "crashed": "One dead process needs no repair. If it comes again on {hosts}, check its memory.",
+    "terminated": "Find what sent SIGTERM on {hosts}: a user, a scheduler or a memory daemon.",
     "lost": "Look in the kernel's and the power's logs on {hosts} for why it was away.",
     "absent": "Check the power, ports and switch of {hosts}. A host returns to the pool by itself "
     "once it is sound, unless this has happened before.",
