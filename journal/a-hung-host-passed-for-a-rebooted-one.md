@@ -6,8 +6,10 @@
 
 **Cause.** From outside, such a hang looks like a quick reboot. Nothing looked again once the agent could tell them apart.
 
-**Fix.** The agent's first heartbeat shows whether the old ranks are still there, and how long they have been still. If they are, the verdict is confirmed and the host quarantined.
+**Fix.** The agent's first heartbeats show whether the old ranks are still there, and how long they have been still. If they are, the verdict is confirmed and the host quarantined.
 
 **Test.** `tests/policy/test_standing.py::test_a_host_that_stopped_with_no_agent_stays_out_only_if_it_proves_to_have_hung`, with a reboot as its control.
 
-**Limit.** Only the coordinators that hear that heartbeat know it. A host that hung and was then rebooted returns once, like any that rebooted.
+**What failed.** The first version kept what a host had said before its silence. A long pause of the job's could then quarantine it for a later reboot. `tests/recovery/test_returns.py` has that case.
+
+**Limit.** Only the coordinators that hear those heartbeats know it. A host that hung and was then rebooted returns once, like any that rebooted.

@@ -73,6 +73,8 @@ def _of_a_hang(state: JobState, roster: Roster, host: str, now: Now) -> records.
     why, generation = state.aside[host], roster.still_holds.get(host)
     if not (why.returns and why.incident) or generation is None:
         return None
+    if roster.silent_s(host, now.mono_s) > roster.patience_s:
+        return None  # what it last said is from before
     incident = state.incidents[why.incident - 1]
     hung = [f for f in incident.verdict.findings if f.trouble == "stuck" and host in f.hosts]
     if not hung or host in incident.cleared or generation >= incident.epoch:

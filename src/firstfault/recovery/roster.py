@@ -39,7 +39,8 @@ class Roster:
         self.read_to_s = inf  # heartbeats that arrived after this may still be in a queue
         self.motion = Motion()
         self.checkpoint_troubles: dict[str, str] = {}  # by host
-        # By host: a generation whose ranks were there, and long still, when it was last heard anew.
+        # By host: a generation of which it has had a long-still rank since its last silence. Its
+        # agent ends a replaced one at once, so few heartbeats may show it.
         self.still_holds: dict[str, int] = {}
         self._leaving: set[str] = set()
         self._knocked_at_s: dict[str, float] = {}
@@ -73,10 +74,9 @@ class Roster:
                 heard_at_s[other] = min(now_s, heard_at_s[other] + deaf_s)
         self._heard_any_at_s = now_s
         last_s = heard_at_s.pop(host, now_s)
-        if previous is None or now_s - last_s > self.patience_s:
-            self._note_survivors(host, beat)
         if now_s - last_s > self.patience_s:
             self._back_at_s[host] = now_s
+            self.still_holds.pop(host, None)
             if now_s - last_s - self._reconnecting_s(last_s, now_s) > self.patience_s:
                 self._away_until_s[host] = now_s
         heard_at_s[host] = now_s
@@ -96,6 +96,10 @@ class Roster:
                 self.step = duty.step
             if duty.phase != "training":
                 self.phases[host] = duty.phase
+            if duty.most_still_s >= self.timing.stall_limit_s and duty.phase not in _ENDED:
+                self.still_holds[host] = duty.generation
+            elif self.still_holds and duty.moving:
+                self.still_holds.pop(host, None)
         for probe in beat.probes:  # a report tells only of a change, which may be long past
             if probe.host in self.beats:
                 self._probed.setdefault(probe.host, {})[host] = probe, now_s
@@ -109,13 +113,6 @@ class Roster:
         if found and found.lineage == lineage and (not self.checkpoint or found > self.checkpoint):
             self.checkpoint, self.checkpoint_folder = found, beat.checkpoint_folder
         return previous
-
-    def _note_survivors(self, host: str, beat: Heartbeat) -> None:
-        """Its agent is about to end any that have been replaced, so only this shows them."""
-        self.still_holds.pop(host, None)
-        for duty in beat.duties:
-            if duty.phase not in _ENDED and duty.most_still_s >= self.timing.stall_limit_s:
-                self.still_holds[host] = duty.generation
 
     def _reconnecting_s(self, from_s: float, to_s: float) -> float:
         """How much of that time agents may have needed to find this coordinator again."""
