@@ -5,7 +5,10 @@ import pytest
 from firstfault.coordinator.decider.core import Refused
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records
+from firstfault.recovery.planner import Planner
+from firstfault.recovery.supply import Supply
 from tests.decider.site import Site
+from tests.recovery.test_any_order import finding, verdict_of
 
 
 def test_a_host_that_lost_its_disk_may_not_start_a_replica_that_sits_out():
@@ -238,3 +241,14 @@ def test_a_start_that_is_short_of_spares_names_the_ready_ones_that_it_does_not_l
     site.wait(1)
     with pytest.raises(Refused, match="add spare0, which is ready, to the job's `spares`"):
         site.start(spares=())
+
+
+def test_the_record_of_a_host_that_was_replaced_unseen_refines_that_verdict():
+    site = Site.training()
+    unseen = verdict_of(finding("h2", "stuck"))
+    plan = Planner(site.state, Supply(["spare0"], {"h2"}), {1: unseen}).for_failure()
+    site.choose(records.Ruling(unseen, b"", plan))
+    site.post("h2")
+    site.wait(1)
+    assert [each.verdict.refines for each in site.state.incidents] == [None, 1]
+    assert site.state.aside["h2"].standing == "quarantined"

@@ -30,6 +30,8 @@ from firstfault.recovery.state import JobState
 GATHER_S = 0.02  # after telling evidence, for faults of the same instant and the first symptoms
 MANY_HOSTS = 32  # when more than these are late at once, the cause is more likely our own backlog
 
+_UNPROVED = ("suspect", "absent")  # a record of such a host sharpens the verdict that put it out
+
 
 class Investigation:
     def __init__(
@@ -119,7 +121,8 @@ class Investigation:
             open_evidence.ended_s([], now_s)
             return None
         events = open_evidence.events(now_s)
-        suspects = [state.aside.get(event.host) for event in events if event.fault]
+        earlier = (state.aside.get(event.host) for event in events if event.fault)
+        unproved = (why.incident for why in earlier if why and why.standing in _UNPROVED)
         loud = nlargest(2, ((beat.errors, host) for host, beat in roster.beats.items()))
         (errors, loudest), (runner_up, _) = [*loud, (0, ""), (0, "")][:2]
         bundle = Bundle(
@@ -136,6 +139,6 @@ class Investigation:
             leavers=gone,
             shared=shared,
             unasked=self.pull.untold_ends,
-            refines=next((a.incident for a in suspects if a and a.standing == "suspect"), None),
+            refines=next(unproved, None),
         )
         return examine(bundle)
