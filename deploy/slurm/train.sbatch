@@ -116,8 +116,9 @@ await_the_end() {
     sleep 10
   done
 }
-need_agents() {
+look_after() { # the stop is asked for until it shows, since no coordinator may answer at first
   kill -0 "$agents" 2>/dev/null || give_up "srun has ended, and every agent with it"
+  if $warned && [[ $job && $condition != stopping ]]; then firstfault stop --yes --wait 0 || true; fi
 }
 failure() { # how this job ended, unless it ended well. The next may have begun by now
   { firstfault history --json --last 10000 || true; } | python3 -c '
@@ -176,10 +177,11 @@ finish() { # after scancel too. A job that is left running would have its hosts 
   kill "$agents" 2>/dev/null || true
 }
 trap finish EXIT
-trap 'if $elastic && runs; then firstfault stop --yes --wait 540 || true; fi' USR1
+warned=false
+trap 'warned=$elastic' USR1
 
 begin
-await_the_end need_agents || give_up "$(say held)"
+await_the_end look_after || give_up "$(say held)"
 for _ in {1..30}; do # a coordinator that lags may lack the end
   how=$(failure)
   if [[ $how != "how the job ended is not known" ]]; then break; fi

@@ -298,6 +298,63 @@ def test_nor_is_one_after_which_its_host_reported_no_second_failure(tmp_path, st
     assert judged(tmp_path, files) == ("attributed", (BROKEN,))
 
 
+def life_ends(place, at, failed=None):
+    """What torchrun says as it restarts both of a host's ranks: one has failed, or it stops them."""
+    pid = 100 * int(at[-2:]) + 10 * place
+    lines = torchrun(place, 0, failed or 1, at=at, pid=pid)[:2]
+    return lines if failed else [lines[0], lines[0].replace(f"process {pid + 1}", f"process {pid}")]
+
+
+def first_life(place):
+    if place == 1:
+        return life_ends(place, "08:59:51", -9)
+    return reset(2 * place) + reset(2 * place + 1) + life_ends(place, "08:59:52")
+
+
+@pytest.mark.parametrize("stepping", [[0], []])
+@pytest.mark.parametrize("ends", ["well", "by an error"])
+def test_a_start_that_torchrun_restarted_is_over_on_hosts_that_log_no_step(
+    tmp_path, ends, stepping
+):
+    def last_life(place):
+        if ends == "well":
+            return [] if stepping else life_ends(place, "09:00:45")
+        ended = raised("KeyError: 1", 4) if place == 2 else reset(2 * place)
+        return ended + torchrun(place, 0, 1, at="09:00:45")
+
+    files = {
+        f"{host}/train.log": first_life(at) + steps() * (at in stepping) + last_life(at)
+        for at, host in enumerate(HOSTS)
+    }
+    job = {"job.json": [f'{{"hosts": "{" ".join(HOSTS)}", "ranks_per_host": 2}}']}
+    assert judged(tmp_path, files | job) == (
+        NOBODY if ends == "well" else ("attributed", (BROKEN,))
+    )
+
+
+def test_nodes_count_their_attempts_apart(tmp_path):
+    def name(place, attempt):
+        return f"{HOSTS[place]}/7_abcdefg{place}/attempt_{attempt}/0/stderr.log"
+
+    files = {name(0, 0): steps() + reset(0), name(1, 0): raised("OSError: past", 1)}
+    files |= {name(1, 1): reset(1), name(2, 0): reset(2), name(2, 1): raised("KeyError: 1", 2)}
+    assert judged(tmp_path, files) == ("attributed", (BROKEN,))
+
+
+@pytest.mark.parametrize("dated", [True, False])
+def test_a_log_dir_that_two_jobs_used(tmp_path, dated):
+    def logs_of(name, hour, culprit):
+        began = [f"[W504 {hour}:00:00.1 socket.cpp:207] connecting"] * dated
+        return {
+            f"{HOSTS[at]}/7_{name}{at}/attempt_0/0/stderr.log": began
+            + (raised("KeyError: 1", at) if at == culprit else reset(at))
+            for at in range(4)
+        }
+
+    files = logs_of("zzzzzzz", "08", 1) | logs_of("aaaaaaa", "09", 2) | {"notes.log": steps()}
+    assert judged(tmp_path, files) == (("attributed", (BROKEN,)) if dated else NOBODY)
+
+
 # ---- kernel logs
 
 

@@ -241,6 +241,15 @@ def test_a_replica_that_is_parked_from_the_start_misses_its_steps():
     assert report.goodput == pytest.approx(2 / 3, abs=1e-3)
 
 
+def test_a_missed_step_is_worth_no_more_than_the_steps_took():
+    """No usual step has been learned, and the job's file guesses one second."""
+    ledger = Ledger()
+    ledger.add(records.Begin(replace(Scene().job, elastic=True), parked=(2,)), wall_ns=990 * S)
+    ledger.add(records.Healed((0, 1)), wall_ns=1000 * S, pace=Pace(0, 1, 1000 * S, 0.0))
+    ledger.add(records.Note("pace", ""), wall_ns=1009 * S, pace=Pace(0, 91, 1009 * S, 0.0))
+    assert goodput.report(folded(ledger), None, 1009 * S, None).goodput == pytest.approx(2 / 3)
+
+
 def test_an_outage_counts_though_a_proposer_restarted_during_it():
     ledger = outage()
     plan = records.Plan(epoch=1, scope="full", trigger="failure", reason="", replicas=(0, 1, 2),

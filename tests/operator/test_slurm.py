@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -85,6 +86,22 @@ def test_an_answer_that_no_majority_confirmed_ends_no_job(url, tmp_path, monkeyp
     (tmp_path / "outage").touch()
     assert submit(env).returncode == 0
     assert (tmp_path / "status.stale").read_text() == ""
+
+
+def test_the_checkpoint_is_asked_for_once_a_coordinator_answers(url, tmp_path):
+    env, copy = stage(tmp_path), tmp_path / "train.sbatch"
+    copy.write_text(SCRIPT.read_text().replace("elastic=false", "elastic=true"))
+    with subprocess.Popen(["bash", copy], env=env) as script:
+        try:
+            until((tmp_path / "waiting").exists)
+            (tmp_path / "status.json").rename(tmp_path / "away")
+            script.send_signal(signal.SIGUSR1)
+            looks = (tmp_path / "waiting").stat().st_size
+            until(lambda: (tmp_path / "waiting").stat().st_size > looks + 2)
+            (tmp_path / "away").rename(tmp_path / "status.json")
+            until(lambda: "stop --yes" in (tmp_path / "calls").read_text())
+        finally:
+            script.terminate()
 
 
 def test_a_cancelled_allocation_stops_its_own_job(url, tmp_path):

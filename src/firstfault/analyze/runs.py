@@ -1,37 +1,85 @@
 """Leaves out the files that another run of the job left in the same folder."""
 
+import re
 import statistics
+from collections import defaultdict
 from collections.abc import Callable
 from math import inf
 
 from firstfault.analyze import paths
-from firstfault.analyze.collect import Collected, Skipped
+from firstfault.analyze.collect import EMPTY, Collected, Skipped
 from firstfault.analyze.dumps import Dump
 from firstfault.analyze.logfile import Log
+from firstfault.analyze.who import NOBODY
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 
 # PyTorch's default time-out. The ranks of one run all block much sooner after the first does.
 RUNS_APART_S = 600
 ZONES_APART_S = 15 * 3600  # the most that two programs' stamps for one moment differ by
 
+_LAUNCH = re.compile(r"(.*?)([^/]*_[a-z\d_]{8})/attempt_\d")
+_EARLIER = "it is of an earlier run"
+_UNDATED = "its node has several runs' folders, and no date shows which is the last"
+
 
 def keep_one_run(collected: Collected) -> None:
     _keep_latest_job(collected)
+    _keep_latest_launches(collected)
     _keep_one_attempt(collected)
     _keep_latest_generations(collected)
     _keep_logs_of_one_time(collected)
     _keep_dumps_of_one_time(collected)
 
 
+def _keep_latest_launches(collected: Collected) -> None:
+    """torchrun makes a folder for each node of each job, so a --log-dir may hold several jobs'."""
+    folders: dict[str, dict[str, list[Log]]] = defaultdict(dict)  # by --log-dir, then by name
+    empty = (Log(x.path, {}, NOBODY) for x in collected.skipped if x.why == EMPTY)
+    for log in (*collected.logs, *empty):
+        if found := _LAUNCH.match(log.path):
+            folders[found[1]].setdefault(found[2], []).append(log)
+    left_out: dict[str, Skipped] = {}
+    for launches in folders.values():
+        ends = {name: _latest(logs) for name, logs in launches.items()}
+        voices = {name: set[str | int]().union(*map(_voices, x)) for name, x in launches.items()}
+        for name, logs in launches.items():
+            # Nodes may share one, and then only a rank that is in two folders shows two jobs.
+            rivals = [x for x in launches if len(folders) > 1 or voices[x] & voices[name]]
+            end, others = ends[name], [ends[rival] for rival in rivals if rival != name]
+            if end and any(other and other.since(end) > 0 for other in others):
+                left_out |= {log.path: Skipped(log.path, _EARLIER) for log in logs}
+            elif others and not (end and all(others)):
+                left_out |= {log.path: Skipped(log.path, _UNDATED, unread=True) for log in logs}
+    collected.skipped += (left_out[log.path] for log in collected.logs if log.path in left_out)
+    collected.logs = [log for log in collected.logs if log.path not in left_out]
+
+
+def _latest(logs: list[Log]) -> Stamp | None:
+    ends = [log.ended for log in logs if log.ended]
+    return max(ends, key=lambda stamp: stamp.since(ends[0]), default=None)
+
+
 def _keep_one_attempt(collected: Collected) -> None:
-    """The last of torchrun's attempts that trained. Later ones only failed to start."""
-    found = [
-        (any(note.reading.kind == "progress" for note in log.notes), int(log.named["attempt"]))
-        for log in collected.logs
-        if "attempt" in log.named
-    ]
-    _, kept = max(found, default=(False, 0))
-    _keep(collected, "attempt", lambda log: kept)
+    """The last of torchrun's attempts that trained. Later ones only failed to start.
+
+    A node counts only the restarts for which it saw a rank fail, and writes over its folder at the
+    others. So unless all nodes have counted alike, only their last attempts are of one start.
+    """
+    latest: dict[str, int] = defaultdict(int)  # by the folder that holds a node's attempts
+    for path in [log.path for log in collected.logs] + [x.path for x in collected.skipped]:
+        if attempt := paths.fields(path).get("attempt"):
+            latest[_node(path)] = max(latest[_node(path)], int(attempt))
+    logs = [log for log in collected.logs if "attempt" in log.named]
+    trained = [log for log in logs if any(x.reading.kind == "progress" for x in log.notes)]
+    if trained and len({latest[_node(log.path)] for log in logs}) == 1:
+        kept = max(int(log.named["attempt"]) for log in trained)
+        _keep(collected, "attempt", lambda log: kept)
+    else:
+        _keep(collected, "attempt", lambda log: latest[_node(log.path)])
+
+
+def _node(path: str) -> str:
+    return path.rpartition("attempt_")[0]
 
 
 def _keep_latest_job(collected: Collected) -> None:
@@ -91,7 +139,7 @@ def _keep_logs_of_one_time(collected: Collected) -> None:
         or any(ended_s + CLOCK_SLACK_S < latest_s.get(voice, -inf) for voice in _voices(log))
     }
     collected.logs = [log for log in collected.logs if log.path not in earlier]
-    collected.skipped += (Skipped(path, "it is of an earlier run") for path in sorted(earlier))
+    collected.skipped += (Skipped(path, _EARLIER) for path in sorted(earlier))
 
 
 def _last_step(log: Log) -> Stamp | None:

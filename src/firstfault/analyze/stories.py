@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from firstfault.analyze import giving_up, paths
+from firstfault.analyze import giving_up, lives, paths
 from firstfault.analyze.clocks import Clocks
 from firstfault.analyze.identities import Identities, Line
 from firstfault.analyze.layout import UNNAMED
@@ -136,7 +136,7 @@ class Stories:
         errors = [line for line in errors if not _lists_itself(line)]
         self._outlived = self.clocks.outlived(
             [x for x in errors if not (_is_record(x) and x.stamp)]
-        )
+        ) | lives.outlived([x for x in identities.lines if not _is_record(x)], self.layout)
         failed = {x.log.path for x in errors if x.note.is_exit and not self._follows_a_stop(x)}
         # No process had failed when these orders came, so the job was stopped from outside.
         self._from_outside = {
@@ -157,7 +157,8 @@ class Stories:
             _share_unsigned_waits(here, len(self.layout.ranks_on(host)))
         self._words_of_waits: dict[str, list[Line]] = defaultdict(list)  # by host
         for line in _told_of_giving_up(identities.lines):
-            if not (self._is_stepped_past(line) or self._follows_a_stop(line)):
+            is_past = line in self._outlived or self._is_stepped_past(line)
+            if not (is_past or self._follows_a_stop(line)):
                 self._words_of_waits[line.who.host].append(line)
         self.clocks.line_up(self._waits_began())
         self.stalled_at = self._date_stall()

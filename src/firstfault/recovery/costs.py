@@ -149,7 +149,7 @@ class Costs:
                 # A replica that has rejoined with no copy took part in the latest step.
                 missed = max(0, gained * len(charge.replicas) - len(charge.replicas & rejoined))
                 charge.dropped += missed
-                charge.dropped_s += missed * step_s / job.dp
+                charge.dropped_s += missed * min(step_s, stood_s / max(1, gained)) / job.dp
 
     def _note_copying(self, record: records.Record, rejoined: set[int]) -> None:
         """Such a replica is healed during its first step, and any other only after it."""
