@@ -5,7 +5,7 @@ Each was read by a model that had not written it.
 | Check | Why it changed | What its reader found |
 |---|---|---|
 | The audit's `hearing` | It failed the short audit in 2 of 3 runs, when the only stepping host's agent had been killed. `unheard` was then true | The old check was wrong. The new one is looser in that case alone, but still excuses up to 5 s even if the agent is back sooner |
-| The simulator's scope | An error with no root now restarts only the replicas that it killed, where it restarted all | Looser than needed. It now applies only to findings that name no host. It counts an exit of any cause, and no planted bug tests this branch |
+| The simulator's scope | An error with no root now restarts only the replicas that it killed, where it restarted all | Looser than needed. It now applies only to findings that name no host. It counts an exit of any cause, and a planted bug was added later |
 | The audit's scope | It was widened for the same plans | It trusted the verdict's own ranks, and the audit injects no exception. The change was undone |
 | Two tests of `analyze` | A host with no logs, and a damaged dump, no longer convict | Still exact, but they ask for less |
 | `run`'s escapes | A file now gets a rank's bytes unchanged | Looser on purpose. A new test checks a terminal |

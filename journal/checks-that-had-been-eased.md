@@ -13,6 +13,7 @@ Each excuse in the simulator's checks was taken out in turn, on the same histori
 | `status` of an unchanged script goes by the told step (K119) | One `healthy` run, and two fixed seeds | Kept: a short run of quick operations and then stillness is also what one long step looks like. The strict form is an expected failure |
 | A sit-out may cost one forming of a group (K124) | One `outage` run, by 0.2 s | Kept: nobody knows that a stop is about to end. The strict form is an expected failure |
 | The sound one of two that disagree may stay aside (K122) | None, but an aimed case shows it | Kept. The strict form is an expected failure |
+| A needless rollback passed outside `outage` (K124) | None in about 200 | `dropped` now fails it in every mode, and a planted bug shows that |
 | A crash restarts its host's other replicas, a fatal record outlasts its fault, and a slow or flaky host is named (K122, K123) | One run, for the first | Kept, as the old checks were wrong: the fourth promise is about a root's host, and the manual promises the other two |
 
 The expected failures are in `tests/virtual/test_strict.py`.

@@ -15,7 +15,7 @@ from firstfault.rank.driver.core import Driver
 from firstfault.rank.driver.tree import Reduction
 from firstfault.rank.driver.vote import EMPTY
 from firstfault.rank.fence import Fence
-from firstfault.recovery import incidents, records
+from firstfault.recovery import incidents, planner, records
 from firstfault.sim.oracle.trace import Trace
 from firstfault.sim.virtual.ground import Cores
 from firstfault.wire.messages import Ack
@@ -173,3 +173,19 @@ def test_a_second_plan_for_an_epoch(monkeypatch):
 
     monkeypatch.setattr(Decider, "proposal", again)
     assert caught(scenario, "a plan for epoch 1 follows epoch 1")
+
+
+def test_a_rollback_for_one_replicas_fault(monkeypatch):
+    scenario = passing(fault("gpu_fatal", "h3"))
+    monkeypatch.setattr(planner.Planner, "_escalation", lambda *_: "no_live_holder")
+    assert caught(scenario, "though [0, 2, 3] could train on")
+
+
+def test_a_plan_for_an_error_with_no_root_that_takes_a_live_replica_too(monkeypatch):
+    hosts = "h1", "h3", "h5", "h7"
+    crashes = [fault("rank_crash", host, id=host, cause="exception") for host in hosts]
+    scenario = passing(*crashes, job={"dp": 6}, duration_s=20)
+    assert outcome_of(scenario).verdicts[0].hosts == []
+    raised = planner.replicas_that_raised
+    monkeypatch.setattr(planner, "replicas_that_raised", lambda *given: raised(*given) | {4})
+    assert caught(scenario, "restarts replicas [4], which depend on no root")

@@ -28,6 +28,9 @@ DATED_S = 0.05  # how late the history can date a step
 REORDERED_LAG = 1.5  # times `lag_s`, at most
 
 _STOPS_A_RANK = KILLS | BLOCKS | faults.CommonCause
+_UNFELT_WHILE_LOADING = (
+    faults.GpuHang | faults.CollectiveMismatch | faults.GpuFatal | faults.PathBlackhole
+)
 
 
 def late_verdicts(run: Run) -> Iterator[str]:
@@ -64,9 +67,9 @@ def _overtaken_s(run: Run, hit: Injected) -> float:
 
 
 def _loading(run: Run, hit: Injected) -> list[tuple[float, float]]:
-    """A process that loads makes no move, so while it should be loading, no hang stops it."""
+    """A process that loads makes no move and uses no path, so these faults do not stop it."""
     fault, timing = hit.fault, run.scenario.timing
-    if not isinstance(fault, faults.GpuHang | faults.CollectiveMismatch | faults.GpuFatal):
+    if not isinstance(fault, _UNFELT_WHILE_LOADING):
         return []
     for_s = timing.resync_s + (timing.step_s if isinstance(fault, faults.CollectiveMismatch) else 0)
     shown_s = hit.at_s + fault.report_delay_s if isinstance(fault, faults.GpuFatal) else math.inf
@@ -100,9 +103,13 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
     if isinstance(hit.fault, faults.CollectiveMismatch):
         return _mismatched_s(run, hit, by_s)
     if isinstance(hit.fault, faults.GpuHang):
-        # Its rank still ends a pass, and an earlier fault can put that off until a plan.
+        # Its rank still ends a pass, and an earlier fault can put that off until it is over.
         step_s = run.scenario.timing.step_s
-        freed_s = (made.at_s + step_s for made, _ in run.plans if hit.at_s < made.at_s < by_s)
+        ends_s = [made.at_s for made, _ in run.plans]
+        ends_s += [
+            other.until_s for other in run.faults.values() if isinstance(other.fault, BLOCKS)
+        ]
+        freed_s = (at_s + step_s for at_s in ends_s if hit.at_s < at_s < by_s)
         latest_s = max([hit.at_s + longest_pass_s(run.scenario), *freed_s])
         return min(max(hit.at_s, _last_move_s(run, hit, by_s)), latest_s)
     if isinstance(hit.fault, faults.CommonCause):  # it strikes the next step

@@ -61,12 +61,26 @@ def only_the_stopped_are_dropped(run: Run) -> Iterator[str]:
         if plan.scope == "full":
             if not stopped:
                 yield f"the job was restarted at {made.at_s:.1f} s, though no replica had stopped"
+            elif sound := _could_train_on(run, made, plan, stopped):
+                yield f"the job was restarted at {made.at_s:.1f} s, though {sound} could train on"
             continue
         lagging = tuple(set[str]().union(*laggards(run, made.at_s).values()))
         stopped |= run.topology.closure(served(run, made.before, lagging + _crashed(run, plan)))
         stopped |= _last_to_disagree(run, made, plan, stopped) | _kept_out(run, made, plan)
         for replica in sorted(set(plan.replicas) - stopped - set(made.before.parked)):
             yield f"replica {replica} was restarted at {made.at_s:.1f} s, though it had not stopped"
+
+
+def _could_train_on(run: Run, made: Decision, plan: records.Plan, stopped: set[int]) -> list[int]:
+    """Those that took the latest step and are sound, if they are enough for a partial restart."""
+    steps = (step for step in reversed(run.steps) if step.at_s < made.at_s)
+    last = next((step for step in steps if step.lineage == made.before.lineage), None)
+    if not (last and run.job.elastic):
+        return []
+    since = (each.replicas for at, each in run.plans if last.at_s - ORDER_S < at.at_s < made.at_s)
+    lost = stopped.union(_last_to_disagree(run, made, plan, stopped), *since)
+    sound = sorted(set(last.members).intersection(made.before.members(run.job)) - lost)
+    return sound if len(sound) >= run.job.min_replicas else []
 
 
 def _last_to_disagree(run: Run, made: Decision, plan: records.Plan, stopped: set[int]) -> set[int]:
