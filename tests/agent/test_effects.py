@@ -296,3 +296,13 @@ def test_a_health_check_that_cannot_be_killed_fails_and_is_repeated(monkeypatch)
     monkeypatch.setattr(os, "killpg", refuse)
     uvloop.run(scenario())
     assert not any(results)
+
+
+def test_a_heartbeat_tells_the_hosts_time(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            await cluster.train()
+            first = cluster.beats["h0"]
+            await until(lambda: cluster.beats["h0"].wall_ns > first.wall_ns > 0)
+
+    uvloop.run(scenario())

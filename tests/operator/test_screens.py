@@ -123,10 +123,47 @@ def test_a_death_that_its_agent_learns_of_late_explains_the_errors_since():
     ledger, scene = begun(), Scene()
     scene.others_wait_on_rank_2(still_s=4.0)
     scene.fault(2, "killed")
-    scene.events[:] = [replace(event, hlc=100 * S) for event in scene.events]
+    scene.events[:] = [replace(event, wall_ns=100 * S) for event in scene.events]
     ledger.add(records.Ruling(scene.verdict(), bundle.encode(scene.bundle()), held="paused"))
     (course,) = folded(ledger).courses
-    assert [course.spans(replace(scene.events[0], hlc=at * S)) for at in (90, 96)] == [False, True]
+    assert [course.spans(replace(scene.events[0], wall_ns=at * S)) for at in (90, 96)] == [
+        False,
+        True,
+    ]
+
+
+@pytest.mark.parametrize("off", ["h0", "h2", "the coordinator"])
+@pytest.mark.parametrize("off_s", [-90, 90])
+def test_no_clock_gives_an_error_to_the_wrong_incident(off, off_s):
+    """h2's GPU dies at 200 s, and the verdict closes at 210 s. A real decider stamps both."""
+    history, scene = History(), Scene()
+
+    def at(mono_s, whose="the coordinator"):
+        return Now(mono_s, int((mono_s + off_s * (whose == off)) * S))
+
+    def add(record, mono_s):
+        draft = records.Entry(record=record, by="c0", wall_ns=0)
+        value = records.encode(decider._drafter.bookkeeper.stamped(draft, at(mono_s)))
+        history.apply(value)
+        decider.on_chosen(value, at(mono_s))
+
+    decider = Decider("c0", ("c0",), None, at(190.0))
+    add(records.Begin(scene.job), 190.0)
+    for tenth in range(1900, 2000, 4):
+        for host in scene.job.hosts:
+            held_up_s = 3 * (tenth > 1990 and host == "h0")
+            wall_ns = at(tenth / 10 - held_up_s, host).wall_ns
+            beat = Heartbeat(1, 1, 1, 0, (), True, wall_ns=wall_ns)
+            decider.on_heartbeat(host, beat, at(tenth / 10))
+    scene.fault(2, "device", wall_ns=at(200.0, "h2").wall_ns)
+    add(records.Ruling(scene.verdict(), bundle.encode(scene.bundle()), held="paused"), 200.1)
+    add(records.Close((records.Closing(1, "resumed", "it moved again"),)), 210.0)
+    (course,) = history.courses
+    errors = (
+        Event("h0", 7, "bulk", 1, 1, ns, ns, 0, 0, "symptom", "abort", "gave up")
+        for ns in (at(mono_s, "h0").wall_ns for mono_s in (198, 200, 209, 213))
+    )
+    assert list(map(course.spans, errors)) == [False, True, True, False]
 
 
 def test_the_page_draws_each_job_and_does_not_loop(page, url, ledger):

@@ -95,6 +95,7 @@ class Ruling(_Record, frozen=True):
     closings: tuple[
         Closing, ...
     ] = ()  # its own, if it needs no plan; of a held one that it narrows
+    ahead_s: dict[str, float] = {}  # hosts' clocks, of the entry's, where they are far from it
 
 
 class Replan(_Record, frozen=True):

@@ -115,6 +115,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     knocked: tuple[str, ...] = ()  # hosts whose kernels answer its knocks
     mark: int = 0  # `Orders.mark` at `slot`; 0 if it is not known
     listed: int = 0  # the `digest` of the coordinators that it is sent to, if a file lists them
+    wall_ns: int = 0  # by the host's clock, which dates its events
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

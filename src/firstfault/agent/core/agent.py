@@ -335,7 +335,7 @@ class Agent:
             failed_check = self._passed_check is False and self.idle
             self._pulse.broken = self._hardware.broken or failed_check
             self._pulse.untold = reporter.untold
-            self._out += self._pulse.beat(self._orders, healthy, self._triage.errors, now_s)
+            self._out += self._pulse.beat(self._orders, healthy, self._triage.errors, now)
         self.wake_at = min(
             self._pulse.look_at,
             reporter.look_at,

@@ -11,7 +11,7 @@ from firstfault.agent.core.probes import MAX_TARGETS, Prober
 from firstfault.agent.core.recorder import Recorder
 from firstfault.agent.core.supervisor import Supervisor
 from firstfault.agent.core.vitals import Vitals
-from firstfault.effects import Broadcast
+from firstfault.effects import Broadcast, Now
 from firstfault.wire.messages import Duty, Heartbeat, Orders, Overheard, Untold
 
 
@@ -57,8 +57,8 @@ class Pulse:
         if duties and len(self._overheard) < MAX_TARGETS:
             self._overheard[host] = duties, now_s
 
-    def beat(self, orders: Orders | None, healthy: bool, errors: int, now_s: float) -> list[Effect]:
-        supervisor, settings = self._supervisor, self.settings
+    def beat(self, orders: Orders | None, healthy: bool, errors: int, now: Now) -> list[Effect]:
+        supervisor, settings, now_s = self._supervisor, self.settings, now.mono_s
         duties = self._vitals.complete(supervisor.duties(now_s), now_s)
         slot, begun = self._recorder.slot, orders.begun if orders else 0
         phases = [(duty.replica, duty.generation, duty.phase) for duty in duties]
@@ -99,6 +99,7 @@ class Pulse:
             unanswered=self._knocker.unanswered,
             knocked=self._knocker.answered,
             mark=self.mark,
+            wall_ns=now.wall_ns,
         )
         return [Broadcast(self._recorder.coordinators, self._numbered_if_calm(heartbeat))]
 
@@ -111,7 +112,9 @@ class Pulse:
         )
         if of_others or beat.unplugged or beat.refusal or not all_move:
             return beat
-        self._calm = replace(beat, errors=0, duties=tuple(map(_less_counters, beat.duties)))
+        self._calm = replace(
+            beat, errors=0, wall_ns=0, duties=tuple(map(_less_counters, beat.duties))
+        )
         self._calm_number += self._calm != before
         return replace(beat, calm=self._calm_number)
 

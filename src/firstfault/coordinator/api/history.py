@@ -32,7 +32,8 @@ class Course(Struct):
 
     topology: Topology
     view: View  # in which it arose
-    began_ns: int  # its trouble, by hosts' clocks
+    began_ns: int  # its trouble
+    ahead_s: dict[str, float]  # as in its ruling
     sat_out_wall_ns: int | None = None  # when the others went on without its replica, if earlier
     sat_out_because: str = ""
     planned_wall_ns: int | None = None
@@ -52,8 +53,9 @@ class Course(Struct):
 
     def spans(self, event: Event) -> bool:
         """Whether it was logged in this incident's epoch, while the trouble lasted."""
-        is_later = self.over_ns is not None and event.hlc > self.over_ns + spans.SKEW_NS
-        return event.epoch == self.arose_in and event.hlc >= self.began_ns and not is_later
+        at_ns = spans.at_ns(event, self.ahead_s)
+        is_later = self.over_ns is not None and at_ns > self.over_ns + spans.SKEW_NS
+        return event.epoch == self.arose_in and at_ns >= self.began_ns and not is_later
 
     def replicas_on(self, hosts: Iterable[str]) -> set[int]:
         places = self.view.places(self.topology.job)
@@ -119,7 +121,7 @@ class History:
         if isinstance(record, records.Ruling):
             began_ns = spans.began_ns(record, entry.wall_ns)
             self.courses.append(
-                Course(state.topology, state.view, began_ns, *self._sat_out(record))
+                Course(state.topology, state.view, began_ns, record.ahead_s, *self._sat_out(record))
             )
             self.to_follow_up.add(len(self.courses))
         if plan := records.plan_of(record):

@@ -2,10 +2,10 @@
 
 An epoch can last for days, and hold several incidents and much noise. A fault explains only the
 symptoms that the job's hosts logged from when it began until it was over, and its roots' own errors
-of that time. The evidence dates its beginning, by the same clocks that stamp the errors.
+of that time. The evidence dates its beginning. All times are put on the verdict's proposer's clock.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 
 from firstfault.attribution import bundle as bundles
@@ -14,8 +14,14 @@ from firstfault.evidence.events import Event
 from firstfault.recovery.records import Ruling
 from firstfault.store.reader import EvidenceReader, Query
 
-SKEW_NS = 10**9  # allowed between two hosts' clocks
+SKEW_NS = 10**9  # allowed between two clocks that have been lined up
 PAGE_EVENTS = 20_000
+
+
+def at_ns(event: Event, ahead_s: Mapping[str, float]) -> int:
+    if event.fault and event.snapshot is None:  # posted, and so stamped by a coordinator
+        return event.wall_ns
+    return event.wall_ns - int(ahead_s.get(event.host, 0.0) * 1e9)
 
 
 def began_ns(ruling: Ruling, ruled_ns: int) -> int:
@@ -23,29 +29,32 @@ def began_ns(ruling: Ruling, ruled_ns: int) -> int:
     events: dict[str, Event] = {}
     with suppress(ValueError):  # `export` reports a damaged bundle; every other read must go on
         events = bundles.decode(ruling.bundle).contents()
-    latest_ns = max((event.hlc for event in events.values()), default=ruled_ns)
+    times_ns = {name: at_ns(event, ruling.ahead_s) for name, event in events.items()}
+    latest_ns = max(times_ns.values(), default=ruled_ns)
     starts = []
     for finding in ruling.verdict.findings:
         proof = finding.proof
         own = (name for link in finding.chain if link.kind == "record" for name in link.events)
         names = proof.events if proof and proof.events else tuple(own)
-        cited_ns = [events[name].hlc for name in names if name in events]
+        cited_ns = [times_ns[name] for name in names if name in events]
         window_s = proof.window_s if proof else 0.0
         if not cited_ns:  # nothing but stillness shows it
             window_s = window_s or ruling.spent_s.get("notice", 0.0)
         starts.append(min(cited_ns, default=latest_ns) - int(window_s * 1e9))
-        starts += (events[name].hlc for name in finding.explains if name in events)
-        starts += _waits_began_ns(finding, events)
+        starts += (times_ns[name] for name in finding.explains if name in events)
+        starts += _waits_began_ns(finding, events, ruling.ahead_s)
     return min(starts, default=ruled_ns) - SKEW_NS
 
 
-def _waits_began_ns(finding: Finding, events: dict[str, Event]) -> Iterator[int]:
+def _waits_began_ns(
+    finding: Finding, events: dict[str, Event], ahead_s: Mapping[str, float]
+) -> Iterator[int]:
     """An agent may learn of a fault late. Those that its chain shows waiting date it better."""
     for link in (link for link in finding.chain if link.kind == "waits"):
         for report in filter(None, map(events.get, link.events)):
             for position in report.snapshot.positions if report.snapshot else ():
                 if position.rank == link.rank:
-                    yield report.hlc - int(position.still_s * 1e9)
+                    yield at_ns(report, ahead_s) - int(position.still_s * 1e9)
 
 
 def stored(reader: EvidenceReader, query: Query) -> Iterator[Event]:

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from firstfault.coordinator.decider.host_clocks import HostClocks
 from firstfault.effects import Now
 from firstfault.recovery import records
 from firstfault.recovery.costs import Costs
@@ -16,7 +17,7 @@ JUMP_NS = 5 * 10**8
 class Bookkeeper:
     def __init__(self, state: JobState) -> None:
         self._state, self.costs = state, Costs(state)
-        self.pacer = Pacer()
+        self.pacer, self.host_clocks = Pacer(), HostClocks()
         self._began_at: Now | None = None  # the disturbance that is under way
 
     def hear(self, beat: Heartbeat, now_s: float) -> None:
@@ -40,7 +41,10 @@ class Bookkeeper:
         return self.pacer.pace(self.steady(now))
 
     def stamped(self, draft: Entry, now: Now) -> Entry:
-        return replace(draft, wall_ns=self.steady(now).wall_ns, pace=self.pace(now))
+        record, steady = draft.record, self.steady(now)
+        if isinstance(record, records.Ruling):
+            record = replace(record, ahead_s=self.host_clocks.ahead_s(steady))
+        return replace(draft, record=record, wall_ns=steady.wall_ns, pace=self.pace(now))
 
     def apply(self, entry: Entry, now: Now) -> None:
         if self._began_at is None or not self.costs.disturbed:

@@ -88,6 +88,7 @@ class Decider:
         previous = self._roster.hear(host, beat, state.view.lineage, now_s)
         if not self._roster.may_be_backlog(host, now_s):
             self._roster.motion.hear(beat, state.job, state.view, now_s)
+            self._drafter.bookkeeper.host_clocks.hear(host, beat.wall_ns, now_s)
         self._outlook.hear(host, beat, now_s)
         self._dispatcher.hear(host, beat)
         if previous is None or beat.reported != previous.reported or beat.reported == 0:
