@@ -46,6 +46,10 @@ class Bookkeeper:
             record = replace(record, ahead_s=self.host_clocks.ahead_s(steady))
         return replace(draft, record=record, wall_ns=steady.wall_ns, pace=self.pace(now))
 
+    def restore(self, costs: Costs, now: Now) -> None:
+        vars(self.costs).update(vars(costs), _state=self._state)
+        self._began_at = now
+
     def apply(self, entry: Entry, now: Now) -> None:
         if self._began_at is None or not self.costs.disturbed:
             self._began_at = now

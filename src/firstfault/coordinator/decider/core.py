@@ -194,7 +194,7 @@ class Decider:
         """In place of `on_chosen` for each record that the snapshot covers."""
         state, costs, self._drafter.laggards.upsets = pickles.load(snapshot)
         vars(self.state).update(vars(state))  # in place, since every part holds it
-        vars(self._drafter.bookkeeper.costs).update(vars(costs), _state=self.state)
+        self._drafter.bookkeeper.restore(costs, now)
         self._drafter.forget_recorded_requests()
         self._roster.begin_lineage(state.job.timing)
         self._roster.expect(state.known, now.mono_s)
