@@ -372,3 +372,18 @@ def test_disproving_one_port_says_nothing_of_one_that_went_down_later():
             complete(driver, rank, dp=count)
         driver.wait(5)
     assert list(driver.memory.ports_down_at_s) == ["ens8"]
+
+
+@pytest.mark.parametrize(
+    "last_state",
+    [
+        "finished",
+        pytest.param("running", marks=pytest.mark.xfail(strict=True, reason="a known issue")),
+    ],
+)
+def test_a_clean_exit_that_nobody_saw_is_no_kill(last_state):
+    driver = Driver.training()
+    driver.publish(0, state=last_state)
+    driver.do("on_exit", 0, 0, None)
+    driver.wait(1)
+    assert causes(driver) == []

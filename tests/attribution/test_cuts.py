@@ -190,3 +190,13 @@ def test_in_a_shared_pause_a_host_whose_kernel_answers_must_be_waited_for(
     if waited_s:
         scene.report(3, recv(2, 3), still_s=waited_s)
     assert tuple(h for claim in examine(scene.bundle()).claims for h in claim.hosts) == named
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_stalled_agent_is_not_named_though_its_replica_sits_out():
+    scene = Scene()
+    scene.view = View(number=1, regroup=1, healing=(1,), under_way=True)
+    scene.silence(2, kernel_answers=True)
+    for rank in (0, 4):
+        scene.report(rank, view=1, still_s=0.0, probes={"h2": ("silent", LONG)})
+    assert scene.verdict(moving=True) is None

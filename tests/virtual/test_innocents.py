@@ -77,3 +77,33 @@ def test_a_rack_that_loses_its_uplink_sits_out_and_is_named_whole(pp, dp, rack, 
     sit_outs = (made.record for made in judged.decisions if isinstance(made.record, SitOut))
     assert {replica for each in sit_outs for replica in each.replicas} == out
     assert {host for each in judged.judgements for host in each.verdict.hosts} == set(rack)
+
+
+def hang_among_dead_agents(stand_in):
+    agents = (blind(host, 20, 170) | {"stand_in": stand_in} for host in ("h0", "h2", "h3"))
+    hang = fault("gpu_hang", "h1", at_s=36.0)
+    return scene(*agents, hang, job={"dp": 2}, timing=REAL, duration_s=96)
+
+
+def test_a_hang_is_named_in_time_though_only_stand_ins_speak_for_the_others():
+    assert answers(hang_among_dead_agents(stand_in=True)) == [("attributed", "h1")]
+
+
+def test_a_lone_pipelines_wait_for_data_names_nobody():
+    wait = {"kind": "loader", "every_steps": 10, "for_s": 70.0}
+    job, timing = {"tp": 1, "pp": 4, "dp": 1, "elastic": False}, REAL | {"step_s": 2.0}
+    scenario = scene(job=job, timing=timing, pause=[wait], duration_s=95)
+    assert answers(scenario) == [("unattributed",)]
+
+
+@pytest.mark.parametrize("cut_s", [20, 45])
+def test_a_gpu_that_dies_just_after_a_path_has_healed_is_named_in_time(cut_s):
+    scenario = scene(
+        fault("path_blackhole", "h0", "h1", at_s=30.0, for_s=cut_s),
+        fault("gpu_fatal", "h3", at_s=34.0 + cut_s, report_delay_s=300),
+        job={"dp": 3, "elastic": False},
+        timing=REAL,
+        duration_s=100 + cut_s,
+    )
+    (verdict,) = outcome_of(scenario).verdicts
+    assert verdict.hosts == ["h3"] and verdict.at_s - 34.0 - cut_s <= 60

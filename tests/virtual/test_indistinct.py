@@ -1,0 +1,77 @@
+"""Faults that leave the same reports as something else, and so still get a poor answer."""
+
+import pytest
+
+from firstfault.sim.physical.physics import Physics
+from firstfault.sim.virtual.network import Network
+from tests.virtual.scenes import fault, outcome_of, scene
+from tests.virtual.test_innocents import REAL, answers, blind, hang_among_dead_agents, outvoted
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+
+def test_a_sound_member_is_not_outvoted_in_its_first_step():
+    assert ("attributed", "h2") not in answers(outvoted())
+
+
+def test_a_rank_that_waits_outside_any_operation_for_another_is_not_named():
+    wait = {"kind": "loader", "every_steps": 4, "for_s": 70.0, "replica": 1}
+    job = {"tp": 1, "pp": 1, "dp": 3, "elastic": False}
+    scenario = scene(job=job, timing=REAL | {"step_s": 2.0}, pause=[wait], duration_s=70)
+    assert ("attributed", "h1") not in answers(scenario)
+
+
+def test_a_first_stage_that_waits_for_data_past_the_time_out_is_not_named():
+    wait = {"kind": "loader", "every_steps": 10, "for_s": 5.0}
+    scenario = scene(job={"tp": 1, "dp": 1, "elastic": False}, pause=[wait])
+    assert ("attributed", "h0") not in answers(scenario)
+
+
+def test_a_pause_short_of_the_limit_is_not_blamed_just_after_a_cut():
+    scenario = scene(
+        fault("mgmt_partition", "h3", at_s=10.0, for_s=70),
+        fault("host_freeze", "h3", at_s=11.4, for_s=49.7),
+        job={"elastic": False},
+        timing=REAL | {"step_s": 2.0},
+        duration_s=63,
+    )
+    assert answers(scenario) == []
+
+
+def test_a_path_that_drops_only_the_jobs_traffic_has_both_ends_named(monkeypatch):
+    probe = Network.probe
+
+    def passing(*arguments):
+        with monkeypatch.context() as patch:
+            patch.setattr(Physics, "training_open", lambda *_: True)
+            probe(*arguments)
+
+    monkeypatch.setattr(Network, "probe", passing)
+    scenario = scene(fault("path_blackhole", "h0", "h1", one_way=True), job={"dp": 1})
+    assert answers(scenario)[0] == ("ambiguous", "h0", "h1")
+
+
+def test_all_twins_of_a_shard_that_hang_at_one_point_are_named():
+    hangs = (fault("gpu_hang", host, id=host, at_s=5.0) for host in ("h1", "h3"))
+    assert answers(scene(*hangs, job={"dp": 2}))[0] == ("attributed", "h1", "h3")
+
+
+def test_an_exception_is_named_though_its_only_twin_is_blind():
+    raised = fault("rank_crash", "h1", cause="exception", at_s=20.0)
+    job = {"tp": 1, "pp": 1, "dp": 2}
+    scenario = scene(blind("h0", 5, 100), raised, job=job, timing=REAL, duration_s=90)
+    assert answers(scenario)[0] == ("attributed", "h1")
+
+
+def test_a_hang_is_named_in_time_though_every_other_host_is_blind():
+    assert ("attributed", "h1") in answers(hang_among_dead_agents(stand_in=False))
+
+
+def test_a_hang_is_named_in_time_though_a_sound_pass_takes_almost_as_long():
+    scenario = scene(
+        fault("gpu_hang", "h1", at_s=700.0),
+        job={"pp": 1, "dp": 3},
+        timing=REAL | {"step_s": 121.0, "pass_s": 55.0},
+        duration_s=800,
+    )
+    assert outcome_of(scenario).verdicts[0].after_s <= 60
