@@ -7,7 +7,7 @@
 
 **Cause.** `recover` took every disk that was up for intact, and left it to the operator to know better.
 
-**Fix.** A disk records that it has caught up, and damage that is found at a start cancels that. `recover` is refused unless
+**Fix.** A disk records that it has caught up, and [each folder](a-disk-called-whole-too-soon.md) whether it is whole. `recover` is refused unless
 the whole disks that are up meet every majority. `--absent-lost` is for when the absent ones' disks are gone too, so that the
 record is lost already. Starting those on empty disks does the same, but their machines may not exist.
 

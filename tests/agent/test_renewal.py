@@ -20,10 +20,11 @@ def idle_with(line):
     return agent
 
 
-def renewed(agent):
-    memory = with_hardware_of(agent.memory, agent.core.legacy(2), 3)
+def renewed(agent, slot=3, **told):
+    first = orders(slot, running=False, ledger=2, **told)
+    memory = with_hardware_of(agent.memory, agent.core.legacy(2), first)
     successor = Driver(at_s=500.0, memory=memory)
-    successor.do("on_message", "c0", orders(3, running=False, ledger=2))
+    successor.do("on_message", "c0", first)
     return successor
 
 
@@ -43,6 +44,13 @@ def test_a_links_error_that_was_voided_is_not_told_again_but_a_later_one_is(void
     agent.do("on_lines", [XID_74])
     agent.do("on_message", "c0", orders(11, running=False, **{void: told}))
     assert [each.wall_ns for each in renewed(agent).faults()] == [agent.faults()[-1].wall_ns]
+
+
+@pytest.mark.parametrize("line", [XID_74, XID_79])
+@pytest.mark.parametrize(("released", "is_told"), [(2, True), (5, False)])
+def test_a_release_since_the_restore_counts_though_the_agent_was_away(line, released, is_told):
+    successor = renewed(idle_with(line), 7, renewals={1: 3, 2: 6}, released={"h0": released})
+    assert bool(successor.faults()) == is_told
 
 
 def test_orders_tell_of_an_echo_at_once_and_whole_orders_for_ever():

@@ -365,7 +365,7 @@ def test_but_not_over_an_empty_disk_unless_the_absent_one_is_given_up():
     site.start("c1")
     site.run(3)
     core = site.cores["c1"]
-    core.repair_lacks = {"bulk-0": ("c2",)}
+    core.repair_lacks, core.ledger.member.files_are_whole = {"bulk-0": ("c2",)}, False
     with pytest.raises(CannotRecover, match="--absent-lost"):
         core.recover("ana", "r", site.now)
     core.recover("ana", "r", site.now, absent_lost=True)
@@ -414,6 +414,22 @@ def test_a_restored_ledger_that_outgrew_its_agents_unheard_is_noticed():
     site.run(1)
     assert site.orders.view.epoch > lost.view.epoch and supersedes(site.orders.ledger, lost.ledger)
     assert not any(core.quorum(site.now).needs_recover for core in site.cores.values())
+
+
+def test_epochs_are_not_used_again_though_the_ledger_had_nearly_regained_its_length():
+    site = restored_without_two_restarts()
+    lost, site.hosts = site.orders, ()
+    site.run(15)
+    site.call("c0", "request", records.Resume(), "resume", "ana")
+    site.run(1)
+    site.hosts = JOB.hosts
+    site.run(3)
+    site.call("c1", "recover", "ana", "r")
+    site.run(2)
+    assert site.orders.renewals == {site.orders.ledger: 3}
+    site.call("c0", "request", records.Begin(JOB), "start", "ana")
+    site.run(1)
+    assert site.orders.view.epoch > lost.view.epoch
 
 
 def test_one_agent_that_the_ledger_outgrows_is_given_no_orders_and_is_still_reported():

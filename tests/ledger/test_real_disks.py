@@ -3,6 +3,7 @@
 import shutil
 import time
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -18,6 +19,7 @@ from firstfault.ledger.memory import Learned, MemberMemory, encode
 from firstfault.recovery import records
 from firstfault.sim.bench.cluster import LocalCluster
 from firstfault.store.logfile import LogFile, read_records
+from tests.operator.staged import until
 
 pytestmark = pytest.mark.processes
 
@@ -54,13 +56,20 @@ class Site:
         return [entry.record for entry in self.clients[name].entries(0)]
 
 
+def _is_healthy(client: Client) -> bool:
+    with suppress(Rejected, Unreachable):
+        client.check_health()
+        return True
+    return False
+
+
 @pytest.fixture
 def site(tmp_path):
     with LocalCluster(tmp_path, 3, 1, []) as cluster:
         cluster.start()
         site = Site(cluster)
         for name in site.clients:
-            site.await_quorum(name)
+            until(partial(_is_healthy, site.clients[name]))
         yield site
 
 

@@ -1,14 +1,8 @@
 """`recover` is refused where it is known that it could lose a record."""
 
-from pathlib import Path
-
 import pytest
 
-from firstfault.coordinator.ledger_files import LEDGER_FILE, LedgerFiles
-from firstfault.ledger.chosen import SlotMark, Volume
 from firstfault.ledger.core import CannotRecover
-from firstfault.ledger.memory import Learned, MemberMemory, Whole, encode
-from firstfault.ledger.messages import Write
 from tests.ledger.cluster import Contradiction, settled
 from tests.ledger.test_excusals import quorum
 from tests.ledger.test_ledger import agree, isolate, roll_back_beside_an_absent_member
@@ -60,31 +54,18 @@ def test_an_empty_disk_is_no_bar_if_the_whole_ones_meet_every_majority(upgraded)
     assert cluster.commit("c3", b"b") and agree(cluster, b"a", b"b")
 
 
-def is_whole(data: Path, *then) -> bool:
-    files = LedgerFiles(data)
-    facts, _ = files.recover()
-    files.write(Write(tuple(map(encode, then))))
-    files.log.close()
-    return MemberMemory((), facts).is_whole
-
-
-def test_damage_counts_until_the_disk_has_caught_up_after_it(tmp_path):
-    assert not is_whole(tmp_path, Whole(True), Learned(0, b"first"), Learned(1, b"second"))
-    assert is_whole(tmp_path)
-    log = tmp_path / LEDGER_FILE
-    log.write_bytes(log.read_bytes().replace(b"first", b"worst"))
-    assert not is_whole(tmp_path) and not is_whole(tmp_path, Learned(0, b"first"), Whole(True))
-    assert is_whole(tmp_path)
-
-
-def test_a_damaged_volume_counts_too(tmp_path):
-    files = LedgerFiles(tmp_path)
-    files.write(Write((encode(Whole(True)),), (Volume(SlotMark(), SlotMark(1, b"d"), (b"a",)),)))
-    files.log.close()
-    assert is_whole(tmp_path)
-    (volume,) = (tmp_path / "ledger").iterdir()
-    volume.write_bytes(volume.read_bytes()[:-3])
-    assert not is_whole(tmp_path)
+def test_recover_waits_for_a_disk_to_be_read_and_is_refused_if_its_events_are_not_whole():
+    cluster = settled(3)
+    cluster.crash("c0")
+    restart(cluster, "c1")
+    for found, refusal in [(None, "would not help"), (False, "c1 started on a new or damaged")]:
+        cluster.nodes["c1"].member.files_are_whole = found
+        cluster.drop_in_flight()
+        with pytest.raises(CannotRecover, match=refusal):
+            recover(cluster, "c2")
+    cluster.nodes["c1"].member.files_are_whole = True
+    recover(cluster, "c2")
+    assert cluster.commit("c2", b"a")
 
 
 @pytest.mark.xfail(strict=True, raises=Contradiction, reason="an old disk looks like a sound one")

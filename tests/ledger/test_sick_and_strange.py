@@ -164,6 +164,27 @@ def test_a_list_that_is_cut_at_the_upgrade_itself_is_refused(volume):
     assert cluster.run(5, lambda: cluster.values("c2") == [b"first", b"a"])
 
 
+@pytest.mark.parametrize("harm", ["empty", "damaged"])
+@pytest.mark.parametrize("size", [3, 5])
+def test_a_shorter_list_needs_half_of_the_last_on_whole_disks(size, harm):
+    cluster = settled(size)
+    harmed, kept = cluster.names[size // 2], cluster.names[size // 2 :]
+    for name in kept[1:]:
+        isolate(cluster, name)
+    assert cluster.commit("c0", b"a")
+    cluster.crash(*cluster.names)
+    cluster.drop_in_flight()
+    cluster.cut = set()
+    cluster.disks[harmed] = [] if harm == "empty" else list(cluster.disks[kept[1]])
+    restart(cluster, *kept, members=kept)
+    cluster.nodes[harmed].member.files_are_whole = harm != "damaged"
+    cluster.drop_in_flight()
+    assert not cluster.commit(kept[1], b"b")
+    assert "Put that list back" in quorum(cluster, harmed).waiting_for
+    restart(cluster, *cluster.names)
+    assert agree(cluster, b"a")
+
+
 def test_a_site_that_shrank_under_an_earlier_release_gets_back_to_its_list():
     cluster = settled(3)
     cluster.crash(*cluster.names)
@@ -173,8 +194,8 @@ def test_a_site_that_shrank_under_an_earlier_release_gets_back_to_its_list():
         cluster.run(1)
         cluster.crash(*names)
     as_released_before(cluster)
-    cluster.disks["c1"] = []
-    for names in (("c0", "c1"), ("c0",)):
+    cluster.disks["c1"], cluster.disks["c2"] = [], []
+    for names in (cluster.names, ("c0", "c1"), ("c0",)):
         restart(cluster, *names, members=names)
         assert cluster.commit("c0", b"again %d" % len(names))
         cluster.run(1)

@@ -103,7 +103,7 @@ def test_a_lone_coordinator_does_not_take_a_log_with_no_start_for_a_new_one(
 
     (tmp_path / "one.toml").write_text('[[coordinator]]\nname = "c0"\ndata = "data"\n')
     with closing((files := LedgerFiles(tmp_path / "data")).log):
-        files.write(Write((encode(Whole(True)), encode(Learned(0, ledger.values[0])))))
+        files.write(Write((encode(Whole()), encode(Learned(0, ledger.values[0])))))
     with files.log.path.open("r+b") as file:
         file.write(bytes(zeroed_bytes))
     for _ in range(2):
@@ -112,6 +112,8 @@ def test_a_lone_coordinator_does_not_take_a_log_with_no_start_for_a_new_one(
         else:
             with pytest.raises(ValueError, match="damaged after its first 0 records"):
                 asyncio.run(start())
+    files.log.path.rename(tmp_path / "aside")
+    assert asyncio.run(start()) == 0
 
 
 def test_a_member_that_the_file_lacks_may_call():

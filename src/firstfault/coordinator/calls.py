@@ -62,6 +62,7 @@ class StoreStatus(Struct, frozen=True, kw_only=True):
     limit_bytes: int = 0
     trouble: str = ""  # why nothing is being stored, if so
     stored_events: int = 0
+    is_whole: bool | None = None  # neither new nor damaged, or repaired since; None until read
     streams: int = 0  # one for each post that is kept, and each life of an agent
     missing_events: int = 0  # known to be at a peer and not yet here, so reads here lack them
     deferred_batches: int = 0  # left for their agents to send again

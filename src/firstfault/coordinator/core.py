@@ -264,7 +264,7 @@ class CoordinatorCore:
         quorum = self.quorum(now)
         effects: list[Effect] = []
         if quorum.risk == LOST_EVENTS_RISK:
-            if not (self.ledger.began_whole or absent_lost):
+            if not (self.ledger.member.is_whole or absent_lost):
                 raise CannotRecover(describe_loss([self.name]))
             effects += self.ledger.waive_absent(now)
         elif quorum.risk != LOST_RECORDS_RISK:
@@ -383,7 +383,7 @@ class CoordinatorCore:
         if self._recovery and self._recovery.request_id in state.requests:
             self._recovery = None
         if (entry := self._recovery) and (lost := self._rollback.lost):
-            end = records.End("failed", failure=f"the coordinators lost up to {lost} records")
+            end = records.End("failed", failure="the coordinators lost some of its records")
             record = end if state.running or not state.begun else entry.record
             # On empty disks this entry's time names the ledger, which agents must know for theirs.
             wall_ns = renewed(self._rollback.latest_ledger, now.wall_ns)

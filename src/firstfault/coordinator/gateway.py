@@ -79,9 +79,11 @@ class Gateway:
             self._carry_out(self._repair.tick())
             endpoint.send(self._peers, frame(Alive()))
             status = self._store_disk.status(len(endpoint.hosts), endpoint.network.refusals)
+            self._store_disk.review(then=self._regranted.set)
+            own = () if status.is_whole else (self._name,)  # until its next start would know too
             status = replace(
                 status,
-                unrepaired=self._repair.unrepaired(),
+                unrepaired=tuple(dict.fromkeys((*own, *self._repair.unrepaired()))),
                 covered=self._repair.covered(),
                 settled=self._repair.settled(),
                 lives=self._store.lives,

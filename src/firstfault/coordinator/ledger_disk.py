@@ -34,6 +34,10 @@ class LedgerDisk:
     def write(self, write: Write) -> None:
         self._writer.run(partial(self._files.write, write), self._written)
 
+    @property
+    def is_whole(self) -> bool:
+        return self._files.wholeness.is_whole
+
     def recall(self, recall: Recall) -> None:
         if recall.peer not in self._reading:
             self._reading.add(recall.peer)
@@ -50,6 +54,12 @@ class LedgerDisk:
             _log.warning("cannot read the ledger for a peer", error=str(volume))
         else:
             self._carry_out(self._core.on_recalled(peer, volume, self._machine.now()))
+
+    def review(self) -> None:
+        """Once it has caught up, and that is synced, any damage has been made good."""
+        member = self._core.ledger.member
+        if member.caught_up and not self.is_whole and member.write_ahead.writing is None:
+            self._writer.run(self._files.wholeness.repaired, lambda _: None)
 
     def _save(self) -> None:
         core = self._core

@@ -21,11 +21,11 @@ import structlog
 import zstandard
 
 from firstfault.ledger.chosen import SlotMark, Volume
-from firstfault.ledger.memory import Whole, encode
 from firstfault.ledger.messages import Write
 from firstfault.ledger.snapshot import StateSnapshot
 from firstfault.store.disk import REAL_DISK, Disk, make_folder
-from firstfault.store.logfile import LogFile, read_records, write_records
+from firstfault.store.logfile import LogFile, flaw_of, read_records, write_records
+from firstfault.store.wholeness import Wholeness
 
 LEDGER_FILE, LEDGER_KIND = "ledger.log", "ledger"
 DECIDER, API = READERS = ("decider", "api")
@@ -107,18 +107,19 @@ class LedgerFiles:
 
     def __init__(self, data: Path, disk: Disk = REAL_DISK) -> None:
         self.volumes, self._disk = Volumes(data), disk
-        self.log = LogFile(data / LEDGER_FILE, LEDGER_KIND, disk)
+        self.wholeness, path = Wholeness(data), data / LEDGER_FILE
+        self.wholeness.note(path, flaw_of(path, LEDGER_KIND))
+        self.log = LogFile(path, LEDGER_KIND, disk)
         if self.log.damage != "none":
+            self.wholeness.note(path, flaw_of(path, LEDGER_KIND))
             _log.warning("the ledger's log is damaged", damage=self.log.damage)
 
     def recover(self) -> tuple[list[bytes], SlotMark]:
-        """The log's facts, with a word of any damage, and where the volumes end. Call it once."""
+        """The log's facts, and where the volumes end. Call it once."""
         facts, archived = self.log.take_recovered(), self.volumes.end()
         if self.volumes.is_damaged_at(archived):
             _log.warning("a volume of the ledger is damaged", slot=archived.slot)
-            facts.append(encode(Whole(False)))
-        elif self.log.holes:
-            facts.insert(self.log.holes[-1], encode(Whole(False)))
+            self.wholeness.spoil()
         return facts, archived
 
     def write(self, write: Write) -> None:

@@ -55,11 +55,7 @@ class RollbackCheck:
         }
         counted = {host: beat for host, beat in self._beats.items() if self._counts(beat, ledger)}
         self._outgrown = {host for host, beat in counted.items() if beat.slot <= slot}
-        # Where two histories part is not known, so any of such an agent's records may be lost.
-        self.ahead = {
-            host: slot + max(beat.slot, 1) if host in self._outgrown else beat.slot
-            for host, beat in counted.items()
-        }
+        self.ahead = {host: max(beat.slot, slot + 1) for host, beat in counted.items()}
         self.latest_ledger = max((beat.ledger for beat in counted.values()), default=0)
         if not self.ahead:
             self._ahead_since_s, self._confirmed = math.inf, 0
@@ -86,9 +82,12 @@ class RollbackCheck:
 
     @property
     def lost(self) -> int:
-        """How many records, at most, agents have seen and no majority holds."""
+        """How many records, at most, agents have seen and no majority holds.
+
+        Where two histories part is not known, so that is all that an agent has seen.
+        """
         is_lost = self.ahead and self._confirmed > self._slot
-        return max(self.ahead.values()) - self._slot if is_lost else 0
+        return max(1, *(self._beats[host].slot for host in self.ahead)) if is_lost else 0
 
     @property
     def finding(self) -> str:

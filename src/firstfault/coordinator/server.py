@@ -75,6 +75,7 @@ class Server:
             archived=files.volumes.values,
             snapshot=files.volumes.snapshot(DECIDER),
         )
+        self._core.ledger.member.files_are_whole = None
         _refuse_a_lone_gap(self._core, me.data, files.log.was_rewritten)
         self._ledger_disk = LedgerDisk(files, self._core, machine, self._carry_out)
         self._store_disk = StoreDisk(segments, self._core.store, self._on_stored, self._on_loaded)
@@ -167,6 +168,10 @@ class Server:
         core, (urgent, *bulk) = self._core, self._stores()
         core.ledger.store_trouble = next(filter(None, (s.trouble for s in (urgent, *bulk))), "")
         core.membership.gateways = {s.folder: (s.settled, s.unrepaired) for s in bulk}
+        self._ledger_disk.review()
+        self._store_disk.review()
+        folders = [self._ledger_disk.is_whole, *(s.is_whole for s in (urgent, *bulk))]
+        core.ledger.member.files_are_whole = None if None in folders else all(folders)
         core.repair_lacks = {s.folder: s.lacks for s in bulk}
 
     def _on_stored(self, effect: Store, ok: bool) -> None:
@@ -258,5 +263,5 @@ def _refuse_a_lone_gap(core: CoordinatorCore, data: Path, was_rewritten: bool) -
     if len(core.members.names) == 1 and (has_no_start or (memory.has_gap and not is_unfinished)):
         raise ValueError(
             f"the ledger in {data} is damaged after its first {len(memory.chosen):,} records, and"
-            " there is no other coordinator. Restore it, or move it aside to begin a new ledger"
+            " there is no other coordinator. Restore it, or move that folder aside to start afresh"
         )

@@ -35,6 +35,7 @@ class StoreDisk:
         self._loading: set[str] = set()  # peers; each has at most one read queued
         self._writing_since_s: float | None = None
         self._trouble = ""
+        self._is_noting = False
         store.has_reserve_for = segments.has_reserve_for
         self._note_size()
         self._expire()
@@ -50,6 +51,19 @@ class StoreDisk:
             read = partial(self._segments.page, effect.fetch.page)
             self._thread.run(read, partial(self._loaded, effect))
 
+    def review(self, then: Callable[[], None] = lambda: None) -> None:
+        """Records on disk that the store is repaired, once it is, and calls `then`."""
+
+        def noted(error: OSError | None) -> None:
+            self._is_noting = False
+            if not error:
+                then()
+
+        wholeness, store = self._segments.wholeness, self._store
+        if not (wholeness.is_whole or self._is_noting) and store.serving and store.is_repaired():
+            self._is_noting = True
+            self._thread.run(wholeness.repaired, noted)
+
     def status(self, hosts: int, refusals: int) -> StoreStatus:
         waited_s = time.monotonic() - (self._writing_since_s or time.monotonic())
         slow = f"a write has taken {waited_s:.0f} s so far" if waited_s > SLOW_WRITE_S else ""
@@ -60,6 +74,7 @@ class StoreDisk:
             limit_bytes=self._segments.limit_bytes,
             trouble=slow or self._trouble or full,
             stored_events=self._store.stored_events,
+            is_whole=self._segments.wholeness.is_whole,
             streams=len(self._store.held),
             missing_events=self._store.gaps.missing,
             deferred_batches=self._store.deferred_batches,

@@ -23,6 +23,7 @@ from firstfault.ledger.status import (
     Quorum,
     Standing,
     describe,
+    describe_edit,
     describe_loss,
     describe_outsider,
 )
@@ -168,12 +169,7 @@ class Ledger:
 
     def _known_loss(self, standings: Iterable[Standing]) -> str:
         """Why `recover` is unsafe, unless the whole disks that are up meet every majority."""
-        member = self.member
-        whole = {member.name} if member.memory.is_whole else set()
-        for peer, seen in self._seen.items():
-            if seen.ping.is_whole and member.is_current(peer, seen.life):
-                whole.add(peer)
-        present = _present(standings)
+        whole, present = self.member.whole_members(), _present(standings)
         if len(whole.intersection(present)) + self._members.majority > len(self._members.names):
             return ""
         return describe_loss(name for name in present if name not in whole)
@@ -181,7 +177,7 @@ class Ledger:
     def waive_absent(self, now: Now) -> list[Effect]:
         """Raises CannotRecover."""
         member, present = self.member, _present(self.quorum(now).members)
-        if not member.keeps_enough(present):
+        if not member.keeps_enough(present) or member.doubts_the_edit:
             raise CannotRecover(
                 f"the file's list has changed, and {', '.join(present)} are under half of the last"
                 " one, so decided records could be lost. Start the others."
@@ -382,7 +378,7 @@ class Ledger:
             member.caught_up, bool(member.attempt), self._trouble(now_s), member.waivers,
             member.covers, self._misses(now_s), member.name in member.settled, self._release,
             self._strangers, self.store_trouble, self._names_in_file,
-            self.hosts_unheard_s < HEARS_HOSTS_S, member.memory.is_whole,
+            self.hosts_unheard_s < HEARS_HOSTS_S, member.is_whole,
         )  # fmt: skip
 
     def _hold_back(self, now: Now, wait_s: float) -> None:
@@ -404,6 +400,11 @@ class Ledger:
             return f"cannot write to its disk ({self._disk_error})"
         if now_s - self._write_began_s >= STUCK_DISK_S:
             return f"has waited over {STUCK_DISK_S:g} s for its disk"
+        if self.member.doubts_the_edit and (served := self.member.memory.served):
+            heard = (now_s - seen.at_s < UNREACHABLE_S for seen in self._seen.values())
+            pings = (seen.ping.is_whole for seen in self._seen.values())
+            if all(heard) and None not in (self.member.is_whole, *pings):
+                return describe_edit(served.names)
         return ""
 
     def _is_up(self, name: str, now_s: float) -> bool:
@@ -437,11 +438,14 @@ class Ledger:
         }
         proposer = next((name for name in names if self._is_up(name, now_s)), "")
         covers = [seen[name].ping.covers for name in names if standings[name].state == "voting"]
+        known_loss = self._known_loss(standings.values())
+        # Whether `recover` is safe shows only once each has read its files.
+        is_reading = any(seen[name].ping.is_whole is None for name in _present(standings.values()))
         quorum = describe(
             standings[member.name], tuple(standings.values()), proposer,
-            can_catch_up=member.are_enough(covers),
+            can_catch_up=member.are_enough(covers) or (is_reading and bool(known_loss)),
             excused=excused(member.memory.lives, self._members),
-            known_loss=self._known_loss(standings.values()),
+            known_loss=known_loss,
         )  # fmt: skip
         hearing = (seen[name].ping.hears_hosts for name in names if self._is_up(name, now_s))
         is_deaf = self.hosts_unheard_s >= DEAF_S and any(hearing)

@@ -20,6 +20,7 @@ There is no time in here. Any order, loss or repetition of calls is safe, by the
    a member that holds what a majority of that list, or of an earlier one, vouched for.
 7. Until the ledger has a list of its own, an operator may edit the file's and restart them all.
    A disk then serves only if the new list meets every majority of the one that it last served in.
+   If the edit dropped a member, those that meet it must have whole disks.
 """
 
 from collections.abc import Collection
@@ -46,7 +47,7 @@ from firstfault.ledger.memory import (
 from firstfault.ledger.messages import Ballot, Envelope, Vote
 from firstfault.ledger.write_ahead import Effect, WriteAhead
 from firstfault.wire.lives import NONCE_BITS, Lives, are_enough, excusal, excusing, show_one_moment
-from firstfault.wire.members import Location, Members
+from firstfault.wire.members import MAX_COORDINATORS, Location, Members
 
 MAX_VALUES_BYTES = 4 << 20  # in one message, unless a single value is larger
 
@@ -99,6 +100,8 @@ class Member:
         self.write_ahead = WriteAhead()
         self.life = life
         self._evidence = evidence
+        self.files_are_whole: bool | None = True  # its shell knows, once it has read them
+        self._whole_peers: Lives = {}  # the lives that have said so
         self._last_round = (0, 0)  # the slot, and the highest round used or refused in it
         self._begin_life()
 
@@ -121,9 +124,28 @@ class Member:
         served = self.memory.served
         if served is None or self.members.number:
             return True
-        renamed = self.name not in served.names and served.name not in names
+        renamed = self.name in names and self.name not in served.names and served.name not in names
         kept = sum(name in names for name in served.names) + renamed
         return 2 * kept >= len(served.names)
+
+    @property
+    def is_whole(self) -> bool | None:
+        """Its disk is neither new nor damaged, or was repaired since. None until that is known."""
+        return self.memory.is_whole and self.files_are_whole
+
+    def whole_members(self) -> set[str]:
+        peers = {peer for peer, life in self._whole_peers.items() if self.is_current(peer, life)}
+        return peers | {self.name} if self.is_whole else peers
+
+    @property
+    def doubts_the_edit(self) -> bool:
+        """Whether a dropped member may hold what the rest lack. If so, nobody may catch up."""
+        served = self.memory.served
+        if served is None or self.members.number:
+            return False
+        kept = set(served.names).intersection(self.members.names)
+        keeps_all = len(kept) == min(len(served.names), MAX_COORDINATORS)
+        return not keeps_all and not self.keeps_enough(self.whole_members())
 
     def _begin_life(self) -> None:
         if (known := self.memory.lives.get(self.name, 0)) >= self.life:
@@ -205,7 +227,7 @@ class Member:
                 self._send_values(sender, envelope.count)
             case m.Values():
                 self._learn(body)
-            case m.WantReport():
+            case m.WantReport() if not self.doubts_the_edit:
                 votes = tuple(sorted(self.memory.votes.items()))
                 inventory = self._evidence.inventory()
                 self.send((sender,), m.StateReport(self.caught_up, votes, inventory, self.covers))
@@ -216,6 +238,8 @@ class Member:
             case m.ReadAnswer() if meant_for_this_life and body.frontier <= len(self.memory.chosen):
                 self._read[sender] = max((life, body.ticket), self._read.get(sender, (0, 0)))
             case m.PeerPing():
+                if body.is_whole:
+                    self._whole_peers = self._whole_peers | {sender: life}
                 self.settled.update([sender] if body.settled else ())
                 for waiver in body.waivers:
                     self.waive(waiver)
@@ -393,7 +417,7 @@ class Member:
 
     def check_caught_up(self) -> None:
         """Call also when evidence has been synced."""
-        if not self.wants_reports:
+        if not self.wants_reports or self.doubts_the_edit:
             return
         copied: dict[str, PeerReport] = {}
         for peer in self.peers:
@@ -411,7 +435,7 @@ class Member:
             self.caught_up = self.rebuilt = True
             self.waived = tuple(peer for peer in self.peers if peer not in present)
         if self.caught_up:
-            self._note(Whole(True))
+            self._note(Whole())
         if self.caught_up and members.number == 0:
             self._note(Served(self.name, members.names))
         if self.caught_up and (members.number == 0 or 1 + len(sound) >= members.majority):

@@ -1,7 +1,7 @@
 """What a member keeps on disk: a fold over facts.
 
-Facts that are written only ever raise what is known, so the fold gives the same result when a
-failed write is repeated, and a lower but still true one when a damaged log has holes.
+Facts only ever raise what is known, so the fold gives the same result when a failed write is
+repeated, and a lower but still true one when a damaged log has holes.
 """
 
 from collections.abc import Callable, Iterable
@@ -42,9 +42,9 @@ class Served(_Fact, frozen=True):
 
 
 class Whole(_Fact, frozen=True):
-    """It has caught up on this disk. A start puts the opposite in the place of any damage."""
+    """It has caught up on this disk, so the disk is no longer new."""
 
-    is_whole: bool
+    is_whole: bool = True
 
 
 class Voted(_Fact, frozen=True):
@@ -95,7 +95,7 @@ class MemberMemory:
         self.lives: Lives = {}
         self.origin = b""  # the digest of the first value, which tells ledgers apart, once known
         self.served: Served | None = None  # the latest
-        self.is_whole = False  # if so, the disk may still be old
+        self.is_whole = False  # if so, the disk may still be old or damaged
         self.chosen = ChosenValues(trimming)
         self.votes: dict[int, Vote] = {}  # only for slots from len(chosen) on
         self._beyond_gap: dict[int, bytes] = {}
@@ -130,7 +130,7 @@ class MemberMemory:
         return [
             Met(self.lives),
             Listed(self.members, self.origin),
-            Whole(self.is_whole),
+            *([Whole()] if self.is_whole else ()),
             *([self.served] if self.served else ()),
             *(Learned(*each) for each in (values | self._beyond_gap).items()),
             *(Voted(*each) for each in self.votes.items()),
@@ -152,8 +152,8 @@ class MemberMemory:
             before, self.served = self.served, fact
             return fact != before
         if isinstance(fact, Whole):
-            was_whole, self.is_whole = self.is_whole, fact.is_whole
-            return was_whole != fact.is_whole
+            was_whole, self.is_whole = self.is_whole, self.is_whole or fact.is_whole
+            return was_whole != self.is_whole
         if fact.slot < len(self.chosen):
             return False
         old = self.vote(fact.slot)

@@ -115,7 +115,7 @@ class PeerPing(_Body, frozen=True, tag="Ping"):
     store_trouble: str = ""  # why it stores no evidence in some lane
     in_file: tuple[str, ...] = ()  # the members, as its file had them at its start
     hears_hosts: bool = False
-    is_whole: bool = False  # its disk is neither new nor damaged, or it has caught up since
+    is_whole: bool | None = False  # see `Member.is_whole`
 
 
 Body = (

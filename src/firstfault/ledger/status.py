@@ -106,17 +106,21 @@ def describe_loss(names: Iterable[str]) -> str:
     )
 
 
+def describe_edit(served_with: Iterable[str]) -> str:
+    return (
+        f"has run with the coordinators {', '.join(served_with)}, and its file lists under half of"
+        " those with whole disks, so decided records could be lost. Put that list back, start"
+        " those that are lost under their old names on empty disks, and then use"
+        " `firstfault coordinators add` and `retire`"
+    )
+
+
 def describe_outsider(
     name: str, slot: int, members: Members, served_with: tuple[str, ...]
 ) -> Quorum:
     """For a process that is yet to be added, or was retired or moved, or has an unsafe list."""
     if not members.number:
-        why = (
-            f"{name} has run with the coordinators {', '.join(served_with)}, and its file lists"
-            " under half of those, so decided records could be lost. List at least half of them"
-            " again, each on its own disk, or on an empty one if that is lost. Then use"
-            " `firstfault coordinators add` and `retire`."
-        )
+        why = f"{name} {describe_edit(served_with)}."
     elif moved := members.locations.get(name):
         why = (
             f"The ledger has {name} at {moved.peer_address}, with other ports or another host than"

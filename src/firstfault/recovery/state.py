@@ -65,6 +65,7 @@ class JobState:
     def __init__(self) -> None:
         self.slot = 0  # records applied
         self.ledger = 0  # its identity: when its first entry was proposed, or it started anew
+        self.renewals: dict[int, int] = {}  # each later identity -> `slot` when it was taken
         self._marks = bytearray(MARK_BYTES)  # for each value that `slot` has had
         self.has_old_default = False  # the job was stored with restarts that nobody asked for
         self._trained_lineage = -1
@@ -280,6 +281,7 @@ class JobState:
         at most one epoch, and the checkpoint folder knows better what the latest checkpoint is.
         """
         self.ledger = renewed(self.ledger, entry.wall_ns)
+        self.renewals[self.ledger] = self.slot
         epoch = self.view.epoch + min(entry.lost, MAX_SKIPPED_EPOCHS)
         self.views = [replace(self.view, epoch=epoch)]
         self.checkpoint, self.checkpoint_folder = None, 0

@@ -49,6 +49,17 @@ class Scan(NamedTuple):
     records: list[LogRecord]
     damage: Damage
     marker: bytes  # empty if the file has no usable header
+    is_cut_short: bool = False  # its only damage is an unfinished last write, as a crash leaves
+
+    @property
+    def flaw(self) -> int:
+        """Tells this damage from any other, however the file grows; 0 if there is none."""
+        if self.damage == "none":
+            return 0
+        ends = [HEADER_BYTES, *(record.end for record in self.records)]
+        starts = [record.start for record in self.records] + [-1] * (self.damage == "torn")
+        holes = [hole for hole in zip(ends, starts, strict=False) if hole[0] != hole[1]]
+        return 1 + zlib.crc32(repr((self.marker, holes)).encode())
 
 
 def scan(path: Path, kind: str, offset: int = 0) -> Scan:
@@ -62,12 +73,22 @@ def scan(path: Path, kind: str, offset: int = 0) -> Scan:
     if not marker:
         # The first record repeats the marker, so one flipped bit here need not cost the file.
         salvaged = list(_records(data, data[:8], offset)) if len(data) > _RECORD.size else []
-        return Scan(salvaged, "corrupt" if data else "torn" if header else "none", b"")
+        return Scan(salvaged, "corrupt" if data else "torn" if header else "none", b"", not data)
     records = list(_records(data, marker, offset))
     end = records[-1].end if records else offset
     if sum(record.end - record.start for record in records) < end - offset:
         return Scan(records, "corrupt", marker)
-    return Scan(records, "torn" if end < offset + len(data) else "none", marker)
+    tail = data[end - offset :]
+    is_short = len(tail) < _RECORD.size or (
+        tail.startswith(marker) and len(tail) < _RECORD.size + _RECORD.unpack_from(tail)[1]
+    )
+    return Scan(records, "torn" if tail else "none", marker, is_short)
+
+
+def flaw_of(path: Path, kind: str) -> int:
+    """For a file that was being written when its writer ended, or that does not exist yet."""
+    found = scan(path, kind) if path.exists() else None
+    return found.flaw if found and not found.is_cut_short else 0
 
 
 def read_records(path: Path, kind: str) -> list[bytes]:
@@ -127,9 +148,6 @@ class LogFile:
         found = scan(path, kind) if path.exists() else Scan([], "none", b"")
         self.damage = found.damage
         self.recovered = [record.body for record in found.records]
-        ends = [HEADER_BYTES, *(record.end for record in found.records)]
-        # For each hole among those, how many of them come before it.
-        self.holes = [at for at, record in enumerate(found.records) if record.start != ends[at]]
         self._marker = found.marker or os.urandom(8)
         self.size_bytes = found.records[-1].end if found.records else HEADER_BYTES
         self.was_cut_back = False  # past whole records, which a reader may have seen
@@ -152,8 +170,8 @@ class LogFile:
 
     @property
     def was_rewritten(self) -> bool:
-        """Whether this start or an earlier one found the header damaged."""
-        return self.path.with_suffix(_DAMAGED).exists()
+        """Whether this start or an earlier one found the header of this very file damaged."""
+        return self.size_bytes > 0 and self.path.with_suffix(_DAMAGED).exists()
 
     def take_recovered(self) -> list[bytes]:
         recovered, self.recovered = self.recovered, []

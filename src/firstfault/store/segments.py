@@ -26,7 +26,15 @@ import structlog
 from firstfault.evidence.batch import Batch
 from firstfault.store.disk import REAL_DISK, Disk, make_folder
 from firstfault.store.holdings import Holdings
-from firstfault.store.logfile import LogFile, WrongFormat, read_records, scan, write_records
+from firstfault.store.logfile import (
+    LogFile,
+    WrongFormat,
+    flaw_of,
+    read_records,
+    scan,
+    write_records,
+)
+from firstfault.store.wholeness import Wholeness
 
 KIND = "evidence"
 URGENT_FOLDER = "urgent"
@@ -91,7 +99,10 @@ class Segments:
             self._segments[number] = _Segment(size_bytes, self._saved_s - age_s)
         self.size_bytes = sum(segment.size_bytes for segment in self._segments.values())
         self._by_host, self._by_all = Counter[str](), 0  # bytes, once it has been recovered
-        self._open(max(self._segments, default=0))
+        self.wholeness = Wholeness(folder, is_new=not self._segments)
+        newest = segment_path(folder, last := max(self._segments, default=0))
+        self.wholeness.note(newest, flaw_of(newest, KIND))
+        self._open(last)
         self._is_spent = bool(self._file.size_bytes)
 
     @property
@@ -116,9 +127,10 @@ class Segments:
     def recover(self) -> Iterator[Batch]:
         """Every batch that is intact, oldest first. Peers will supply any that is not."""
         for number in list(self._segments):
-            found = scan(segment_path(self.folder, number), KIND)
+            found = scan(path := segment_path(self.folder, number), KIND)
+            self.wholeness.note(path, found.flaw)
             if found.damage != "none":
-                _log.warning("damaged evidence", file=str(segment_path(self.folder, number)))
+                _log.warning("damaged evidence", file=str(path))
             for record in found.records:
                 yield from self._count(decode_group(record.body))
 

@@ -162,6 +162,7 @@ class Orders(Struct, frozen=True, array_like=True, gc=False, tag="orders"):
     # Host -> the stamp up to which its links' errors are another's. In an amendment, the new ones.
     echoed: dict[str, int] = {}
     mark: int = 0  # tells the record before `slot` from one that takes its place after a restore
+    renewals: dict[int, int] = {}  # each identity that a restore gave it -> `slot` at the time
     # By the sender's steady clock: when these were sent, and by when each of `released` was made.
     sent_s: float = 0.0
     released_at_s: dict[str, float] = {}

@@ -3,13 +3,16 @@
 from msgspec.structs import replace
 
 from firstfault.agent.core.contract import Memory
+from firstfault.wire.messages import Orders
 
 
-def with_hardware_of(old: Memory, new: Memory, slot: int) -> Memory:
-    """The hardware is as it was, and is told of again. `slot` is how far the ledger now goes.
+def with_hardware_of(old: Memory, new: Memory, orders: Orders) -> Memory:
+    """The hardware is as it was, and is told of again.
 
-    A record from among the lost slots is dated then, so that the next release clears it.
+    A record from among the lost slots is dated at the restore, so that any release since clears it.
     """
+    since = (slot for ledger, slot in orders.renewals.items() if ledger > old.ledger)
+    slot = min(since, default=orders.slot)
     fatal, deferred = (
         replace(record, slot=min(record.slot, slot)) if record else None
         for record in (old.fatal, old.deferred)

@@ -210,7 +210,7 @@ class HostAgent:
         """Slots and generations start again in a new ledger, so nothing said of the old holds."""
         memory = self._core.legacy(orders.ledger)
         if supersedes(orders.ledger, self._core.ledger):
-            memory = with_hardware_of(self._memory, memory, orders.slot)
+            memory = with_hardware_of(self._memory, memory, orders)
         _log.warning(
             "the coordinators have a new ledger; leaving the old one's job",
             ranks=len(memory.started),

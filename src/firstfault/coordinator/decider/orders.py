@@ -194,6 +194,7 @@ class Dispatcher:
             hlc=self.hlc,
             ledger=state.ledger,
             echoed=dict(state.echoed),
+            renewals=dict(state.renewals),
             mark=state.mark(state.slot),
             sent_s=self._now_s,
             released_at_s=dict(self._released_at_s),

@@ -1,0 +1,59 @@
+"""Remembers across starts that a folder is new or damaged, until peers have repaired it.
+
+A start may cut damage off, and damage that was made good may stay in its file. So the files alone
+cannot say. A small file, `whole`, lists the flaws that were there at the last repair, and is empty
+from when another is found until the next. A folder from an earlier release has none.
+"""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from firstfault.files import sync_folder
+from firstfault.store.disk import open_private
+from firstfault.store.logfile import read_records, write_records
+
+FILE = KIND = "whole"
+
+_Flaws = dict[str, int]  # file's name -> `Scan.flaw`
+
+
+class Wholeness:
+    """For one thread at a time, but any may read `is_whole`. Methods block."""
+
+    def __init__(self, folder: Path, is_new: bool = False) -> None:
+        self._path = folder / FILE
+        self._flaws: _Flaws = {}
+        self._repaired_flaws: _Flaws = {}
+        self.is_whole = True
+        try:
+            (body,) = read_records(self._path, KIND)
+            self._repaired_flaws = msgspec.msgpack.decode(body, type=_Flaws)
+        except FileNotFoundError:
+            pass
+        except (OSError, ValueError, msgspec.DecodeError):
+            self.is_whole = False
+        if is_new:
+            self.spoil()
+
+    def note(self, file: Path, flaw: int) -> None:
+        """Call it before anything changes that file, and again if something has."""
+        self._flaws.pop(file.name, None)
+        if flaw:
+            self._flaws[file.name] = flaw
+            if self._repaired_flaws.get(file.name) != flaw:
+                self.spoil()
+
+    def spoil(self) -> None:
+        self.is_whole = False
+        with suppress(OSError), open_private(self._path, "wb") as file:  # a full disk allows this
+            os.fsync(file.fileno())
+            sync_folder(self._path.parent)
+
+    def repaired(self) -> None:
+        """All that the folder may have lost is synced in it again. Raises OSError."""
+        if not self.is_whole:
+            write_records(self._path, KIND, [msgspec.msgpack.encode(self._flaws)])
+            self.is_whole = True
