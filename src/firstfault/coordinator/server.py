@@ -14,6 +14,7 @@ from importlib.metadata import version
 from pathlib import Path
 
 import structlog
+from msgspec.structs import replace
 
 from firstfault.config.cluster import Config
 from firstfault.coordinator.agenda import is_routine
@@ -170,7 +171,7 @@ class Server:
         core.membership.gateways = {s.folder: (s.settled, s.unrepaired) for s in bulk}
         self._ledger_disk.review()
         self._store_disk.review()
-        folders = [self._ledger_disk.is_whole, *(s.is_whole for s in (urgent, *bulk))]
+        folders = [each.is_whole for each in (urgent, *bulk)]
         core.ledger.member.files_are_whole = None if None in folders else all(folders)
         core.repair_lacks = {s.folder: s.lacks for s in bulk}
 
@@ -204,6 +205,8 @@ class Server:
             fronts.hosts, fronts.refusals + self._endpoint.network.refusals
         )
         core, now_s = self._core, self._machine.now().mono_s
+        if not (urgent.is_whole and self._ledger_disk.is_whole):
+            urgent = replace(urgent, is_whole=False, unrepaired=(core.name,))
         has_quorum = core.ledger.has_quorum(now_s)
         return (urgent, *self._reports.current(core.members.names, core.lives, now_s, has_quorum))
 
