@@ -70,3 +70,13 @@ def test_a_coordinator_that_has_rebooted_is_timed_afresh():
     driver.do("on_connected", "c0", "urgent")
     send(driver, 5, -6_990, -6_991)
     assert not counts_after_the_release(driver)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_line_that_came_after_a_release_outlasts_the_agents_restart():
+    before = spare(was_broken=False)
+    before.wait(15)
+    before.do("on_lines", [XID_79])
+    after = Driver(host="s0", at_s=130.0, memory=before.memory)
+    send(after, 5, 130, 115)
+    assert after.beat.broken

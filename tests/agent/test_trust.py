@@ -330,6 +330,11 @@ def test_a_port_that_one_group_went_on_without_counts_again_if_another_stalls(la
     assert is_down(driver) == down
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_port_that_carries_only_a_rarely_used_group_is_told_of_when_that_stalls():
+    test_a_port_that_one_group_went_on_without_counts_again_if_another_stalls("dp", 60, down=True)
+
+
 def test_operations_that_were_under_way_disprove_no_port():
     driver = Driver.training()
     for rank in (0, 1):

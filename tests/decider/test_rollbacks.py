@@ -294,3 +294,13 @@ def test_a_coordinator_that_alone_misses_a_spare_lets_the_others_plan(others_mis
             site.post("h2")
         site.wait(0.1)
     assert bool(plans(site)) == others_miss_it
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_an_eviction_asked_of_a_coordinator_that_alone_misses_the_spare_parks_nothing():
+    site = Site.training(pp=1, spares=1)
+    site._decider.set_coordinators(("c0", "c1", "c2"))
+    site.lose_agent("spare0")
+    site.wait(2)
+    site.operator("evict", "h2")
+    assert not site.state.view.parked
