@@ -14,7 +14,7 @@ from firstfault.agent.shell import follow as follow_module
 from firstfault.agent.shell import host as host_module
 from firstfault.agent.shell.follow import KernelFollower
 from firstfault.job.view import View
-from tests.agent.driver import XID_79, orders
+from tests.agent.driver import PORT_DOWN, XID_79, orders
 from tests.agent.test_host import cluster_in
 from tests.wire.waiting import until
 
@@ -142,6 +142,32 @@ def test_a_record_from_before_a_release_does_not_convict_again(tmp_path, reporte
             log(f"{XID_79}\n")
             await until(lambda: any(event.slot == 5 for event in cluster.faults()))
 
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("rebooted", [True, False], ids=["after a reboot", "a first agent"])
+def test_a_gpu_that_died_between_a_reboot_and_the_agents_start_counts(
+    tmp_path, monkeypatch, rebooted
+):
+    def open_device(path, sink, cursor):
+        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
+        devices.append(ours)
+        for number, line in enumerate((PORT_DOWN, XID_79)):
+            ours.send(f"3,{number},99,-;{line.partition('] ')[2]}\n".encode())
+        return KernelFollower(theirs.detach(), sink, cursor)
+
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            if rebooted:
+                (await cluster.start("s0")).close()
+            monkeypatch.setattr(host_module, "boot_id", lambda: "the next")
+            monkeypatch.setattr(host_module, "follow", open_device)
+            await cluster.start("s0")
+            cluster.tell("s0", orders())
+            await until(lambda: cluster.beats["s0"].slot)
+            assert (cluster.beats["s0"].broken, cluster.beats["s0"].unplugged) == (rebooted, False)
+
+    devices = []
     uvloop.run(scenario())
 
 

@@ -25,6 +25,7 @@ MAX_SEARCH_BYTES = 1 << 30  # for its last traceback, at about 1 GB a second
 POLL_S = 0.05  # for a file that cannot be watched, or is being rotated
 CHECK_S = 2.0  # for one that is watched: a network file system sends no notices
 TRIM_BYTES = 1 << 20  # disk is given back in multiples of this
+_OF_A_GPU = ";NVRM: "
 KMSG_RECORD_BYTES = 8192
 KMSG_RECORDS_A_TURN = 500
 MAX_KMSG_TURNS = 1024  # more records than the largest ring holds, so a live flood cannot hold us
@@ -260,9 +261,10 @@ class KernelFollower:
         self._descriptor, self._sink = descriptor, sink
         self._loop = asyncio.get_running_loop()
         self._next = cursor.offset if cursor else 0
+        self.passed_over: list[str] = []  # those of the old records that are about GPUs
         # Reading past the old records, rather than seeking, tells us where the new ones begin.
-        while cursor is None and self._records():
-            pass
+        while cursor is None and (lines := self._records()):
+            self.passed_over += (line for line in lines if _OF_A_GPU in line)
         self._loop.add_reader(descriptor, self._turn)
         # An overrun raises POLLERR, on which the event loop stops watching a descriptor.
         self._timer = self._loop.call_later(CHECK_S, self._check)

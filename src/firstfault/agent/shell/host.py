@@ -255,7 +255,12 @@ class HostAgent:
         return found
 
     def _follow_host_logs(self) -> None:
-        """Each is read from where an earlier agent stopped, or else from its end."""
+        """Each is read from where an earlier agent stopped, or else from its end.
+
+        After a reboot the kernel's buffer holds only this boot, so what it says of GPUs is news.
+        Its other records are not: unused ports go down at boot, and firmware tells of the last one.
+        """
+        marks = self._spool.bookmarks
         sinks = dict.fromkeys(self._config.agent.logs, self._on_monitor_lines)
         if self._paths.kernel_log:
             sinks.setdefault(self._paths.kernel_log, self._on_kernel_lines)
@@ -264,6 +269,8 @@ class HostAgent:
             self._cleanup.callback(log.close)
             if isinstance(log, KernelFollower):
                 self._numbering = Numbering(log.cursor.offset)
+                if marks and marks.boot != boot_id():
+                    self._loop.call_soon(self.feed, log.passed_over)
 
     def _open_bell(self) -> None:
         def rung() -> None:
