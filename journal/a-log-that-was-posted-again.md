@@ -7,8 +7,9 @@ quarantined it again, unless it was dated over a day before.
 
 **Cause.** A record's identity was that of its post.
 
-**Fix.** A fatal line with a date or an uptime is a stream by itself, named by its host and its text. The
-check that makes a repeated post count once then covers it in any post.
+**Fix.** For a host that has been released, the store is searched for the post's fatal lines. One with a date or an
+uptime convicts nobody if it was there before the release. The first fix made each such line a stream by itself, which
+[changed released ids](a-retry-across-the-upgrade.md) and [missed some lines](a-log-posted-in-other-pieces.md).
 
 **Test.** `tests/operator/test_posted_records.py`.
 

@@ -8,6 +8,6 @@ host was never convicted.
 **Cause.** Only a post's first fatal line became a record. That was the link's, which was put down to the
 other host.
 
-**Fix.** The last line of each kind is a record.
+**Fix.** The first line of each kind is a record.
 
 **Test.** `tests/operator/test_posted_records.py`, and the script.

@@ -386,10 +386,10 @@ def test_a_post_has_the_same_ids_whenever_it_is_sent():
     )
     assert [event.id for event in first] == [event.id for event in later]
     assert [[bool(event.fault) for event in made] for made in (first, later)] == [
-        [False, False, True, False],
+        [False, True, False, False],
         [False, False, False, False],
     ]
-    assert [event.lane for event in first] == ["bulk", "bulk", "urgent", "bulk"]
+    assert [event.lane for event in first] == ["bulk", "urgent", "bulk", "bulk"]  # as released
 
 
 def test_a_hostlist_too_long_for_a_url_is_read_all_the_same(tmp_path, url, ledger):
@@ -428,6 +428,6 @@ def test_a_post_with_a_fresh_record_convicts_though_its_first_has_turned_a_day_o
         Posted("a", "h4", tuple(dated)), 0, 0, int((now.timestamp() + 7200) * 1e9)
     )
     assert [(event.lane, bool(event.fault)) for event in made] == [
-        ("bulk", False),
         ("urgent", True),
+        ("bulk", False),
     ]

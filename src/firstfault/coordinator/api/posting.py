@@ -5,16 +5,19 @@ coordinator, therefore has the same event ids and counts once, and an id that is
 other lines cannot displace them. So a line's lane and number depend on the post alone, and never on
 when it is sent.
 
-A fatal line with a date or an uptime is the same record in whichever post it comes. So it is a
-stream by itself, and a monitor that sends a log again convicts nobody again.
+Only a post's first fatal line is urgent. Any other that must convict is also stored as a record by
+itself. A line convicts nobody if a release or an echo has voided a stored copy of it.
 """
 
 import hashlib
 import re
+import time
 from collections import Counter
+from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
 
 import msgspec
+from msgspec.structs import replace
 
 from firstfault.coordinator.api.models import Posted
 from firstfault.evidence.batch import Batch, seal
@@ -23,32 +26,41 @@ from firstfault.evidence.events import Event, Fault, Lane
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.classify import Reading, classify
 from firstfault.evidence.subject import is_about
+from firstfault.recovery.state import JobState
+from firstfault.store.reader import EvidenceReader, Query
 
+SEARCH_S = 5.0  # it takes longer only before the files are indexed, and a verdict may be waiting
 _NOT_FATAL = ("port_down", "ecc_contained")
 _YEAR = re.compile(r"\b([12]\d{3})[-/]?\d\d[-/]?\d\d[T _]\d\d:|:\d\d:\d\d ([12]\d{3})\]")
 
 
-def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
-    of_the_post = _stream(posted)
-    clock, seqs, made = HybridClock(), Counter[tuple[int, str]](), []
-    readings = list(map(classify, posted.lines))
+def events(
+    posted: Posted, epoch: int, slot: int, wall_ns: int, voided: Iterable[Event] = ()
+) -> list[Event]:
+    """One for each line, and then any further records. `voided` are the host's stored ones."""
+    incarnation, lines = _stream(posted), posted.lines
+    clock, seqs, made = HybridClock(), Counter[str](), []
+    readings = list(map(classify, lines))
     records = [at for at, reading in enumerate(readings) if _is_fatal(reading, posted.host)]
-    # The last of each kind is enough, but for those of earlier days in a log that is sent again.
-    recent = (at for at in records if _are_close(posted.lines[at], posted.lines[records[-1]]))
-    urgent = set({readings[at].kind: at for at in recent}.values())
-    convicts = not all(_is_old(posted.lines[at], wall_ns) for at in records)
-    for at, (line, reading) in enumerate(zip(posted.lines, readings, strict=True)):
-        lane: Lane = "urgent" if at in urgent else "bulk"
-        is_alone = at in urgent and bool(stamps.wall(line) or stamps.uptime_s(line))
-        incarnation = _stream((posted.host, line.strip())) if is_alone else of_the_post
-        seqs[incarnation, lane] += 1
+    # A log that is sent again may have those of earlier days too.
+    recent = [at for at in records if _are_close(lines[at], lines[records[-1]])]
+    urgent = recent[0] if recent else None
+    # With no date or uptime, nothing tells a line in another post from a second fault.
+    copies = voided if recent else ()
+    spent = {e.text.strip() for e in copies if e.incarnation == incarnation or _is_stamped(e.text)}
+    news = [at for at in recent if lines[at].strip() not in spent]
+    if all(_is_old(lines[at], wall_ns) for at in records):
+        news = []
+    for at, (line, reading) in enumerate(zip(lines, readings, strict=True)):
+        lane: Lane = "urgent" if at == urgent else "bulk"
+        seqs[lane] += 1
         made.append(
             Event(
                 host=posted.host,
                 incarnation=incarnation,
                 lane=lane,
-                seq=seqs[incarnation, lane],
-                order=1 if is_alone else at + 1,
+                seq=seqs[lane],
+                order=at + 1,
                 hlc=clock.stamp(wall_ns),
                 wall_ns=wall_ns,
                 epoch=epoch,
@@ -56,10 +68,33 @@ def events(posted: Posted, epoch: int, slot: int, wall_ns: int) -> list[Event]:
                 role=reading.role,
                 kind=reading.kind,
                 text=line,
-                fault=Fault("device") if at in urgent and convicts else None,
+                fault=Fault("device") if at == urgent and at in news else None,
             )
         )
-    return made
+    # One of each kind, since a link's error may be put down to another host.
+    firsts = {readings[at].kind: at for at in reversed(news)}
+    return made + [
+        replace(
+            made[at], incarnation=_stream((incarnation, at)), lane="urgent", seq=1, order=1,
+            fault=Fault("device"),
+        )
+        for at in sorted(firsts.values())
+        if at != urgent
+    ]  # fmt: skip
+
+
+def voided(reader: EvidenceReader, state: JobState, host: str) -> Iterator[Event]:
+    """The host's stored hardware lines that would not count as records. Reads the disk."""
+    query, cursor = Query(hosts=(host,), roles=("hardware",)), ""
+    more, until_s = host in state.released or host in state.echoed, time.monotonic() + SEARCH_S
+    while more and time.monotonic() < until_s:
+        page = reader.page(query, cursor)
+        yield from (e for e in page.events if state.is_void(replace(e, fault=Fault("device"))))
+        cursor, more = page.cursor, page.more
+
+
+def _is_stamped(line: str) -> bool:
+    return bool(stamps.wall(line) or stamps.uptime_s(line))
 
 
 def _stream(name: object) -> int:

@@ -266,8 +266,9 @@ class Service:
         # A record that is stamped with an old slot is taken for one from before a release.
         await self._be_current()
         self.reports.known([posted.host])
+        voided = posting.voided(self.reports.reader, self.state, posted.host)
         events = await asyncio.to_thread(
-            posting.events, posted, self.state.view.epoch, self.state.slot, time.time_ns()
+            posting.events, posted, self.state.view.epoch, self.state.slot, time.time_ns(), voided
         )
         batches = posting.batches(events)
         if batches[0].lane == "bulk" and any(s.streams >= MAX_POSTS for s in self.reports.stores):
@@ -277,7 +278,7 @@ class Service:
             )
         for batch in batches:
             await self.local.post(batch, REQUEST_TIMEOUT_S)
-        return tuple(event.id for event in events)
+        return tuple(event.id for event in events[: len(posted.lines)])
 
 
 def _request(verb: str, action: Action, state: JobState, in_file: Job | None) -> records.Request:
