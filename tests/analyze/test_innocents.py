@@ -215,6 +215,10 @@ ENDS_OF_A_WAITER = {
     "its own SIGKILL": ["guard: no progress for 300 s", *torchrun(1, 0, -9)],
     "a clean exit": ["WARNING step timed out, so stopping here"],
     "its own words": dies("RuntimeError: the step took too long", 1),
+    "a path with a loader's word": dies("TimeoutError: timed out on /ckpt/hourly/queue/2", 1),
+    "a hint with one": ["watchdog: timed out (NCCL or dataloader hang)", *torchrun(1, 0, -9)],
+    "another rank's name": dies("RuntimeError: no shard from rank 4", 1),
+    "a length of time": dies("RuntimeError: the shards were not written within 3 s", 1),
     "an error after them": ["step 505 seems stuck", *dies("Halt: by the guard", 1)],
 }
 
@@ -231,6 +235,18 @@ def test_an_end_that_shows_no_fault_convicts_nobody(tmp_path, end, stepping, res
         return waited(place) if rest == "time out" else lost
 
     assert judged(tmp_path, logs({1: ENDS_OF_A_WAITER[end]}, others, stepping))[0] != "attributed"
+
+
+@pytest.mark.parametrize(
+    "error",
+    [
+        "RuntimeError: DataLoader timed out after 5 seconds",
+        "requests.exceptions.ReadTimeout: read timed out",
+        "ValueError: rank 5 has a bad record",
+    ],
+)
+def test_an_error_that_is_of_no_other_rank_still_convicts(tmp_path, error):
+    assert judged(tmp_path, logs({2: dies(error)})) == ("attributed", (BROKEN,))
 
 
 def test_a_word_of_a_wait_that_the_job_stepped_on_from_excuses_nothing(tmp_path):
@@ -501,6 +517,11 @@ def test_an_old_record_that_the_kernel_logs_zone_moves_to_the_stall(tmp_path):
 @pytest.mark.xfail(strict=True, reason="a dead host leaves the very same log")
 def test_a_log_that_was_cut_at_the_last_step(tmp_path):
     assert judged(tmp_path, logs({1: []}))[0] != "attributed"
+
+
+@pytest.mark.xfail(strict=True, reason="a rank with a bug leaves the very same log")
+def test_a_waiter_that_raises_with_no_word_of_its_wait(tmp_path):
+    assert judged(tmp_path, logs({1: dies("RuntimeError: cannot go on", 1)}))[0] != "attributed"
 
 
 @pytest.mark.xfail(strict=True, reason="a sound host leaves the very same log")

@@ -264,8 +264,8 @@ def _may_be_a_wait(stories: Stories, error: Line) -> bool:
     """On a peer, in the script's own code or in a library that no pattern knows."""
     if error.kind not in ("exception", "killed"):
         return False
-    words = f"{error.text('exception')} {error.text('message')}"
-    return giving_up.is_in_error(words) or stories.follows_a_wait(error)
+    said = error.text("exception"), error.text("message"), stories.layout.ranks_on(error.who.host)
+    return giving_up.is_in_error(*said) or stories.follows_a_wait(error)
 
 
 def _may_be_noise(stories: Stories, host: str, error: Line) -> bool:
