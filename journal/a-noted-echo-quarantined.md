@@ -8,4 +8,4 @@
 
 **Fix.** A note carries its time, and is compared like the rest. The agent forgets one that was an echo. A later error of a link replaces the noted one, so that it is not forgotten with it.
 
-**Test.** The last two tests of `tests/decider/test_echoes.py`.
+**Test.** The two tests on noted errors in `tests/decider/test_echoes.py`.

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from firstfault.evidence.batch import seal
+from firstfault.job.spec import Timing
 from tests.agent.driver import Driver, orders
 from tests.decider.site import Site
 
@@ -86,3 +87,17 @@ def test_an_echo_does_not_take_a_later_noted_link_error_with_it():
     agent.do("on_lines", [OTHER_GPUS_LINK])
     agent.do("on_message", "c0", orders(2, echoed=echoed))
     assert agent.beat.broken
+
+
+@pytest.mark.parametrize("is_an_echo", [True, False])
+def test_a_rank_that_died_of_an_echo_waits_for_no_verdict(is_an_echo):
+    site = Site.training(spares=6)
+    site.stop()
+    site.start(timing=Timing(collective_timeout_s=600.0))
+    site.load(0, 1, 2)
+    site.post("h0", by_agent=True)
+    if is_an_echo:
+        site.post("h3", kind="nvlink_error")
+    site.dead.add(("h3", site.state.view.generation(1)))
+    site.wait(8)
+    assert [plan.replicas for plan in site.state.plans] == [(0,), (1,)][: 1 + is_an_echo]

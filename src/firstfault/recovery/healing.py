@@ -38,8 +38,12 @@ class StalledHealing:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._attempts: dict[int, _Attempt] = {}  # by replica
+        self._echoes: dict[str, tuple[int, float]] = {}  # each host's latest, and when it was seen
 
     def look(self, now_s: float) -> None:
+        for host, to_ns in self._state.echoed.items():
+            if self._echoes.get(host, (None, 0.0))[0] != to_ns:
+                self._echoes[host] = to_ns, now_s
         earlier, self._attempts = self._attempts, {}
         for replica in self._state.view.healing:
             view, attempt = self._state.since.get(replica, 0), earlier.get(replica)
@@ -64,6 +68,8 @@ class StalledHealing:
         wait_s = INQUIRY_WAIT_S if may_get_a_verdict else VERDICT_WAIT_S
         if not any(host in suspected for host in self._phases(replica)):  # nor will be, by then
             wait_s = min(wait_s, self._state.job.timing.stall_limit_s + VERDICT_WAIT_S)
+            if self._died_of_an_echo(replica, now_s):
+                wait_s = VERDICT_WAIT_S
         if attempt.exited_s is not None and now_s - attempt.exited_s >= wait_s:
             down = self._movable(self._hosts_down(replica))
             return Planner(self._state, supply, {}).for_dead_healing(replica, down)
@@ -75,6 +81,11 @@ class StalledHealing:
         if stuck and supply.spares and not may_get_a_verdict:
             return Planner(self._state, supply, {}).for_stalled_healing(replica, stuck)
         return None
+
+    def _died_of_an_echo(self, replica: int, now_s: float) -> bool:
+        """Another host's dead GPU explains that, and has had its verdict."""
+        echoes = (self._echoes[host] for host in self._hosts_down(replica) if host in self._echoes)
+        return any(now_s - seen_at_s < INQUIRY_WAIT_S for _, seen_at_s in echoes)
 
     def _may_get_a_verdict(
         self, replica: int, healing_s: float, suspected: Collection[str]
