@@ -555,3 +555,16 @@ def test_a_lone_sigterm_is_not_held_against_its_host(scene):
     closing = Sanctions(state, 2).close(1, verdict, "confirmed", "", ())
     assert (verdict.hosts, closing.struck, closing.aside) == (("h2",), (), {})
     assert has_record(verdict.findings[0])
+
+
+@pytest.mark.parametrize(("ago_s", "answer"), [(0.5, None), (LONG, ("attributed", "h2"))])
+def test_a_suspension_that_a_twin_shared_does_not_count(scene, ago_s, answer):
+    scene.report(2, enqueued=2, suspended=True)
+    scene.report(0, dp(0), still_s=0.5, woken=Pause(0, 0, LONG, ago_s=ago_s))
+    assert scene.answer() == answer
+
+
+def test_a_twin_that_was_suspended_a_little_further_on_is_no_control(scene):
+    scene.report(2, enqueued=2, suspended=True)
+    scene.report(0, enqueued=3, suspended=True)
+    assert scene.answer() in (None, ("unattributed",))

@@ -197,6 +197,19 @@ class Controls:
         spare_s = min(LATEST_S, timing.collective_timeout_s) - timing.overdue_after_s(at.usual_s)
         return max(own_s, still_s - max(0.0, spare_s))
 
+    def suspended_alone_s(self, at: Position, control: Position) -> float:
+        """Its stillness, less a suspension that it shared. A job is woken host by host."""
+        facts, shared_s = self._facts, 0.0
+        if at.suspended and control.suspended:
+            return 0.0
+        others = filter(None, (control, self.waiter(at.rank))) if at.suspended or at.woken else ()
+        for other in others:
+            if other.woken and facts.host(other.rank) != facts.host(at.rank):
+                self.timed.add(facts.host(other.rank))
+                overlap_s = min(other.woken.lasted_s, at.still_s - (other.woken.ago_s or 0.0))
+                shared_s = max(shared_s, overlap_s)
+        return at.still_s - shared_s
+
     def unexcused_s(self, at: Position) -> float:
         """Whatever has held up the job while a rank loaded may have held up that rank too."""
         twin = self._furthest(self._facts.topology.shard(at.rank))

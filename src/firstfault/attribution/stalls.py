@@ -125,7 +125,9 @@ def _may_be_alone(case: Case, at: Position) -> bool:
 def _judge(case: Case, at: Position, idle: list[Position], control: Position) -> None:
     facts, host = case.facts, case.facts.host(at.rank)
     waiter = case.controls.waiter(at.rank)
-    window_s = case.controls.own_stall_s(at, control)
+    window_s = min(
+        case.controls.own_stall_s(at, control), case.controls.suspended_alone_s(at, control)
+    )
     limit_s = facts.timing.overdue_after_s(at.usual_s, waiter.timeout_s if waiter else 0.0)
     if at.state in ("ready", "loading") and waiter:  # until then, the others were no further
         window_s = min(window_s, waiter.still_s)

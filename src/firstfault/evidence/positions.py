@@ -74,6 +74,7 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     loaded_s: float | None = None
     failed_after_s: float = 0.0  # how long it had been still when it was seen to give up
     suspended: bool = False  # the kernel is not running it, so it is neither working nor waiting
+    woken: Pause | None = None  # the latest time that it was suspended, once that has ended
 
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):

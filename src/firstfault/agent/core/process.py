@@ -53,6 +53,7 @@ class Process:
         self.stalled_as: RankState | None = None  # its state when `stall` was last reported
         self.loaded_s: float | None = None  # as in `Position`
         self.failed_after_s = 0.0  # likewise
+        self.suspension: tuple[float, float] | None = None  # the latest: how long, and its end
         self.words = LastWords(rank)
         self._stepped = (0, 0.0, 0.0)  # the latest step that was seen, when, and how long it took
 

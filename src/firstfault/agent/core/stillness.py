@@ -23,7 +23,7 @@ from firstfault.agent.core.onward import Onward
 from firstfault.agent.core.process import Process
 from firstfault.agent.core.rhythm import Rhythm
 from firstfault.agent.core.supervisor import Supervisor
-from firstfault.evidence.positions import Outage, Position
+from firstfault.evidence.positions import Outage, Pause, Position
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
@@ -93,6 +93,8 @@ class Stillness:
                 rhythm.moved(before, progress, still_s)
             if process.loaded_s is not None and before.state == "loading" and not before.pending:
                 process.loaded_s += passed_s
+            if before.suspended and not progress.suspended:
+                process.suspension = self._pauses.awake_s(before.moved_at_s, now_s), now_s
             is_turn = bool(before.pending) != bool(progress.pending)
             if is_turn and progress.moved_at_s == before.moved_at_s:
                 self._turned_at_s[process.rank] = now_s
@@ -191,13 +193,17 @@ class Stillness:
     def _position(self, process: Process, now_s: float) -> Position:
         at, rhythm = process.progress, self._rhythm(process, now_s)
         still_s = self._pauses.awake_s(self._still_since_s(process), now_s)
+        woken = None
+        if process.suspension:
+            lasted_s, ended_at_s = process.suspension
+            woken = Pause(0, 0, lasted_s, ago_s=now_s - ended_at_s)
         return Position(
             process.rank, process.generation, at.view, rhythm.step(at), at.enqueued, process.state,
             at.pending, at.done, still_s, self._allowed_s(process),
             at.noticed or process.ended == "failed", at.awaits, at.familiar, at.timeout_s,
             0.0 if process.ended else rhythm.usual_s(at), rhythm.pauses(at, now_s),
             at.between_steps, self._meetings[process.rank].apart_s(at, still_s), at.joining,
-            at.warming_up, process.loaded_s, process.failed_after_s, at.suspended,
+            at.warming_up, process.loaded_s, process.failed_after_s, at.suspended, woken,
         )  # fmt: skip
 
 
