@@ -6,7 +6,6 @@
 
 **Cause.** torchrun's folder for each job was taken for a random name that meant nothing.
 
-**Fix.** Of one node's folders, the latest by its own clock is read. If one has no date, none is, and
-the report says why. Where nodes share the folder, a rank that appears twice shows the earlier job.
+**Fix.** Only the last job's folders are read. [The first way of finding them](nodes-that-share-a-log-dir-were-dropped.md) was wrong.
 
 **Test.** `test_a_log_dir_that_two_jobs_used` in `tests/analyze/test_innocents.py`.

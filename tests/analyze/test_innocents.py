@@ -357,6 +357,29 @@ def test_nodes_count_their_attempts_apart(tmp_path):
     assert judged(tmp_path, files) == ("attributed", (BROKEN,))
 
 
+def test_the_nodes_that_share_a_log_dir_are_no_earlier_jobs(tmp_path):
+    def began(day, at):
+        name = f"{day}/7_abcdefg{at}/attempt_0/0/stderr.log"
+        return name, [f"[W504 09:00:0{at}.1 socket.cpp:207] connecting"]
+
+    files = dict(began("monday", at) for at in range(3))
+    for at in range(3):
+        name, lines = began("tuesday", at)
+        files[name] = lines + (raised("KeyError: 1", at) if at == 1 else reset(at))
+    report = analyze(saved(tmp_path, files))
+    assert (report.verdict.ranks, report.skipped) == ((1,), [])
+
+
+def test_an_earlier_jobs_error_goes_though_its_rank_is_silent_in_the_last(tmp_path):
+    def job(name, hour, endings):
+        began = [f"[W504 {hour}:00:00.1 socket.cpp:207] connecting"]
+        return {f"7_{name}{at}/attempt_0/0/stderr.log": began + x for at, x in enumerate(endings)}
+
+    files = job("zzzzzzz", "08", [reset(0), reset(1), raised("KeyError: 1", 2)])
+    files |= job("aaaaaaa", "09", [reset(0), [], []])
+    assert judged(tmp_path, files)[0] != "attributed"
+
+
 @pytest.mark.parametrize("dated", [True, False])
 def test_a_log_dir_that_two_jobs_used(tmp_path, dated):
     def logs_of(name, hour, culprit):

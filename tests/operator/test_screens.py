@@ -375,3 +375,22 @@ def test_a_coordinators_clock_that_jumps_changes_no_cost(elastic, jump_s, jumps_
     steps(101, 131.0)
     add(records.Healed((0, 1, 2)), 131.0)
     assert (cost(140.0).lost_s, cost(140.0).settled) == (pytest.approx(31 - elastic), True)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing lines two coordinators' clocks up")
+def test_a_second_proposer_whose_clock_differs_changes_no_cost():
+    ledger, ahead_ns = outage(), 3600 * S
+    plan = records.Plan(epoch=1, scope="full", trigger="failure", reason="", replicas=(0, 1, 2),
+                        moves={2: "spare0"}, incidents=(1,))  # fmt: skip
+    ledger.add(records.Replan(plan), wall_ns=1125 * S)
+    at_ns = 1131 * S + ahead_ns
+    ledger.add(records.Healed((0, 1, 2)), wall_ns=at_ns, pace=Pace(1, 102, at_ns, 1.0))
+    assert goodput.report(folded(ledger), None, at_ns, None).lost_s == pytest.approx(30)
+
+
+@pytest.mark.xfail(strict=True, reason="a host's clock is measured once, at the verdict")
+def test_an_error_from_before_its_hosts_clock_was_set_back_is_not_the_faults():
+    ledger = begun()
+    rule(ledger, 2, 200 * S)
+    earlier = Event("h0", 7, "bulk", 1, 1, 3750 * S, 3750 * S, 0, 0, "symptom", "abort", "at 150 s")
+    assert not folded(ledger).courses[0].spans(earlier)

@@ -6,6 +6,7 @@ import pty
 import resource
 import socket
 import subprocess
+import threading
 import time
 from contextlib import suppress
 from functools import partial
@@ -14,7 +15,8 @@ import psutil
 import pytest
 
 from firstfault.agent.shell import waiter
-from tests.run.conftest import PATIENCE_S, script, until
+from firstfault.cli.run.printer import Printer
+from tests.run.conftest import PATIENCE_S, needs_torch, script, until
 
 
 @pytest.mark.job
@@ -191,24 +193,78 @@ def test_syncing_the_output_syncs_the_log(run, tmp_path, flags):
     assert "Traceback" not in job.output
 
 
+@pytest.mark.job
+@pytest.mark.xfail(strict=True, reason="the kernel cannot sync a pipe")
+def test_a_program_that_is_not_python_can_sync_its_output(run):
+    assert run("--no-python", "sh", "-c", "echo loss; sync /dev/stdout").wait() == 0
+
+
+@needs_torch
+@pytest.mark.job
+@pytest.mark.xfail(strict=True, reason="with no disk for its backlog, a rank waits and looks hung")
+def test_a_stalled_reader_gets_no_host_named_though_the_disk_takes_nothing(run, tmp_path):
+    text = f"""
+        import json, os, shutil, torch, torch.distributed as dist
+        dist.init_process_group("gloo")
+        for step in range(50):
+            dist.all_reduce(torch.ones(4))
+            if step == 1:
+                shutil.rmtree(os.path.dirname(json.loads(os.environ["FIRSTFAULT_SEAT"])["log_path"]))
+            print("x" * 2_000_000 * (dist.get_rank() == 0))
+        open("{tmp_path}/done", "w").close()
+        """
+    flags = "--local-hosts=2", "--collective-timeout=5"
+    job = run(*flags, script(tmp_path, text), stdout=subprocess.PIPE)
+    until(lambda: list(job.folder.glob("*/firstfault.toml")))
+    until(lambda: (tmp_path / "done").exists() or job.verdicts())
+    assert (tmp_path / "done").exists() and not job.verdicts()
+
+
 def test_with_no_disk_to_spare_a_backlog_is_bounded_and_loses_nothing(tmp_path, monkeypatch):
     monkeypatch.setattr(waiter, "MEMORY_PART_BYTES", 4)
     console, waiters_end = socket.socketpair()
     with console, waiters_end:
         backlog = waiter.Backlog(waiters_end.fileno(), str(tmp_path / "gone"))
-        backlog.write(b"0123456789abcdef")
+        backlog.write(b"0123456789abcde")
+        assert not backlog.is_full()
+        backlog.write(b"fl")  # which ends inside a part
         assert backlog.is_full()
-        backlog.write(b"last")  # as the rank exits
+        backlog.write(b"ast")  # as the rank exits
         parts = [socket.recv_fds(console, 1, 1)[1][0] for _ in range(5)]
         assert b"".join(os.pread(part, 9, 0) for part in parts) == b"0123456789abcdeflast"
-        for part in parts:
+        for part in parts[:-1]:
             os.ftruncate(part, 0)
+        for part in parts:
             os.close(part)
         assert not backlog.is_full()
         backlog.write(b"x" * 16)
         assert backlog.is_full()
         console.close()
         assert not backlog.is_full()
+
+
+@pytest.mark.parametrize("keeps_up", [True, False], ids=["followed", "too fast"])
+def test_an_adopted_ranks_log_is_followed_through_rotations(tmp_path, monkeypatch, keeps_up):
+    """Its reader has stalled meanwhile."""
+    shown, reads, log = [], threading.Event(), tmp_path / "rank-0-g0.log"
+    monkeypatch.setattr(
+        Printer, "_write", lambda _, data, last=False: (reads.wait(), shown.append(data))
+    )
+    if not keeps_up:
+        monkeypatch.setattr(Printer, "_keep_up", lambda *_: None)
+    log.write_text("0\n")
+    printer = Printer()
+    printer.follow(0, log, 0)
+    until(lambda: printer.shown_to(log))
+    for number in range(1, 4):
+        log.replace(f"{log}.1")
+        log.write_text(f"{number}\n")
+        until(lambda: not keeps_up or len(printer._logs[log].files) > number)  # noqa: B023
+    reads.set()
+    printer.close()
+    assert (b"".join(shown), printer.failed) == (
+        (b"0\n1\n2\n3\n", False) if keeps_up else (b"0\n2\n3\n", True)
+    )
 
 
 def test_a_full_disk_holds_output_back_and_counts_what_it_cannot_hold(tmp_path, monkeypatch):

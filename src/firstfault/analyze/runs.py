@@ -7,19 +7,18 @@ from collections.abc import Callable
 from math import inf
 
 from firstfault.analyze import paths
-from firstfault.analyze.collect import EMPTY, Collected, Skipped
+from firstfault.analyze.collect import Collected, Skipped
 from firstfault.analyze.dumps import Dump
 from firstfault.analyze.logfile import Log
-from firstfault.analyze.who import NOBODY
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 
 # PyTorch's default time-out. The ranks of one run all block much sooner after the first does.
 RUNS_APART_S = 600
 ZONES_APART_S = 15 * 3600  # the most that two programs' stamps for one moment differ by
 
-_LAUNCH = re.compile(r"(.*?)([^/]*_[a-z\d_]{8})/attempt_\d")
+_LAUNCH = re.compile(r"_[a-z\d_]{8}/attempt_\d")
 _EARLIER = "it is of an earlier run"
-_UNDATED = "its node has several runs' folders, and no date shows which is the last"
+_UNDATED = "several jobs' folders lie together, and no date shows whether it is the last's"
 
 
 def keep_one_run(collected: Collected) -> None:
@@ -32,31 +31,49 @@ def keep_one_run(collected: Collected) -> None:
 
 
 def _keep_latest_launches(collected: Collected) -> None:
-    """torchrun makes a folder for each node of each job, so a --log-dir may hold several jobs'."""
-    folders: dict[str, dict[str, list[Log]]] = defaultdict(dict)  # by --log-dir, then by name
-    empty = (Log(x.path, {}, NOBODY) for x in collected.skipped if x.why == EMPTY)
-    for log in (*collected.logs, *empty):
-        if found := _LAUNCH.match(log.path):
-            folders[found[1]].setdefault(found[2], []).append(log)
-    left_out: dict[str, Skipped] = {}
-    for launches in folders.values():
-        ends = {name: _latest(logs) for name, logs in launches.items()}
-        voices = {name: set[str | int]().union(*map(_voices, x)) for name, x in launches.items()}
-        for name, logs in launches.items():
-            # Nodes may share one, and then only a rank that is in two folders shows two jobs.
-            rivals = [x for x in launches if len(folders) > 1 or voices[x] & voices[name]]
-            end, others = ends[name], [ends[rival] for rival in rivals if rival != name]
-            if end and any(other and other.since(end) > 0 for other in others):
-                left_out |= {log.path: Skipped(log.path, _EARLIER) for log in logs}
-            elif others and not (end and all(others)):
-                left_out |= {log.path: Skipped(log.path, _UNDATED, unread=True) for log in logs}
-    collected.skipped += (left_out[log.path] for log in collected.logs if log.path in left_out)
-    collected.logs = [log for log in collected.logs if log.path not in left_out]
+    """torchrun makes a folder for each node of each job, so a --log-dir may hold several jobs'.
+
+    Nodes may share one. Only a rank that speaks in two folders shows two jobs, and dates the last.
+    """
+    folders: dict[str, list[Log]] = defaultdict(list)
+    for log in filter(lambda log: _LAUNCH.search(log.path), collected.logs):
+        folders[_node(log.path)].append(log)
+    latest = {
+        name: max(int(x.named.get("attempt", 0)) for x in logs) for name, logs in folders.items()
+    }
+    homes: dict[int, set[str]] = defaultdict(set)  # by rank
+    stamps: dict[str, list[Stamp]] = defaultdict(list)
+    for name, logs in folders.items():
+        for log in (x for x in logs if int(x.named.get("attempt", 0)) == latest[name]):
+            stamps[name] += filter(None, (log.began, log.ended))
+            for rank in {note.who.rank for note in log.notes if not note.is_exit}:
+                if rank is not None:
+                    homes[rank].add(name)
+    if not (twice := [sorted(names) for names in homes.values() if len(names) > 1]):
+        return
+    origin = next((each[0] for each in stamps.values() if each), Stamp(0.0))
+    times = {name: sorted(x.since(origin) for x in each) for name, each in stamps.items() if each}
+    runs = (sorted(times[name] for name in names if name in times) for names in twice)
+    pairs = [(each[-1], each[-2]) for each in runs if len(each) > 1 and each[-2][-1] < each[-1][0]]
+    if not pairs and all(name in times for names in twice for name in names):
+        return  # they are copies
+    for name, logs in folders.items():
+        if name not in times or not pairs:
+            why, unread = _UNDATED, True
+        elif _is_of_the_earlier(times[name], *max(pairs)):
+            why, unread = _EARLIER, False
+        else:
+            continue
+        collected.skipped += (Skipped(log.path, why, unread) for log in logs)
+        gone = {log.path for log in logs}
+        collected.logs = [log for log in collected.logs if log.path not in gone]
 
 
-def _latest(logs: list[Log]) -> Stamp | None:
-    ends = [log.ended for log in logs if log.ended]
-    return max(ends, key=lambda stamp: stamp.since(ends[0]), default=None)
+def _is_of_the_earlier(own_s: list[float], later_s: list[float], earlier_s: list[float]) -> bool:
+    """Each is a folder's times. The nodes of one job start at about the same time."""
+    early_s = later_s[0] - own_s[-1]
+    is_nearer = own_s[0] - earlier_s[-1] < later_s[0] - own_s[0]
+    return early_s > CLOCK_SLACK_S or (early_s > 0 and is_nearer)
 
 
 def _keep_one_attempt(collected: Collected) -> None:

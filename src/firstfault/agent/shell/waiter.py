@@ -50,12 +50,16 @@ class Backlog:
         """Even so, it takes whatever is written."""
         if self._is_read and select.select([self._console], [], [], 0)[0]:
             self.close()
-        return self._is_read and not (self._room or self._begin_part())
+        if not self._is_read:
+            return False
+        self._forget_shown()
+        has_room = select.select([], [self._console], [], 0)[1]
+        return len(self._in_memory) > MAX_MEMORY_PARTS or not has_room
 
     def write(self, data: bytes) -> None:
         while data and self._is_read:
             if not self._room:
-                self._begin_part(must=True)
+                self._begin_part()
             elif self._part is not None:
                 try:
                     size = os.write(self._part, data[: self._room])
@@ -77,20 +81,20 @@ class Backlog:
             os.close(self._part)
         self._part = None
 
-    def _begin_part(self, must: bool = False) -> bool:
-        self._end_part()
-        for shown in [part for part in self._in_memory if not os.fstat(part).st_size]:
+    def _forget_shown(self) -> None:
+        earlier = (part for part in self._in_memory if part != self._part)
+        for shown in [part for part in earlier if not os.fstat(part).st_size]:
             self._in_memory.remove(shown)
             os.close(shown)
-        if not (must or select.select([], [self._console], [], 0)[1]):
-            return False
+
+    def _begin_part(self) -> None:
+        self._end_part()
+        self._forget_shown()
         if len(self._in_memory) < MAX_MEMORY_PARTS:
             self._disk_refuses = False
         elif not self._disk_refuses:
             self._part, size = self._on_disk()
         if self._part is None:
-            if len(self._in_memory) >= MAX_MEMORY_PARTS and not must:
-                return False
             self._part, size = _in_memory(), MEMORY_PART_BYTES
             self._in_memory.append(self._part)
         limit = resource.getrlimit(resource.RLIMIT_FSIZE)[0]
@@ -99,7 +103,6 @@ class Backlog:
             socket.send_fds(self._console, [b"."], [self._part])
         except ConnectionError:
             self.close()
-        return True
 
     def _on_disk(self) -> tuple[int | None, int]:
         import tempfile

@@ -27,6 +27,7 @@ POLL_S = 0.02
 CHUNK_BYTES = 1 << 20
 MAX_LINE_BYTES = 64 << 20  # a longer one is shown in pieces, with other ranks' lines between them
 UNFINISHED_S = 0.5  # a line that has no end by then, such as a prompt, is shown without
+MAX_OPEN_LOGS = 32  # of an adopted rank, whose log is rotated while the reader stalls
 MAX_LIVES = 4  # of a rank, whose children may still be printing
 
 # What the library tells the agent through the log.
@@ -46,7 +47,7 @@ class _Output:
     def __init__(self, rank: int) -> None:
         self.rank, self.offset = rank, 0
         self.files: deque[int] = deque()
-        self.is_retired = False
+        self.is_retired = self.may_have_a_gap = False
         self._unfinished = bytearray()
         self._since_s = 0.0
 
@@ -106,16 +107,27 @@ class _Copy(_Output):
 
 
 class _Log(_Output):
+    """Under `ulimit -f` its waiter rotates it, so each file is opened while it still has a name."""
+
     def __init__(self, rank: int, path: Path, offset: int) -> None:
         super().__init__(rank)
-        self._path, self.offset = path, offset
+        self._path, self.offset, self._looking = path, offset, threading.Lock()
         self.files.append(os.open(path, os.O_RDONLY))
 
     def look(self) -> None:
-        last = os.fstat(self.files[-1])
-        with suppress(FileNotFoundError):
-            if os.path.samestat(os.stat(f"{self._path}.1"), last):  # its waiter has rotated it
+        with self._looking, suppress(FileNotFoundError):
+            if not 0 < len(self.files) < MAX_OPEN_LOGS:
+                return
+            last, rotated = os.fstat(self.files[-1]), f"{self._path}.1"
+            if os.path.samestat(os.stat(rotated), last):
                 self.files.append(os.open(self._path, os.O_RDONLY))
+            elif not last.st_nlink and self._path.exists():
+                self.files.append(os.open(rotated, os.O_RDONLY))
+                self.may_have_a_gap = True
+
+    def close(self) -> None:
+        with self._looking:
+            super().close()
 
 
 class Printer:
@@ -141,7 +153,13 @@ class Printer:
         """One that it shows already goes on from where it is."""
         if path not in self._logs:
             with suppress(FileNotFoundError):
-                self._add(path, _Log(rank, path, offset))
+                self._add(path, log := _Log(rank, path, offset))
+                threading.Thread(target=self._keep_up, args=[log], daemon=True).start()
+
+    def _keep_up(self, log: _Log) -> None:
+        while log.files and not self._closing.wait(POLL_S):
+            with suppress(OSError):  # the printing thread looks too, and tells
+                log.look()
 
     def shown_to(self, path: Path) -> int | None:
         log = self._logs.get(path)
@@ -187,15 +205,20 @@ class Printer:
     def _show(self, key: Path, log: _Output, last: bool) -> None:
         done = last or log.is_retired
         log.look()
-        while log.files:
+        log.look()  # a log that was rotated twice takes two
+        for later in reversed(range(len(log.files))):
             if (size := os.fstat(log.files[0]).st_size) < log.offset:  # somebody has emptied it
                 log.offset = 0
             while log.offset < size:
                 self._write(log.take(size))
-            if len(log.files) == 1:
-                break
-            log.next_file()
+            if later:
+                log.next_file()
+        if log.may_have_a_gap:
+            log.may_have_a_gap = False
+            self._fail(f"rank {log.rank}'s log was rotated unread, so its output may have a gap")
         log.look()
+        if done and len(log.files) > 1 and isinstance(log, _Log):
+            return self._show(key, log, last)
         if done or (len(log.files) == 1 and os.fstat(log.files[0]).st_size == log.offset):
             self._write(log.take_rest(0.0 if done else UNFINISHED_S))
         if done:
