@@ -19,7 +19,7 @@ from pathlib import Path
 import msgspec
 import torch
 
-from tests.loops.recipe import Recipe, draw, draw_at_an_end, draw_with_breaks
+from tests.loops.recipe import Recipe, draw, draw_at_an_end, draw_with_breaks, draw_with_rounds
 from tests.loops.replay import Wrong
 from tests.loops.trial import Trial
 
@@ -54,8 +54,10 @@ def main():
     parser.add_argument("--ddp", action="store_true", help="check the replay against real DDP")
     parser.add_argument("--at-ends", action="store_true", help="put all faults at an epoch's end")
     parser.add_argument("--breaks", action="store_true", help="end each epoch by `break`")
+    parser.add_argument("--rounds", action="store_true", help="vary how epochs and data go on")
     options = parser.parse_args()
     make = draw_with_breaks if options.breaks else draw_at_an_end if options.at_ends else draw
+    make = draw_with_rounds if options.rounds else make
     if options.recipe:
         recipes = [msgspec.json.decode(options.recipe.read_bytes(), type=Recipe)]
     elif ":" in options.seeds:

@@ -80,6 +80,15 @@ def own_source(recipe, replica):
     return Loader(replica) if recipe.data == "own loader" else None
 
 
+def open_file(source, replica, epoch):
+    if isinstance(source, Stream):
+        source.at, source.batches = 1000 * epoch, None
+    elif isinstance(source, Loader):
+        source.order, source.epoch = [], 100 * epoch
+    elif source is not None:
+        source.manual_seed(100 * epoch + replica)
+
+
 def draw_from(source):
     if isinstance(source, Loader | Stream):
         return source.draw()

@@ -78,6 +78,9 @@ class Recipe(Struct, frozen=True, kw_only=True, omit_defaults=True):
     skips_by: str = "phases"  # or "step", or "nothing"
     one_total: bool = False  # each epoch's loop has the job's total, and is left by `break`
     names_steps: bool = False  # the iterator has a name, so that a `break` does not close it
+    rounds_by: str = "range"  # or "own names", or from a tracked count by "dicts" or "while"
+    opens_files: bool = False  # each epoch's first lines move own state to its start
+    fetches_ahead: bool = False  # after the block
     unfreezes: bool = False
     exports: bool = False
     score: str = ""  # an "evaluation", or the "shared" loss
@@ -205,6 +208,23 @@ def draw_with_breaks(seed):
         recipe, epochs=max(recipe.epochs, 3), one_total=rng.random() < 0.7,
         names_steps=rng.random() < 0.5, replicas_per_host=2 if can_pair else 1,
         skips_by=rng.choice((recipe.skips_by, *plain)), exports=True,
+    )  # fmt: skip
+
+
+def draw_with_rounds(seed):
+    """Epochs that are found by other variables than a counter, own state that moves outside the
+    block, and faults in exports and after the last loop."""
+    rng, recipe = random.Random(f"with rounds {seed}"), draw_with_breaks(seed)
+    rounds_by = rng.choice(("range", "own names", "dicts", "while"))
+    data = rng.choice(("own stream", "own stream", recipe.data))
+    faults = [fault._replace(replicas_after=recipe.replicas) for fault in recipe.faults]
+    for place in rng.sample(("in an export", "after the loops"), rng.randrange(3)):
+        kind, where = rng.choice(("kill", "freeze", "pause")), rng.randrange(recipe.replicas)
+        faults.append(Fault(kind, 0, place, where, for_s=rng.choice((2.0, 5.0, 8.0))))
+    return replace(
+        recipe, rounds_by=rounds_by, data=data, opens_files=rng.random() < 0.5,
+        fetches_ahead=data == "own stream" and rng.random() < 0.5, faults=tuple(faults),
+        skips_by="nothing" if rounds_by in ("dicts", "while") else recipe.skips_by,
     )  # fmt: skip
 
 

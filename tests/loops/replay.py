@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import torch
 
-from tests.loops.parts import Parts, Sum, draw_from, own_source
+from tests.loops.parts import Parts, Sum, draw_from, open_file, own_source
 
 ROUNDING = 4  # units in the last place, of the sum of the members' magnitudes
 
@@ -44,7 +44,7 @@ class Replica:
     def __init__(self, recipe, root, seeds):
         self.recipe, self._seeds = recipe, seeds
         self.shards = [Parts(recipe, shard, root) for shard in range(recipe.shards)]
-        self._sources = {}
+        self._sources, self._epochs = {}, {}
         self.node = Node(root, (), self._states())
 
     def step(self, notes):
@@ -91,7 +91,12 @@ class Replica:
 
     def _seed(self, member, batch):
         if self.recipe.data.startswith("own"):
-            return draw_from(self._sources.setdefault(member, own_source(self.recipe, member)))
+            source = self._sources.setdefault(member, own_source(self.recipe, member))
+            epoch = self.recipe.epoch_of(self.node.number)
+            if self.recipe.opens_files and self._epochs.get(member) != epoch:
+                open_file(source, member, epoch)
+            self._epochs[member] = epoch
+            return draw_from(source)
         return self._seeds[batch]
 
 
@@ -123,6 +128,8 @@ class Replay:
         node = self.find(note, note.before)
         if node.is_last:
             raise Wrong(f"replica {note.replica} trained on after step {node.number}")
+        if getattr(note, "epoch", None) not in (None, self._recipe.epoch_of(note.number)):
+            raise Wrong(f"replica {note.replica} took step {note.number} in epoch {note.epoch}")
         # A step that is run again after a rollback may add its gradients up in another order.
         lineage = getattr(note, "lineage", None)
         shards = self._decided[id(node), lineage, tuple(sorted(note.batches.items()))]

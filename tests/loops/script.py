@@ -22,7 +22,7 @@ import firstfault.torch
 
 sys.path.insert(0, str(Path(__file__).parents[2]))
 from tests.loops.journal import Journal
-from tests.loops.parts import DATASET_ROWS, ROWS, Parts, Sum, draw_from, own_source
+from tests.loops.parts import DATASET_ROWS, ROWS, Parts, Sum, draw_from, open_file, own_source
 from tests.loops.recipe import Recipe
 
 SLOW_STEP_S = 0.35  # while a replica is away or a stop is coming, so that the job outlasts that
@@ -47,30 +47,53 @@ class Loop:
         self.journal = Journal(folder, job.replica, self.shard)
         self.members, self.number, self.is_looking = range(self.replicas), -1, False
         self.has_left = False
-        job.track(*self.parts.tracked(), own=[self.source] if self.source is not None else [])
+        self.place = firstfault.torch.Counts(epoch=0)
+        counted = [self.place] if recipe.rounds_by in ("dicts", "while") else []
+        job.track(
+            *self.parts.tracked(), *counted, own=[self.source] if self.source is not None else []
+        )
         self.parts.model.register_state_dict_pre_hook(lambda *_: self.suffer("in a copy"))
         self.parts.model.register_load_state_dict_post_hook(lambda *_: self.suffer("in a load"))
         if not recipe.reduces_by_hand:
             self.parts.optimizers[0].register_step_pre_hook(lambda *_: self.decided())
 
     def run(self):
+        recipe, job, place = self.recipe, self.job, self.place
+        if recipe.fetches_ahead and not recipe.opens_files:
+            self.ahead = draw_from(self.source)
+        if recipe.rounds_by == "while":
+            while place.epoch < recipe.epochs:
+                if not self.run_epoch(place.epoch):
+                    return
+            return
+        rounds = {
+            "range": range(recipe.epochs),
+            "own names": [f"{job.replica}/{epoch}" for epoch in range(recipe.epochs)],
+            "dicts": [{"epoch": epoch} for epoch in range(place.epoch, recipe.epochs)],
+        }[recipe.rounds_by]
+        is_phased = recipe.epochs > 1 and recipe.skips_by == "phases"
+        for each in job.phases(rounds) if is_phased else rounds:
+            if not self.run_epoch(each["epoch"] if type(each) is dict else int(str(each)[-1])):
+                return
+
+    def run_epoch(self, epoch):
+        """Returns whether to go on."""
         recipe, job, parts = self.recipe, self.job, self.parts
-        epochs = range(recipe.epochs)
-        for epoch in (
-            job.phases(epochs) if recipe.epochs > 1 and recipe.skips_by == "phases" else epochs
-        ):
-            end = recipe.epoch_end(epoch)
-            if recipe.skips_by == "step" and job.step >= end and end < recipe.steps:
-                continue
-            parts.begin_epoch(epoch)
-            if not self.train_until(end):
-                return
-            if parts.is_done(job.step):
-                return
-            self.suffer("between epochs")
-            parts.end_epoch()
-            if recipe.exports and recipe.skips_by == "phases":
-                self.export(f"epoch-{epoch}")
+        end, self.epoch = recipe.epoch_end(epoch), epoch
+        if recipe.skips_by == "step" and job.step >= end and end < recipe.steps:
+            return True
+        parts.begin_epoch(epoch)
+        if recipe.opens_files:
+            open_file(self.source, job.replica, epoch)
+            self.ahead = draw_from(self.source) if recipe.fetches_ahead else None
+        if not self.train_until(end) or parts.is_done(job.step):
+            return False
+        self.suffer("between epochs")
+        parts.end_epoch()
+        self.place.epoch += 1
+        if recipe.exports and recipe.skips_by == "phases":
+            self.export(f"epoch-{epoch}")
+        return True
 
     def train_until(self, end):
         recipe, parts = self.recipe, self.parts
@@ -91,6 +114,7 @@ class Loop:
                     self.suffer("at a rejoin")
                 self.members = list(step.batches)
                 self.suffer("after block")
+                self.ahead = draw_from(self.source) if recipe.fetches_ahead else None
                 self.communicate(parts.after_block(step.number, self.shared_loss))
                 if parts.is_done(step.number + 1):
                     if recipe.leaves_by == "exit":
@@ -123,7 +147,8 @@ class Loop:
         """Returns a seed that stands for the data."""
         rows = [int(row) for row in self.sampler[step.batch]] if self.sampler is not None else None
         seed = hash(tuple(rows)) % 10**6 if rows else step.batch
-        seed = seed if self.source is None else draw_from(self.source)
+        if self.source is not None:
+            seed = self.ahead if self.recipe.fetches_ahead else draw_from(self.source)
         self.journal.note("forward", number=step.number, batch=step.batch, seed=seed, rows=rows)
         return seed
 
@@ -142,7 +167,7 @@ class Loop:
             self.journal.note(
                 "decided", number=step.number, batches=dict(step.batches), before=self.before,
                 gradients=self.gradients, shared_loss=self.shared_loss,
-                lineage=(view.ledger, view.lineage),
+                lineage=(view.ledger, view.lineage), epoch=self.epoch,
             )  # fmt: skip
 
     def communicate(self, requests):
@@ -162,7 +187,7 @@ class Loop:
     def export(self, name):
         data = json.dumps(self.fingerprint()).encode()
         path = self.folder / f"export-{name}-{self.shard}"
-        if self.job.write(path, lambda file: file.write(data)):
+        if self.job.write(path, lambda file: (self.suffer("in an export"), file.write(data))):
             self.journal.note("export", name=name, number=self.job.step)
 
     def note_exit(self):
@@ -184,7 +209,7 @@ class Loop:
         return found
 
     def suffer(self, place):
-        # A failure after the last loop is the script's own, and rightly fails the job.
+        # An error after the last loop is the script's own, and rightly fails the job.
         is_over = self.has_left or (
             place == "between epochs" and self.job.step >= self.recipe.steps
         )
@@ -219,4 +244,5 @@ if __name__ == "__main__":
     torch.set_num_threads(1)
     loop = Loop(Path(sys.argv[1]))
     loop.run()
+    loop.suffer("after the loops")
     loop.end()

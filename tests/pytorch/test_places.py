@@ -349,3 +349,35 @@ def test_what_a_replacement_shares_in_its_warm_up_is_dropped(job):
                 break
     """)
     assert (done.status, {note["is_untrained"] for note in done.notes}) == (0, {0})
+
+
+def test_a_hang_in_taking_the_state_for_a_checkpoint_is_named(job):
+    done = job(
+        """
+        def hang(*_):
+            is_saving = any(frame.name == "for_a_checkpoint" for frame in traceback.extract_stack())
+            if is_saving and not job.generation:
+                time.sleep(3600)
+
+        import traceback
+        model.register_state_dict_pre_hook(hang if job.replica == 0 else lambda *_: None)
+        job.track(model, optimizer)
+        for step in job.steps(15):
+            with step:
+                train(step)
+        """,
+        flags=["--collective-timeout=10"],
+    )
+    assert done.status == 0 and "node0" in done.told("Verdict")[0]
+
+
+def test_a_replicas_ranks_wait_for_each_other_through_a_long_section(job):
+    done = job("""
+        gloo = torch.distributed.group.WORLD._get_backend(torch.device("cpu"))
+        note(days=gloo.options._timeout.days)
+        job.track(model, optimizer)
+        for step in job.steps(1):
+            with step:
+                train(step)
+    """)
+    assert done.status == 0 and done.notes[0]["days"] == 24

@@ -218,7 +218,7 @@ class Model:
             rank = rank._replace(act=rank.act + (not rank.ended) + skips, seen=(), recorded=None)
         except Stopped:
             rank = rank._replace(seen=tuple(disk.seen))
-        except (Fenced, Unusable, FileNotFoundError) as error:
+        except (Fenced, Unusable) as error:
             self._judge_failure(state, rank, is_live, error)
             rank = rank._replace(ended=True, seen=(), recorded=None)
         ranks = (*state.ranks[:index], rank, *state.ranks[index + 1 :])
@@ -265,17 +265,14 @@ class Model:
             for other in state.ranks
         )
         is_refused = self.world.misfit and rank.job == 1
-        # Such an error restarts the job, which chooses again if it has not trained from there yet.
-        ours = self._look(state).of_job(View(ledger=1 + rank.job))
-        chosen = {lineage.origin for lineage in ours if lineage.epoch == rank.epoch}
-        trained_from = {lineage.origin for lineage in ours if lineage.claimed}
-        is_too_late = isinstance(error, FileNotFoundError) and chosen.isdisjoint(trained_from)
-        if is_live and not (has_trained or is_refused or is_too_late):
+        if is_live and not (has_trained or is_refused):
             raise Broken(f"job {rank.job} failed: {error}")
 
     def _check_changes(self, state, rank, paths):
         found = self._look(state)
         for path in paths:
+            if path.endswith("/void"):
+                self.reached.add("a second choice")
             lineage = found.by_number.get(int(path.partition("/")[0].removeprefix("lineage-")))
             if lineage is None or lineage.intent is None or lineage.intent.ledger != 1 + rank.job:
                 raise Broken(f"job {rank.job} changed {path}, which is not its own")

@@ -78,6 +78,28 @@ def test_a_cancelled_run_still_holds_the_checkpoint_that_was_deleted_once_it_had
     assert Lineage(tmp_path, 3).read(1) == b"1 20"
 
 
+def test_a_rerun_chooses_again_if_a_live_run_prunes_its_checkpoint_as_it_begins(
+    tmp_path, monkeypatch
+):
+    live, link = Lineage(tmp_path, 1).save(10), Disk.link
+
+    def too_late(disk, existing, path):
+        if "parent" in path:
+            monkeypatch.undo()
+            live.save(20).prune(Checkpoint(0, 20), keep=1)
+        link(disk, existing, path)
+
+    monkeypatch.setattr(Disk, "link", too_late)
+    assert Lineage(tmp_path, 2).read(1) == b"1 20"
+
+
+@pytest.mark.xfail(strict=True, reason="any of them may be the one that the ledger holds")
+def test_checkpoints_do_not_pile_up_while_no_coordinator_is_reached(tmp_path):
+    job = Lineage(tmp_path, 1).save(*range(10, 200, 10))
+    job.prune(Checkpoint(0, 10), keep=2)
+    assert len(kept(tmp_path)) < 10
+
+
 @pytest.mark.parametrize("held", [0, 10])
 def test_a_ledger_that_names_another_folders_checkpoint_is_told_what_was_loaded(tmp_path, held):
     if held:

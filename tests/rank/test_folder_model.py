@@ -20,7 +20,7 @@ ALL_AT_ONCE = World(shards=2, saves=((3, 2, 2), (2, 2)), every_read=True)
     ("world", "reached"),
     [
         (A_RESTART, {"a restart loads", "a zombie saves", "a prune", "Fenced"}),
-        (A_RERUN, {"a rerun loads", "a prune", "Unusable", "FileNotFoundError"}),
+        (A_RERUN, {"a rerun loads", "a prune", "Unusable", "a second choice"}),
         (World(shards=1, saves=((2,), (0, 0))), {"a rerun loads", "a prune"}),
         (A_RESTART_BESIDE_A_RERUN, {"a rerun loads", "Unusable"}),
         (A_RERUN_THAT_DOES_NOT_FIT, {"a rerun loads"}),
@@ -56,7 +56,7 @@ class ClaimsBeforeLoading(Folder):
 
 
 class LinksNoParent(Folder):
-    def _hold_parent(self, own, shards):
+    def _hold_parent(self, own):
         return True
 
 

@@ -18,7 +18,7 @@ Any method may raise OSError. `tests/rank/folder_model.py` tries these acts in e
 """
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from itertools import islice, product
 from pathlib import Path
@@ -84,15 +84,19 @@ class Folder:
     def origin(self, view: View) -> Checkpoint | None:
         """What this view's lineage starts from, for all its ranks alike. None is step 0."""
         try:
-            own = self._announce(view)
-            held = self._hold_parent(own, [self._shard])
+            while not self._hold_parent(own := self._announce(view)):
+                if (
+                    _of_this_job(view.restore, view)
+                    or own.claimed
+                    or self._choose_origin(view) == own.origin
+                ):
+                    break  # there is no other to choose, and `read` says what is missing
+                # A live run has pruned it. No rank can find it whole, so all choose again.
+                self._disk.link(f"{own.folder}/intent", f"{own.folder}/void")
         except OSError as error:
             if not lacks_room(error):
                 raise
             return self._choose_origin(view)  # a full folder can be read, and each save tries again
-        if not held and not _of_this_job(view.restore, view):
-            # No refusal, since the next lineage will choose again.
-            raise FileNotFoundError(f"another run pruned {self.root} just as this one began")
         return own.origin
 
     def read(self, view: View, origin: Checkpoint, read: Stream) -> None:
@@ -289,7 +293,7 @@ class Folder:
             intent = Intent(view.ledger, view.lineage, self._shape, origin, view.first_epoch)
             self._disk.put(f"{folder}/intent", msgspec.msgpack.encode(intent))
             if own := self._look().begun_in(view.lineage, view):
-                self._hold_parent(own, range(self._shape.shards))  # other ranks may come much later
+                self._hold_parent(own)  # other ranks may come much later
 
     def _check_not_behind(self, found: Lineages, view: View) -> None:
         head, ours = found.head(), found.of_job(view)
@@ -325,12 +329,13 @@ class Folder:
             )
         return origin
 
-    def _hold_parent(self, own: Lineage, shards: Iterable[int]) -> bool:
-        """Links these shards of a lineage's parent. False if one of them is gone."""
+    def _hold_parent(self, own: Lineage) -> bool:
+        """Links the shards of a lineage's parent. False if one of them is gone."""
         if own.origin is None:
             return True
         copies = self._look().copies(own.origin, own)
-        missing = {f"shard-{shard}" for shard in shards} - set(self._disk.names(own.parent))
+        shards = {f"shard-{shard}" for shard in range(self._shape.shards)}
+        missing = shards - set(self._disk.names(own.parent))
         for name, copy in product(sorted(missing), copies):
             with suppress(FileNotFoundError):
                 self._disk.link(f"{copy}/{name}", f"{own.parent}/{name}")

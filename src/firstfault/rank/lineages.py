@@ -2,6 +2,7 @@
 
     lineage-2/intent           whose lineage this is, and the checkpoint that it starts from
     lineage-2/claim            the same file, once every rank has loaded that and trained with it
+    lineage-2/void             the same file, if that checkpoint was pruned before it was linked
     lineage-2/step-20/shard-3
     lineage-2/step-20/shared-3 the means of the metrics that were shared just after that step
     lineage-2/step-20/late-7-3 what replica 7 had done by then, since its last batch that counted
@@ -59,6 +60,7 @@ class Lineage(Struct, frozen=True):
     claimed: bool
     steps: tuple[int, ...]  # that have a folder, complete or not; the newest first
     has_parent: bool  # it holds links to its parent's shards
+    is_void: bool = False  # its parent was pruned before that, so its ranks chose again
 
     @property
     def folder(self) -> str:
@@ -109,7 +111,7 @@ class Lineages:
         return sorted(ours, key=lambda lineage: lineage.epoch)
 
     def begun_in(self, epoch: int, view: View) -> Lineage | None:
-        return next((lineage for lineage in self.of_job(view) if lineage.epoch == epoch), None)
+        return next((at for at in self.of_job(view) if at.epoch == epoch and not at.is_void), None)
 
     def head(self) -> Lineage | None:
         claimed = (lineage for lineage in self.by_number.values() if lineage.claimed)
@@ -197,7 +199,9 @@ class Lineages:
         if not files and not steps:
             return None
         intent = self._intents[number] if files else None
-        return Lineage(number, intent, files != ["intent"], steps, "parent" in names)
+        return Lineage(
+            number, intent, files != ["intent"], steps, "parent" in names, "void" in names
+        )
 
     def _other_shape(self, fact: str) -> Unusable:
         return Unusable(

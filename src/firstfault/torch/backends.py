@@ -16,8 +16,8 @@ import torch
 import torch.distributed as dist
 
 # Stalls are for the coordinators to judge. This only ends an abandoned call that no closing
-# connection has ended.
-TIMEOUT = timedelta(hours=6)
+# connection has ended. Its milliseconds must fit in 31 bits.
+TIMEOUT = timedelta(days=24)
 # One thread does all of a Gloo group's I/O, at about 1 GB/s. So large gradients use several groups.
 BYTES_PER_LANE = 64 << 20
 MAX_LANES = 4

@@ -14,7 +14,7 @@ Each `view` is the one that the rank acts in. Only `show` may be called off the 
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -33,7 +33,7 @@ from firstfault.torch.refusal import RefusalError, is_of_the_host
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.snapshot import Snapshot
 
-CHECKPOINT_S = 600.0  # for one rank to write or read its shard
+STORAGE_S = 600.0  # for one rank to write or read its shard
 # A view's first step may have been left over from the view before. Its writer claims the folder
 # after the second at the latest, and the third needs that writer's vote.
 STEPS_UNTIL_CLAIMED = 3
@@ -69,6 +69,10 @@ class Checkpoints:
         self._task = threading.Thread()
         self._error: Exception | None = None  # of a task, for the training thread to raise
         self._folder.check_seen(self._ordered())
+
+    def on_storage(self) -> AbstractContextManager[None]:
+        """Shared storage may keep a sound host waiting. Work on the state gets no such time."""
+        return self._runtime.tracker.long_section(STORAGE_S)
 
     def first_step(self, view: View) -> int:
         """For a rank that loads: the step that its lineage starts from."""
@@ -118,18 +122,22 @@ class Checkpoints:
 
     def note_late(self, view: View, since: int, late: Late, step: int | None) -> None:
         """For a replacement, and for the checkpoint of `step`. Its last batch was in `since`."""
-        with suppress(OSError, Unusable):  # a save reports the folder's trouble
-            if late.own and self._runtime.job.dp > 1 and (since, late.own) != self._posted:
+        posts = late.own and self._runtime.job.dp > 1 and (since, late.own) != self._posted
+        saves = step is not None and (late.own or late.metrics)
+        if not (posts or saves):
+            return
+        with self.on_storage(), suppress(OSError, Unusable):  # a save reports the folder's trouble
+            if posts:
                 self._folder.post_late(view, self._replica, since, msgspec.msgpack.encode(late))
                 self._posted = since, dict(late.own)
-            if step is not None and (late.own or late.metrics):
+            if step is not None and saves:
                 self._folder.save_late(view, self._replica, step, msgspec.msgpack.encode(late))
 
     def late_at_origin(self) -> Late:
         return _late(self._folder.read_late(self._origin, self._replica) if self._origin else None)
 
     def late_now(self, view: View, replica: int, since: int) -> Late:
-        with suppress(OSError, Unusable):
+        with self.on_storage(), suppress(OSError, Unusable):
             return _late(self._folder.posted_late(view, replica, since))
         return Late()
 
@@ -159,13 +167,14 @@ class Checkpoints:
         own, self._begun_step = state(), step
         copy = None if is_last else memory.stage(own, self._runtime.job.ranks_per_host)
         if copy is None:
-            self._save(view, step, own.write)
+            with self.on_storage():
+                self._save(view, step, own.write)
         else:
             self._begin(lambda: self._save(view, step, copy.write))
 
     def wait(self) -> None:
         if self._task.is_alive():
-            with self._runtime.tracker.long_section(CHECKPOINT_S):
+            with self.on_storage():
                 self._task.join()
         self._raise_error()
 

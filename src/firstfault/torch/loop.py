@@ -24,7 +24,7 @@ from firstfault.rank.driver import effects
 from firstfault.torch import memory, skeleton
 from firstfault.torch.automatic import Automatic
 from firstfault.torch.averaging import Average, Offer, Place
-from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
+from firstfault.torch.checkpoints import Checkpoints
 from firstfault.torch.clipping import Probes
 from firstfault.torch.commit import CommitPoint
 from firstfault.torch.course import Ending
@@ -176,7 +176,7 @@ class Loop:
         if is_spoiled or not (point.holds_state and point.course.step == step):
             return self._runtime.tell(self._driver.saved, step, False)
         at_top = self._state.as_marked() if self._is_in_passes else nullcontext()
-        with self._runtime.tracker.long_section(CHECKPOINT_S), at_top:
+        with point.whole_state(), at_top:
             self._state.check_plain()
             course = replace(point.course, shared=dict(point.metrics), own_late=self._late_own())
             state = partial(self._state.for_a_checkpoint, course)
@@ -357,7 +357,7 @@ class Loop:
         if runtime.client.assignment.local_rank == 0:
             course = point.course
             runtime.client.log([f"{METRIC_PREFIX}step={course.step} batches={course.batches}"])
-        with runtime.tracker.long_section(CHECKPOINT_S):
+        with self._checkpoints.on_storage():
             self._checkpoints.applied(self._driver.view)
 
     @property

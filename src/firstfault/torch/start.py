@@ -21,7 +21,7 @@ from firstfault.rank.disk import Stream
 from firstfault.rank.driver import effects
 from firstfault.torch import skeleton, tallies
 from firstfault.torch.calls import Call, Search
-from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
+from firstfault.torch.checkpoints import Checkpoints
 from firstfault.torch.commit import CommitPoint
 from firstfault.torch.course import Course, Ending
 from firstfault.torch.departures import Departure
@@ -55,7 +55,7 @@ class Start:
         self._driver.restores = world.all_say("restores", self._driver.restores)
         if self._driver.restores:
             view = self._driver.view
-            with runtime.tracker.long_section(CHECKPOINT_S):
+            with checkpoints.on_storage():
                 self._step = checkpoints.first_step(view)
                 checkpoints.read(view, self._read_course)
             self._is_rerun = checkpoints.is_rerun
@@ -373,7 +373,8 @@ class Start:
 
     def _read(self, read: Stream) -> None:
         if self._has_checkpoint:
-            with self._runtime.tracker.long_section(CHECKPOINT_S):
+            self._point.state.settle()  # a device that hangs is no slow storage
+            with self._checkpoints.on_storage():
                 self._checkpoints.read(self._driver.view, read)
 
     def _read_course(self, file: BinaryIO) -> None:

@@ -26,7 +26,7 @@ from firstfault.rank.watch.publisher import publisher
 from firstfault.torch import exits, files, guards
 from firstfault.torch.averaging import Place
 from firstfault.torch.calls import Call
-from firstfault.torch.checkpoints import CHECKPOINT_S, Checkpoints
+from firstfault.torch.checkpoints import Checkpoints
 from firstfault.torch.commit import CommitPoint
 from firstfault.torch.departures import Departure, Retrace
 from firstfault.torch.interlude import Interlude
@@ -222,7 +222,9 @@ class Training:
     def write(self, path: str | os.PathLike[str], write: Callable[[BinaryIO], object]) -> bool:
         """Writes a file in the replica that leads, unless a later one has been written."""
         # Between loops, twins wait for a write as they do for a checkpoint.
-        with nullcontext() if self._loop else self._runtime.tracker.long_section(CHECKPOINT_S):
+        if self._is_tracking:
+            self._point.state.settle()  # a device that hangs is no slow storage
+        with nullcontext() if self._loop else self._checkpoints.on_storage():
             return self._write(path, write)
 
     def _write(self, path: str | os.PathLike[str], write: Callable[[BinaryIO], object]) -> bool:
