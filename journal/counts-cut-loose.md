@@ -7,8 +7,8 @@ again in a rerun.
 
 **Cause.** `Counts.load_state_dict` put copies in place of what it held.
 
-**Fix.** It loads in place. Done always, that would overwrite a constant that was only a value's
-start, as in `Counts(level=LEVELS[0])`. So a name that the script has given another object is
-recorded in the state, and is replaced as before.
+**Fix.** The tensors and containers that were there at `track` are filled and put back, at the paths
+where the loaded state still held them. A checkpoint of an earlier release names no such paths, and
+loads as it did.
 
 **Test.** `test_counts_load_into_what_they_were_given_unless_the_script_has_put_another_there`.

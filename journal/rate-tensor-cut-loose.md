@@ -7,7 +7,6 @@
 **Cause.** `load_state_dict` copies an optimizer's groups. The script's dicts were kept, and the
 tensors in them were not.
 
-**Fix.** Groups are loaded in place all the way down. A tensor that two groups share is kept only
-where their loaded values agree.
+**Fix.** A tensor that a group held at `track` is filled and put back, if the loaded state still held it.
 
 **Test.** `test_a_rate_that_is_a_tensor_stays_the_scripts`.

@@ -1,17 +1,21 @@
-# A plain variable that was set at one step was lost in a restart
+# A plain variable that is set at one step is lost in a restart
 
 **Found by** the project's own review (training-K7), and shown on real processes by an independent
 model tester.
 
-**How it showed.** `if step.number == 5: weight = 0.5` left the weight at 1 after a full restart,
+**How it showed.** `if step.number == 5: weight = 0.5` leaves the weight at 1 after a full restart,
 with exit 0.
 
-**Cause.** The variable was not tracked. An earlier attempt gave up, since nothing in a number tells
-a setting from a replica's own loss or clock.
+**Cause.** The variable is not tracked, and nothing in a number tells a setting from a replica's own
+loss or clock.
 
-**Fix.** The loop's source tells them apart. If a condition reads only the step, its body only
-assigns, and nothing else in the loop assigns that variable, its value is kept in the course. A
-value that is neither plain data nor another variable's is refused in a process that has missed it.
-A setting that is made by a call, or in another function, is still not seen.
+**Fix.** None. One was built on the loop's source: if a condition read only the step, its body only
+assigned, and nothing else in the loop assigned that variable, its value was saved and written back.
+That passed this case. Within ten minutes a tester had four sound scripts that it broke: [a value
+that each phase sets afresh](setting-of-the-phase-before.md), [a replica's own
+value](twins-shard-after-a-pause.md), [one that is set in every step](alternating-heads-refused.md)
+and [one that other code assigns too](reset-attribute-refuses-rerun.md). A loop's text does not show
+who else sets or needs a variable, so neither restoring it nor refusing is safe. Harming scripts
+that keep the manual's rules is worse than this bug, and the fix was taken out.
 
-**Test.** `tests/pytorch/test_settings.py`, and the case training-K7 in `tests/bugs/`.
+**Test.** The open case training-K7 with `k7`, in `tests/bugs/`.

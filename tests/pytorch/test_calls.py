@@ -166,6 +166,20 @@ def test_values_that_differ_from_one_process_to_the_next_are_counted():
     assert found(calls_of(worn, 20, 2), calls_of(worn, 0, 3)) == (1, "b")
 
 
+def underscores(steps, trains, end):
+    total = 0
+    for _ in range(2):
+        for sign in (1, -1):
+            if (total := total + 10) <= end:
+                steps(total, (total, sign))
+            for _ in range(2 * trains):
+                pass
+
+
+def test_a_variable_that_a_loop_within_assigns_too_names_no_round():
+    assert found(calls_of(underscores, True, 20), calls_of(underscores, False, 40)) == (20, -1)
+
+
 def own_names(steps, replica, first, end):
     for name in [f"shard-{replica}-{part}" for part in range(first, end)]:
         steps(1000, name)

@@ -66,9 +66,35 @@ def from_a_named_iterator(steps, ran):
     return "ran out"
 
 
+def over_several_lines(steps, ran):
+    for step in steps():
+        if step == 1:
+            return {
+                "ran": len(ran) > 99,
+                "stopped": True,
+            }
+    return "ran out"
+
+
+def from_an_inner_for(steps, ran):
+    for step in steps():
+        for each in [step]:
+            if each == 1:
+                return "stopped"
+    return "ran out"
+
+
 def with_a_missing_value(steps, ran):
     for step in steps():
-        score = 2 * step
+        score = object()
+        if step == 1:
+            return score
+    return "ran out"
+
+
+def with_a_score(steps, ran):
+    for step in steps():
+        score = 2.5 * step
         if step == 1:
             return score
     return "ran out"
@@ -103,11 +129,25 @@ def missed(script, way):
 
 
 @pytest.mark.parametrize(
-    "script", [by_return, past_an_else, by_a_flag, from_the_block, from_a_named_iterator]
+    "script",
+    [
+        by_return,
+        past_an_else,
+        by_a_flag,
+        from_the_block,
+        from_a_named_iterator,
+        over_several_lines,
+        with_a_score,
+    ],
 )
 def test_it_leaves_by_the_same_line_and_runs_no_other(script):
     result, way = departure_of(script)
     assert missed(script, way) == (result, []) and not sys.gettrace()
+
+
+def test_a_line_that_nothing_can_jump_to_is_left_out():
+    _, way = departure_of(from_an_inner_for)
+    assert missed(from_an_inner_for, way) == ("ran out", [])
 
 
 def test_it_returns_no_value_that_it_lacks_and_follows_no_other_loops_way():

@@ -375,15 +375,34 @@ def test_a_rate_that_is_a_tensor_stays_the_scripts():
 
 def test_counts_load_into_what_they_were_given_unless_the_script_has_put_another_there():
     def build():
-        average, levels = {"w": torch.zeros(2)}, [[1], [2]]
-        return average, levels, Counts(average=average, level=levels[0])
+        model, average, levels = torch.nn.Linear(1, 1), {"w": torch.zeros(2)}, [[1], [2]]
+        counts = Counts(average=average, level=levels[0], todo=[*levels], best=model.state_dict())
+        return average, levels, counts, State([model, counts], [])
 
-    (average, levels, source), (held, its_levels, target) = build(), build()
+    (average, levels, counts, source), (held, its_levels, loaded, target) = build(), build()
     average["w"] += 1
-    source.level, tensor = levels[1], held["w"]
-    target.load_state_dict(copy.deepcopy(source.state_dict()))
-    assert target.average is held and held["w"] is tensor and tensor.tolist() == [1, 1]
-    assert (target.level, its_levels) == ([2], [[1], [2]])
+    counts.level, counts.best, tensor = levels[1], copy.deepcopy(counts.best), held["w"]
+    counts.todo.pop(0), source.modules[0].bias.data.add_(1)
+    through_a_file(source, target)
+    assert loaded.average is held and held["w"] is tensor and tensor.tolist() == [1, 1]
+    assert (loaded.level, loaded.todo, its_levels) == ([2], [[2]], [[1], [2]])
+    assert target.digest() == source.digest()
+
+
+def test_a_load_leaves_alone_a_rate_that_was_only_the_first():
+    peaks, model = [torch.tensor(0.5), torch.tensor(0.5)], torch.nn.Linear(1, 1)
+    source, target = (State([torch.optim.Adam(model.parameters(), each)], []) for each in peaks)
+    source.optimizers[0].param_groups[0]["lr"] = peaks[0] / 2
+    through_a_file(source, target)
+    assert (target.optimizers[0].param_groups[0]["lr"], peaks[1]) == (0.25, 0.5)
+
+
+def test_an_own_list_that_the_script_holds_is_rewound():
+    own = Own([Counts(order=(order := [1, 2, 3]))])
+    saved = own.dump()
+    order.pop()
+    own.restore(saved)
+    assert order == [1, 2, 3] and own.dump() == saved
 
 
 def test_a_buffer_in_no_state_dict_is_state_once_the_passes_change_it():

@@ -23,9 +23,9 @@ docs/pytorch.md is the manual. In reading order:
                              the reduction across replicas
     guards, clipping, loaders
                              the mistakes that digests cannot show
-    state, setup, settings, own, iterators, course
+    state, setup, own, iterators, course
                              what is tracked
-    skeleton, snapshot, digests, in_place, first_format
+    skeleton, snapshot, digests, given, first_format
                              how that is stored, compared and loaded
     donor, copying, checkpoints
                              how it reaches a joiner, and the folder

@@ -42,6 +42,7 @@ class Place(Struct, frozen=True, array_like=True):
     phase: int = 0
     own: bytes = b""  # own state at the top of the attempt, if it had moved since the last batch
     first: tuple[bytes, ...] = ()  # with a loop's first batch, its digests as that loop began
+    ahead: tuple[int, ...] = ()  # the objects that had
     line: int = 0  # these two as in `Call`
     rounds: dict[str, int] = {}
     waited: tuple[str, ...] = ()  # the metrics that were shared between steps

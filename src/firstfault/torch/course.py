@@ -32,6 +32,7 @@ class Course(Struct):
     own_loop: dict[int, int] = {}  # the loop of that batch
     own_step: dict[int, int] = {}  # and its step
     own_first: dict[int, tuple[bytes, ...]] = {}  # their digests as that loop began
+    own_ahead: dict[int, tuple[int, ...]] = {}  # those that had moved since the batch before
     own_late: dict[int, dict[int, bytes]] = {}  # in a checkpoint, `Late.own` of replicas away
     own_moved: int = 0  # the latest loop whose leading lines changed own state
     own_movers: frozenset[int] = frozenset()  # the objects that such lines have changed
@@ -40,8 +41,7 @@ class Course(Struct):
     shared: dict[str, float] = {}  # in a checkpoint, what its writer had yet to share
     shared_in: dict[str, int] = {}  # the latest step that had each metric
     tallies: bytes = b""  # as the lineage's first processes found them at `track`
-    first_exports: frozenset[int] = frozenset()  # hashes of the paths written before any step
-    settings: dict[str, bytes] = {}  # as `Settings` keeps them
+    first_exports: frozenset[int] = frozenset()  # hashes of paths and lines, before any step
     calls: tuple[Call, ...] = ()  # of `steps`, in order
     # The latest of them.
     loop: int = 0  # its number, from 1

@@ -15,15 +15,28 @@ from typing import Any
 
 from msgspec import Struct
 
-from firstfault.torch.rounds import MISSING, hash_of, look_up, statements_at, variables_of
+from firstfault.torch import snapshot
+from firstfault.torch.refusal import RefusalError
+from firstfault.torch.rounds import (
+    MISSING,
+    hash_of,
+    look_up,
+    statements_at,
+    stored_in,
+    variables_of,
+)
+from firstfault.torch.tallies import is_small
 
 
 class Departure(Struct, frozen=True, array_like=True):
     loop: int  # a hash of the `for` statement's text
     lines: tuple[int, ...]  # to run, counted from that statement. The last is the one that leaves
     blocks: tuple[int, ...]  # those of the `with step:` around them, if there is one
-    reads: tuple[str, ...]  # the variables in what it returns
+    reads: tuple[str, ...]  # the other variables in what it returns
     is_nested: bool  # another loop of that function is around it
+    values: bytes = b""  # of the function's small variables in what it returns
+    step: int = 0  # the number and the metrics of its last attempt
+    shared: dict[str, float] = {}
 
 
 def departure(frame: FrameType, start: int, offset: int) -> Departure | None:
@@ -32,25 +45,42 @@ def departure(frame: FrameType, start: int, offset: int) -> Departure | None:
     around = statements_at(path, _line_at(frame, start))
     if not around or not isinstance(loop := around[-1], ast.For):
         return None
-    ways = {way.lineno: (way, suite) for way, suite in _ways_out(loop.body, may_break=True)}
-    passed = (each.positions for each in reversed(code) if start < each.offset <= offset)
-    line = next((each.lineno for each in passed if each and each.lineno in ways), None)
-    if line is None:
+    ways = {
+        line: (way, suite)
+        for way, suite in _ways_out(loop.body, may_break=True)
+        for line in range(way.lineno, (way.end_lineno or 0) + 1)
+    }
+    lines = [(each.offset, each.positions.lineno) for each in code if each.positions]
+    last = next(
+        (line for at, line in reversed(lines) if start < at <= offset and line in ways), None
+    )
+    if last is None:
         return None
-    way, suite = ways[line]
+    way, suite = ways[last]
+    line = next(line for _, line in lines if line and line in ways and ways[line][0] is way)
     flags = [each.lineno for each in suite[: suite.index(way)] if _sets_a_flag(each)]
     flags = flags if suite is not loop.body else []
     if isinstance(way, ast.Break) and not (loop.orelse or flags):
         return None
-    blocks = [each.lineno for each in statements_at(path, line) if isinstance(each, ast.With)]
-    shares_a_line = any(
-        each.lineno == line for each in statements_at(path, line) if each is not way
+    within = [each for each in statements_at(path, way.lineno) if each is not way][len(around) :]
+    blocks = [each for each in within if isinstance(each, ast.With)]
+    # A `with` may do more than mark a step or a mode.
+    is_apart = any(each.lineno == way.lineno or not _can_enter(each, way) for each in within)
+    calls = (node for each in blocks for item in each.items for node in ast.walk(item))
+    is_apart |= any(isinstance(node, ast.Call) and bool(node.args) for node in calls)
+    reads = {each.id for each in ast.walk(way) if isinstance(each, ast.Name)} - stored_in(
+        loop.target
     )
+    own = reads.intersection(frame.f_code.co_varnames)
+    with variables_of(frame) as variables:
+        values = {name: variables[name] for name in own if is_small(variables.get(name, MISSING))}
+        del variables
     return Departure(
         loop=_text_of(path, loop),
-        lines=() if shares_a_line else tuple(each - loop.lineno for each in (*flags, line)),
-        blocks=tuple(each - loop.lineno for each in blocks if each > loop.lineno),
-        reads=tuple(each.id for each in ast.walk(way) if isinstance(each, ast.Name)),
+        lines=() if is_apart else tuple(each - loop.lineno for each in (*flags, line)),
+        blocks=tuple(each.lineno - loop.lineno for each in blocks),
+        reads=tuple(sorted(reads - values.keys())),
+        values=snapshot.pack(values) if values else b"",
         is_nested=any(isinstance(each, ast.For | ast.While) for each in around[:-1]),
     )
 
@@ -63,7 +93,6 @@ class Retrace:
         self._todo = [self._first + each for each in way.lines]
         self._blocks = [self._first + each for each in way.blocks]
         self._sent_to = 0
-        self.has_failed = False
 
     def is_for_this_loop(self) -> bool:
         path = self._frame.f_code.co_filename
@@ -79,6 +108,9 @@ class Retrace:
             del variables
         if not self._todo or any(each is MISSING for each in values) or sys.gettrace():
             return False
+        with variables_of(frame) as variables:
+            variables.update(snapshot.unpack(self._way.values) if self._way.values else {})
+            del variables
         frame.f_trace = self._trace
         sys.settrace(getattr)  # as in `Exits`
         return True
@@ -99,7 +131,7 @@ class Retrace:
                 frame.f_lineno = self._sent_to = line  # type: ignore[misc]
             except ValueError as error:
                 self.end()
-                raise RuntimeError(f"cannot leave this loop as the job did: {error}") from None
+                raise RefusalError(f"cannot leave this loop as the job did: {error}") from None
         if not self._todo:
             self.end()
 
@@ -123,6 +155,13 @@ def _ways_out(suite: list[ast.stmt], may_break: bool) -> Iterator[tuple[ast.stmt
                 for name in ("body", "orelse", "finalbody"):
                     inner = may_break and not (is_a_loop and name == "body")
                     yield from _ways_out(getattr(part, name, []), inner)
+
+
+def _can_enter(statement: ast.stmt, way: ast.stmt) -> bool:
+    """By a jump, or by its own first line. A `for` or an `except` has a value on the stack."""
+    if isinstance(statement, ast.Try):
+        return way.lineno <= (statement.body[-1].end_lineno or 0)
+    return isinstance(statement, ast.If | ast.With | ast.While)
 
 
 def _sets_a_flag(statement: ast.stmt) -> bool:

@@ -35,7 +35,6 @@ from firstfault.torch.guards import Guards
 from firstfault.torch.own import Late, digests_in
 from firstfault.torch.refusal import RefusalError, refusal_behind
 from firstfault.torch.runtime import Runtime
-from firstfault.torch.settings import Settings
 from firstfault.torch.step import Step
 
 
@@ -68,7 +67,6 @@ class Loop:
         self.is_over = False  # the job has left this loop, or an operator has stopped it
         self.ending: Ending | None = None  # how the script has left it, or the job before it
         self.departure: Departure | None = None  # with a `break` or a `return`
-        self.settings: Settings | None = None
         self.refusal: RefusalError | None = None  # it stands, even if the script has caught it
 
     def check_after(self) -> None:
@@ -130,6 +128,10 @@ class Loop:
         """Returns whether all have left. If not, this rank is alone, and the rest train on."""
         runtime, point = self._runtime, self._point
         self._state.reshard()
+        if self.departure and self._step:
+            self.departure = replace(
+                self.departure, step=self._step.number, shared=self._step.shared
+            )
         self._finish_attempt(is_leaving=True)
         self.guards.close_passes(counts=False)
         if self._automatic and point.holds_state:
@@ -234,7 +236,8 @@ class Loop:
             raise RuntimeError("this process has come to another loop than the job is in")
         top = state.own.late.get(self.place.loop, b"" if self._latest_own else state.own.top)
         first = tuple(digests_in(state.own.first)) if self._lacks_a_batch else ()
-        place = replace(self.place, own=top, first=first, waited=tuple(point.metrics))
+        ahead = tuple(state.own.differing(top, self._latest_own)) if top and not first else ()
+        place = replace(self.place, own=top, first=first, ahead=ahead, waited=tuple(point.metrics))
         change = self._probes.change()
         offer = Offer(
             state.parameters(),
@@ -282,6 +285,7 @@ class Loop:
         course.own_step = course.own_step | dict.fromkeys(own, step.number)
         firsts = {replica: each.place.first for replica, each in own.items() if each.place.first}
         course.own_first = course.own_first | firsts
+        course.own_ahead = course.own_ahead | {r: each.place.ahead for r, each in own.items()}
         self._noted_since = self._since
         course.shared_in = course.shared_in | dict.fromkeys(step.shared, step.number)
         waited = {name for report in average.reports for name in report.place.waited}

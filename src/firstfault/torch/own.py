@@ -17,9 +17,11 @@ from msgspec import Struct
 from torch.utils.data import DataLoader
 
 from firstfault.torch import dataloaders, digests, iterators, skeleton, snapshot
+from firstfault.torch.given import Given
 from firstfault.torch.refusal import RefusalError
 
 MAX_BYTES = 16 << 20  # every twin gets a copy at every step
+_HELD = "paths that hold what they were given"
 
 
 class Late(Struct):
@@ -43,6 +45,7 @@ class Own:
                 dataloaders.keep_sampler_in_step(each)
         self._sources = [iterators.source_of(each) for each in objects]
         self.has_one_loader = sum(isinstance(each, Iterable) for each in objects) == 1
+        self._given = [Given([each]) for each in objects]
         self._to_repeat: dict[int, bytes | None] = {}  # digests, by object
 
     def leave(self) -> None:
@@ -71,7 +74,9 @@ class Own:
         return data
 
     def states(self) -> list[Any]:
-        return list(map(_state_of, self.objects))
+        states = map(_state_of, self.objects)
+        held = (given.present() for given in self._given)
+        return [s | {_HELD: paths} if paths else s for s, paths in zip(states, held, strict=True)]
 
     def restore(self, data: bytes, but: Collection[int] = ()) -> None:
         """Loads only what differs, since a load may disturb an iterator that the script holds."""
@@ -103,14 +108,15 @@ class Own:
         """The objects that differ between two states, or between one and now."""
         return _differing(digests_in(data), self._digests() if other is None else digests_in(other))
 
-    def reads_ahead(self, before: bytes, after: bytes, first: Sequence[bytes]) -> frozenset[int]:
-        """The streams that the script has just read from, and that its last block did not.
+    def reads_ahead(
+        self, after: bytes, first: Sequence[bytes], habit: Collection[int]
+    ) -> frozenset[int]:
+        """The streams that the script has just read from, as it did before its last attempt.
 
         One that it has set back to where the loop began is not among them.
         """
-        streams = {i for i, each in enumerate(self.objects) if _is_a_stream(each)}
-        moved = self.differing(after) & _differing(first, self._digests())
-        return (moved & streams) - self.differing(before, after)
+        streams = {index for index in habit if _is_a_stream(self.objects[index])}
+        return self.differing(after) & _differing(first, self._digests()) & streams
 
     def check_fits(self, data: bytes) -> None:
         if data and self.objects and (count := len(snapshot.unpack(data))) != len(self.objects):
@@ -167,7 +173,9 @@ class Own:
         elif isinstance(each, DataLoader):
             dataloaders.load_with_its_iterator(each, state)
         else:
+            held = state.pop(_HELD, ()) if isinstance(state, dict) else ()
             each.load_state_dict(state)
+            self._given[index].put_back(held)
 
 
 def _state_of(each: Any) -> Any:

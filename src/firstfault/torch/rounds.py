@@ -14,7 +14,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from enum import Enum, IntEnum
 from functools import lru_cache, partial
-from itertools import islice, takewhile
+from itertools import islice, pairwise, takewhile
 from pathlib import PurePath
 from types import FrameType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
@@ -50,7 +50,8 @@ def kind_of(mark: int) -> Kind:
 def marks_at(frame: FrameType | None, tracked: Sequence[object]) -> Marks:
     marks: Marks = {}
     while frame:
-        targets, tested = list(_for_targets(frame)), _while_variables(frame)
+        reused, tested = _reused_targets(frame), _while_variables(frame)
+        targets = [name for name in _for_targets(frame) if name not in reused]
         if targets or tested:
             with variables_of(frame) as variables:
                 for name, mark in _marks(variables, frame.f_globals, targets, tested, tracked):
@@ -92,6 +93,11 @@ def path_of(node: ast.AST) -> str | None:
     if isinstance(node, ast.Attribute) and (holder := path_of(node.value)):
         return f"{holder}.{node.attr}"
     return node.id if isinstance(node, ast.Name) else None
+
+
+def stored_in(*roots: ast.AST) -> set[str | None]:
+    nodes = (node for root in roots for node in ast.walk(root))
+    return {path_of(node) for node in nodes if isinstance(getattr(node, "ctx", None), ast.Store)}
 
 
 def statements_around(frame: FrameType) -> tuple[ast.stmt, ...]:
@@ -230,6 +236,18 @@ def _for_targets(frame: FrameType) -> Iterator[str]:
 
 def _is_a_target(instruction: dis.Instruction) -> bool:
     return instruction.opname.startswith(("STORE_", "UNPACK_"))
+
+
+def _reused_targets(frame: FrameType) -> set[str | None]:
+    """Such as `_`, if a loop within assigns it too. It then holds whatever that loop left."""
+    loops = [each for each in statements_around(frame) if isinstance(each, ast.For | ast.While)]
+    loops = [each for each in loops if frame.f_lineno >= each.body[0].lineno]
+    return {
+        name
+        for outer, inner in pairwise(loops)
+        if isinstance(outer, ast.For)
+        for name in stored_in(outer.target) & stored_in(*inner.body)
+    }
 
 
 def _while_variables(frame: FrameType) -> dict[str, Kind]:

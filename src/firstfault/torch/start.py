@@ -79,9 +79,9 @@ class Start:
         """Whether the script may have gone by itself past the loop that its checkpoint ended."""
         return self._was_asked and self._driver.restores and self._point.course.ended
 
-    def repeats_export(self, path: Path) -> bool:
+    def repeats_export(self, path: Path, line: int) -> bool:
         """Whether the job is known to have run this line, which comes before the first loop."""
-        course, name = self._point.course, hash_of(str(path))
+        course, name = self._point.course, hash_of((str(path), line))
         if self._driver.restores and not self._has_checkpoint:
             course.first_exports |= {name}
             return False
@@ -264,8 +264,6 @@ class Start:
         course.enter(call, phases, is_again=self._is_at_latest)
         course.left_early, course.shared, course.replicas = [], {}, self._runtime.job.dp
         course.own_late = {}
-        if not self._is_at_latest:  # those of a function's last call are gone
-            course.settings = {k: v for k, v in course.settings.items() if ":" not in k}
 
     def _await_a_loop(self) -> None:
         """Which loop comes next may depend on state that a replacement does not have yet."""
@@ -286,8 +284,8 @@ class Start:
         # Own state, and so what is known of it, differs from rank to rank.
         course = self._point.course = replace(agreed, own=own, own_loop=told.own_loop)
         course.own_step, course.own_first = told.own_step, told.own_first
+        course.own_ahead = told.own_ahead
         course.tallies, course.first_exports = told.tallies, told.first_exports
-        course.settings = told.settings
         if told.loop == agreed.loop:
             course.calls, course.own_movers = told.calls, told.own_movers
             course.own_moved, course.own_moved_early = told.own_moved, told.own_moved_early
@@ -325,7 +323,8 @@ class Start:
             movers |= course.own_movers if course.own_lags(replica) else frozenset()
             movers |= own.moved() if self._has_passed else frozenset()
         elif top is None and not (self._driver.restores and course.ended):  # nor its next step's
-            movers |= own.reads_ahead(before, after, course.own_first.get(replica, ()))
+            habit = set(course.own_ahead.get(replica, ())) - own.differing(before, after)
+            movers |= own.reads_ahead(after, course.own_first.get(replica, ()), habit)
         own.restore(top or left, but=movers)
         own.begin()
         own.late = dict(self._late)
@@ -409,4 +408,4 @@ class Start:
 
     def _digest(self) -> bytes:
         with self._point.whole_state():
-            return self._point.state.digest()
+            return self._point.state.digest() + repr(self._point.state.given.present()).encode()

@@ -13,9 +13,10 @@ from typing import Any, BinaryIO, Protocol
 import torch
 from torch.optim import Optimizer
 
-from firstfault.torch import digests, first_format, in_place, skeleton, snapshot
+from firstfault.torch import digests, first_format, skeleton, snapshot
 from firstfault.torch.calls import Call
 from firstfault.torch.course import Course
+from firstfault.torch.given import Given, is_writable
 from firstfault.torch.own import Own
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.setup import Setup, parameters_of
@@ -29,6 +30,7 @@ _LOOSE = "parameters in no module"
 _CARRIED = "gradients yet to be applied"
 _UNSAVED = "buffers in no state_dict"
 _SETUP = "setup"
+_HELD = "paths that hold what they were given"
 
 
 class Stateful(Protocol):
@@ -55,6 +57,7 @@ class State:
         self.modules = [each for each in self.objects if isinstance(each, torch.nn.Module)]
         self.optimizers = [each for each in self.objects if isinstance(each, Optimizer)]
         self.own, self.tallies = Own(own), Tallies(self.objects)
+        self.given = Given(self.objects)
         self._names = list(_names(self.objects))
         # Parameters whose gradients have been averaged, and that no optimizer has stepped since.
         # A loop that accumulates over several steps carries those, so they are state too.
@@ -100,7 +103,7 @@ class State:
         return {
             name: (part, name in self._changing)
             for name, part in parts.items()
-            if skeleton.is_dense(part) and in_place.is_writable(part)
+            if skeleton.is_dense(part) and is_writable(part)
         }
 
     def devices(self) -> set[torch.device]:
@@ -230,7 +233,7 @@ class State:
     def for_a_twin(self) -> dict[str, Any]:
         """With what a twin would build otherwise, or has missed the lines for."""
         more = {_CARRIED: self._marked_gradients, _UNSAVED: self.buffers(saved=False)}
-        return {**self.tree(), **more, _SETUP: self.setup.whole()}
+        return {**self.tree(), **more, _SETUP: self.setup.whole(), _HELD: self.given.held()}
 
     def snapshot(self, course: Course) -> Snapshot:
         """It stays as it is through the script's passes, unless those change what they have not."""
@@ -250,7 +253,10 @@ class State:
         """The tensors that a load may write straight into. Others may be aliases of these."""
         tree, kinds = self.tree(), torch.nn.Module | Optimizer
         pairs = zip(self._names, self.objects, strict=True)
-        return snapshot.dense({name: tree[name] for name, each in pairs if isinstance(each, kinds)})
+        found = snapshot.dense(
+            {name: tree[name] for name, each in pairs if isinstance(each, kinds)}
+        )
+        return {path: each for path, each in found.items() if "['param_groups']" not in path}
 
     def needed_late(self) -> set[tuple[object, ...]]:
         """The identities of the optimizers' large tensors, which only the update reads."""
@@ -287,8 +293,8 @@ class State:
     # For a checkpoint.
 
     def for_a_checkpoint(self, course: Course) -> Snapshot:
-        more = {_CARRIED: self._carried(), _SETUP: self.setup.changes()}
-        more[_UNSAVED] = self._changing_unsaved()
+        more: dict[str, Any] = {_CARRIED: self._carried(), _SETUP: self.setup.changes()}
+        more |= {_UNSAVED: self._changing_unsaved(), _HELD: self.given.held()}
         return Snapshot.of({**self.tree(), **more}, course.encode())
 
     def read(self, file: BinaryIO, is_final: bool = True) -> bool:
@@ -318,8 +324,9 @@ class State:
         )
 
     def _load_tree(self, tree: dict[str, Any], is_at_top: bool) -> None:
-        loose, carried = tree.pop(_LOOSE), tree.pop(_CARRIED)
+        loose, carried, held = tree.pop(_LOOSE), tree.pop(_CARRIED), tree.pop(_HELD, ())
         self._load_objects(list(tree.values()))
+        self.given.put_back(held)
         for parameter, value in zip(self._loose(), loose, strict=True):
             parameter.detach().copy_(value)
         if is_at_top:
@@ -402,7 +409,10 @@ def _reshape_buffers(root: torch.nn.Module, saved: Any) -> None:
 def _keep_groups(optimizer: Optimizer, held: list[dict[str, Any]]) -> None:
     """`load_state_dict` makes new ones, and the script may set its rates through the old."""
     if held and len(held) == len(optimizer.param_groups):
-        optimizer.param_groups = in_place.load(held, optimizer.param_groups)
+        for old, loaded in zip(held, list(map(dict, optimizer.param_groups)), strict=True):
+            old.clear()
+            old.update(loaded)
+        optimizer.param_groups = held
 
 
 def _undo_casts(optimizer: Optimizer, saved: Any) -> None:

@@ -28,9 +28,11 @@ class Step:
         self.reduced = self.dropped = self.ended = self.committed = False
 
     @classmethod
-    def spent(cls, number: int, replica: int) -> "Step":
+    def spent(cls, number: int, replica: int, shared: dict[str, float]) -> "Step":
         """One that only lets a `for` begin its body."""
-        return cls(number, {replica: 0}, replica, lambda: None, lambda _: None, lambda *_: None)
+        step = cls(number, {replica: 0}, replica, lambda: None, lambda _: None, lambda *_: None)
+        step.shared = dict(shared)
+        return step
 
     @property
     def batch(self) -> int:

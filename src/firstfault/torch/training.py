@@ -36,7 +36,6 @@ from firstfault.torch.refusal import RefusalError, refusal_behind
 from firstfault.torch.rounds import marks_at
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.sampler import Sampler
-from firstfault.torch.settings import Settings
 from firstfault.torch.start import Start
 from firstfault.torch.state import State, Stateful
 from firstfault.torch.step import Step
@@ -229,7 +228,7 @@ class Training:
 
     def _write(self, path: str | os.PathLike[str], write: Callable[[BinaryIO], object]) -> bool:
         course, place = self._point.course, Path(path).absolute()
-        if self._start and self._start.repeats_export(place):
+        if self._start and self._start.repeats_export(place, Call.at(_caller(), 0, 0).line):
             return False
         if self.leads:
             return self._exports.write(place, course.step, write)
@@ -280,13 +279,12 @@ class Training:
         return choice
 
     def _steps(self, call: Call, manual: bool) -> Iterator[Step]:
-        course, is_new = self._point.course, self._start is not None
+        course = self._point.course
         way = course.calls[-1].left_by if course.calls else None
         with self._refusing():
             loop = self._enter(call, manual)
-        if loop:
-            loop.settings = Settings(exits.consumer(), self._tracked, None if is_new else course)
-            loop.departure = way if loop.is_over else None
+        if loop and loop.is_over:
+            loop.departure = way
         try:
             while loop and (step := self._next_step(loop)):
                 self._exits.follow_for(partial(self._leave_on_purpose, loop))
@@ -295,10 +293,6 @@ class Training:
                 if loop is not self._loop:  # the script has come back to it after a `break`
                     with self._refusing():
                         loop = self._enter(call, manual)
-                    if loop:
-                        loop.settings = Settings(
-                            exits.consumer(), self._tracked, self._point.course
-                        )
         except GeneratorExit:
             # Otherwise the script's exit, or its next call of `steps`, shows what it meant.
             if loop and loop is self._loop:
@@ -307,7 +301,6 @@ class Training:
                 elif self._exits.is_cut_short():
                     self._point.state.tallies.record()
                 self._exits.forget_for()
-                loop.settings = None
             raise
         self._leave()
         course = self._point.course
@@ -324,13 +317,14 @@ class Training:
             return
         if retrace.begin():
             try:
-                yield Step.spent(self._point.course.step, self.replica)
+                yield Step.spent(way.step, self.replica, way.shared)
             finally:
                 retrace.end()
         elif is_latest and way.is_nested:
             self._refusal = RefusalError(
                 "the job has left this loop by a line that a process which missed it cannot run; "
-                "put that `return` or `break` on a line of its own, and return only tracked values"
+                "put that `return` or `break` on its own line, in no inner `for`, and return "
+                "only plain or tracked values"
             )
             raise self._refusal
 
@@ -422,20 +416,12 @@ class Training:
         with self._refusing():
             if refusal := self._refusal or loop.refusal:
                 raise refusal
-            self._keep_settings(loop)
             step = loop.next_step(self._total)
-            self._keep_settings(loop)
         if self._point.holds_state:
             self._replay.end()
         else:
             self._replay.begin(is_warming_up=True)
         return step
-
-    def _keep_settings(self, loop: Loop) -> None:
-        if loop.settings:
-            loop.settings.take(self._point.course)
-            if self._point.holds_state:
-                loop.settings.note(self._point.course)
 
     def _leave(self) -> None:
         loop, self._loop = self._loop, None
@@ -446,13 +432,10 @@ class Training:
             try:
                 if loop.refusal:
                     raise loop.refusal
-                self._keep_settings(loop)
                 if not loop.leave():
                     self._alone = loop
                     return
-                self._keep_settings(loop)
             finally:
-                loop.settings = None  # it holds the script's frame
                 loop.guards.end()
         self._replay.end()
         self._point.state.tallies.record()
