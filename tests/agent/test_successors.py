@@ -95,6 +95,33 @@ def test_a_plan_starts_no_rank_on_a_host_that_has_yet_to_pass_its_first_check():
     assert [each.generation for each in driver.of(StartRank)] == [1, 1, 2, 2]
 
 
+@pytest.mark.parametrize("crashed", [False, True], ids=["lost", "dead before the reboot"])
+def test_a_host_that_has_rebooted_starts_no_rank_before_its_check(crashed):
+    before = Driver()
+    before.do("on_message", "c0", orders())
+    if crashed:
+        before.do("on_exit", 0, 0, -9)
+    driver = Driver(at_s=5.0, memory=before.memory, settings={"checks_health": True})
+    driver.do("on_message", "c0", orders(2))
+    driver.do("on_message", "c0", orders(3, View(number=1, epoch=1, regroup=1, lineage=1)))
+    assert not driver.of(StartRank)
+    driver.do("on_health", True)
+    assert len(driver.of(StartRank)) == 2
+
+
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_a_restart_in_place_waits_for_no_check_but_heeds_one_that_has_failed(has_failed):
+    driver = Driver(settings={"checks_health": True})
+    driver.do("on_health", True)
+    driver.do("on_message", "c0", orders())
+    for rank in (0, 1):
+        driver.do("on_exit", rank, 0, -9)
+    if has_failed:
+        driver.do("on_health", False)
+    driver.do("on_message", "c0", orders(3, View(number=1, epoch=1, regroup=1, lineage=1)))
+    assert len(driver.of(StartRank)) == (2 if has_failed else 4)
+
+
 def test_heartbeats_tell_of_code_that_has_changed():
     driver = Driver(host="s0", settings={"code": "old"})
     driver.do("on_code", "new")

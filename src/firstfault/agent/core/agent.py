@@ -101,7 +101,7 @@ class Agent:
         self._from_first_release = adopted if old is None else old
         # None: the check has not run since the host last had ranks.
         self._passed_check: bool | None = None if settings.checks_health else True
-        self._has_run = -1  # the latest generation of which it has had a rank
+        self._has_run = -1  # the latest generation of which it has seen a rank run
         self._vitals = Vitals(self._supervisor, self._pauses)
         self._pulse = Pulse(
             settings, self._supervisor, self._recorder, self._vitals, self._prober, self._knocker,
@@ -403,12 +403,12 @@ class Agent:
         if not self._job or not self._orders:
             return
         # A host that has run this job's ranks need not wait for the check that their end began.
-        running = (p for p in self._supervisor.processes.values() if not p.stopping)
-        self._has_run = max([self._has_run, *(process.generation for process in running)])
-        has_run = self._has_run >= self._orders.view.first_epoch
-        is_checked = bool(self._passed_check) or has_run or not self.idle
+        self._note_running()
+        may_skip = self._passed_check is None and self._has_run >= self._orders.view.first_epoch
+        is_checked = bool(self._passed_check) or may_skip or not self.idle
         may_start = is_checked and self._job.code in ("", self._settings.code)
         effects, lost = self._supervisor.obey(self._job, self._orders, may_start, now.mono_s)
+        self._note_running()
         if lost:
             ranks = tuple(process.rank for process in lost)
             text = f"ranks {', '.join(map(str, ranks))} are gone, and no exit was seen"
@@ -423,6 +423,12 @@ class Agent:
         deferred = self._hardware.deferred
         if deferred and self._orders.running and not self._supervisor.processes:
             self._triage.convict(deferred.kind, deferred.line, now)
+
+    def _note_running(self) -> None:
+        """Ranks that it only remembers may be from before a reboot."""
+        for process in self._supervisor.processes.values():
+            if not (process.stopping or process.missing or process.ended):
+                self._has_run = max(self._has_run, process.generation)
 
     def _judge(self, process: Process, code: int | None, now: Now) -> None:
         self._reporter.look(now.mono_s)
