@@ -19,5 +19,9 @@ value that only a and c accepted. Then b lacks the value too, and whatever a and
 `test_recover_over_an_old_disk_has_the_stated_risk_and_the_absentee_is_shut_out` makes that fork.
 
 In the third, the excused c returns as b is lost. If a alone let it back, a and c could decide a value, and a
-could lose its disk and catch up through b's cover, which knows of neither. We found no safe way round that,
-and did not search for one exhaustively.
+could lose its disk and catch up through b's cover, which knows of neither. We tried it, as the planted
+`ReturnsThroughOnePeer`, and `test_letting_it_return_through_one_peer_would_fork_with_one_lost_disk` makes that fork. No other
+rule helps. To b and the emptied a, that run looks just like one in which c never returned, and there they must go on, or
+a bare majority could not restart. Only a cover that expires could tell the two apart, and safety would then rest on clocks.
+
+`tests/ledger/test_excusals.py` has an expected failure for each of the three waits.

@@ -53,5 +53,5 @@ cannot stop a running cluster.
   vote comes first, and a restarted member must catch up from that proposer. The search finds it with
   five members (after 437,540 states), or with three when own votes may lag, which the suite uses.
 - A fourth planted bug, catching up from peers that have not caught up themselves, was not found by
-  the random search in about 1,000 runs. It is not in the suite, and that rule rests on the argument
-  from quorum intersection alone.
+  the random search in about 1,000 runs. It takes two lost disks of five while the third holder is away, and
+  `test_peers_that_have_not_caught_up_are_no_majority_to_catch_up_from` now aims at that.

@@ -29,6 +29,10 @@ in this model.
 | 4 with an excusal | 3 | A batch of evidence, a lost disk, and the excused comes back | 1,279,254 |
 | 7 with changes of members | 1 to 4 | A batch of evidence, a third member and a lost disk | 1,100,085 |
 
+Two later worlds are clean too: [an excused member that is retired](an-excusal-outlived-its-member.md), and a lost disk whose
+source loses power with writes unsynced (214,272 states). The second has a batch of evidence and no proposal. A larger one
+never finished, so that order of events is not proved for votes.
+
 **Random.** `python -m tests.ledger.chaos 1000` runs the whole core, with timers, reads, trimming and
 changes of members, through lost messages, one-way cuts, full disks, damaged disks and power cuts aimed
 at the moment of a vote. Each run ends with a quiet phase in which every member must commit and read.

@@ -48,8 +48,8 @@ class World:
     first: int = 0  # how many are members at the start, if not all
     lists: tuple[tuple[str, ...], ...] = ()  # later lists of members, which c0 brings in, in order
     by_vote: bool = False  # as its proposals. Otherwise it needs no vote, which only allows more
-    down: str = ""  # takes no step, and is sent nothing
-    in_turn: bool = False  # the list changes after the excusal, and a member restarts under it
+    down: str = ""  # excused and covered for from the start. It takes no step, and is sent nothing
+    in_turn: bool = False  # a member restarts only once it knows a later list
 
 
 @dataclass
@@ -230,8 +230,7 @@ class Search:
                 change_to(changes) if changes else f"{name}.{node.proposed}".encode()
             )
             yield node, "proposes"
-        is_next = before.excused or not world.in_turn
-        if is_next and not world.by_vote and (names := self._next_list(before.member)):
+        if not world.by_vote and (names := self._next_list(before.member)):
             node = copy.deepcopy(before)
             node.member._note(Listed(Members(names, before.member.members.number + 1)))
             yield node, f"makes {names} the members"
@@ -317,6 +316,9 @@ class Search:
         report = Envelope(Members(self.first), lives, 0, b"", messages.StateReport(False, (), b""))
         for peer in node.member.peers:
             node.member.receive(peer, report)
+        if self.world.down and name != self.world.down:
+            node.member.excuse(self.world.down)
+            node.member.covers = node.member.excusal
         if name == "c0" and self.world.lists:
             node.member.settled.update(self.first)
         node.member.take_effects()
@@ -363,7 +365,7 @@ LARGE = {
         3, RIVALS, {"c1": ("empty",)}, ("c0", "c2"), THROUGH_C1
     ),
     "a batch, a lost disk, and its source loses power with writes unsynced": World(
-        3, {}, {"c0": ("intact",), "c1": ("empty",)}, ("c0",), batch=True, mute=("c0",)
+        3, {}, {"c0": ("intact",), "c1": ("empty",)}, ("c0",), batch=True
     ),
     "a majority loses power, and one its disk": World(
         3, {"c0": 2}, {"c0": ("empty",), "c1": ("intact",)}, ("c1",), THROUGH_C1
@@ -403,14 +405,7 @@ CHANGING = {
         3, {}, {"c1": ("empty",)}, batch=True, first=2, lists=(THREE,)
     ),
     "a batch, an excused member that is retired, and then a lost disk": World(
-        4,
-        {},
-        {"c1": ("empty",)},
-        excuses={"c0": "c3"},
-        batch=True,
-        lists=(THREE,),
-        down="c3",
-        in_turn=True,
+        4, {}, {"c1": ("empty",)}, batch=True, mute=("c2",), lists=(THREE,), down="c3", in_turn=True
     ),
     "a batch, three become two without the excused, and a restart": World(
         3, {}, {"c1": ("intact",)}, excuses={"c0": "c2"}, away="c2", batch=True, lists=(THREE[:2],)

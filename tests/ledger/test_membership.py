@@ -60,6 +60,10 @@ def test_a_cover_for_a_retired_member_counts_for_nothing():
         ("a batch, and three become one", planted.ChangesBeforeSettling),
         ("a value, and three become one", planted.SettlesAlone),
         ("two rivals, and one becomes two", planted.KeepsItsFirstMajority),
+        (
+            "a batch, an excused member that is retired, and then a lost disk",
+            planted.CoversForOneThatIsGone,
+        ),
     ],
 )
 def test_no_order_of_events_loses_anything_unless_a_rule_is_taken_out(title, bug):

@@ -1,0 +1,46 @@
+"""What grows without bound. journal/what-a-year-adds.md says why each stays."""
+
+import errno
+import mmap
+
+import pytest
+import uvloop
+
+from firstfault.agent.shell.follow import START, FileFollower
+from firstfault.job.view import Checkpoint
+from tests.ledger.cluster import settled
+from tests.rank.test_folder import Lineage, kept
+
+GROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing may be trimmed here")
+
+
+@GROWS
+def test_the_ledgers_disk_use_levels_off():
+    cluster, sizes = settled(1, volume=2), []
+    for turn in range(2):
+        assert all(cluster.commit("c0", b"%d %d" % (turn, number)) for number in range(50))
+        sizes.append(len(cluster.volumes["c0"]))
+    assert sizes[1] <= sizes[0] + 1
+
+
+@GROWS
+def test_checkpoints_are_pruned_while_no_coordinator_is_reached(tmp_path):
+    Lineage(tmp_path, 1).save(10, 20, 30, 40, 50).prune(Checkpoint(0, 10), keep=1)
+    assert len(kept(tmp_path)) <= 2
+
+
+@GROWS
+def test_a_ranks_log_is_bounded_where_no_hole_can_be_punched(tmp_path, monkeypatch):
+    def refuse(*_):
+        raise OSError(errno.EOPNOTSUPP, "Operation not supported")
+
+    async def follow():
+        follower = FileFollower(path, lambda *_: None, START)
+        follower.drain()
+        follower.keep_last(1 << 20)
+        follower.close()
+
+    monkeypatch.setattr(mmap, "mmap", refuse)
+    (path := tmp_path / "log").write_text(f"{'.' * 1000}\n" * 8000)
+    uvloop.run(follow())
+    assert path.stat().st_blocks * 512 < 5 << 20
