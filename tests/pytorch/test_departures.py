@@ -153,3 +153,10 @@ def test_a_line_that_nothing_can_jump_to_is_left_out():
 def test_it_returns_no_value_that_it_lacks_and_follows_no_other_loops_way():
     _, way = departure_of(with_a_missing_value)
     assert missed(with_a_missing_value, way) == missed(by_return, way) == ("ran out", [])
+
+
+@pytest.mark.xfail(strict=True, reason="no jump can reach the line, or it lacks the value")
+@pytest.mark.parametrize("script", [from_an_inner_for, with_a_missing_value])
+def test_it_never_runs_out_of_a_loop_that_the_job_returned_from(script):
+    _, way = departure_of(script)
+    assert way.is_nested or missed(script, way)[0] != "ran out"

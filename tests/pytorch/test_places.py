@@ -381,3 +381,70 @@ def test_a_replicas_ranks_wait_for_each_other_through_a_long_section(job):
                 train(step)
     """)
     assert done.status == 0 and done.notes[0]["days"] == 24
+
+
+@pytest.mark.xfail(strict=True, reason="no process has run those lines")
+def test_own_state_moves_on_though_its_process_dies_just_after_the_block(job):
+    done = job("""
+        place = firstfault.torch.Counts(at=0)
+        job.track(model, optimizer, counts, own=[place])
+        for step in job.steps(math.inf):
+            with step:
+                model(torch.ones(2)).sum().backward()
+            if step.committed:
+                note(read=place.at)
+                if (step.number, job.replica) == (4, 1):
+                    die_once()
+                place.at += 1
+            if until_whole(step, after=4):
+                break
+    """)
+    read = [note["read"] for note in done.notes if note["replica"] == 1]
+    assert done.status == 0 and read == list(range(len(read)))
+
+
+@pytest.mark.xfail(strict=True, reason="passing a round would read from that loader")
+def test_a_restart_finds_the_round_that_a_zip_over_the_only_own_loader_has_come_to(job):
+    done = job(
+        """
+        class Loader(firstfault.torch.Counts):
+            def __iter__(self):
+                while self.at < 8:
+                    self.at += 1
+                    yield self.at
+                self.at = 0
+
+        job.track(model, optimizer, own=[loader := Loader(at=0)])
+        for epoch in range(3):
+            for _, step in zip(loader, job.steps(24)):
+                with step:
+                    if step.number == 13 and not job.generation:
+                        time.sleep(3)
+                        die_once()
+                    train(step, epoch=epoch)
+        """,
+        hosts=1,
+    )
+    assert done.status == 0 and all(note["epoch"] == note["step"] // 8 for note in done.notes)
+
+
+@pytest.mark.xfail(strict=True, reason="the weights that gave the earlier scores are gone")
+def test_a_restart_passes_the_epochs_of_a_script_that_stops_by_its_score_itself(job):
+    done = job(
+        """
+        job.track(model, optimizer)
+        best = math.inf
+        for epoch in range(1, 5):
+            for step in job.steps(5 * epoch):
+                with step:
+                    if step.number == 17 and not job.generation:
+                        time.sleep(3)
+                        die_once()
+                    train(step)
+            if model.bias.item() >= best:
+                break
+            best = model.bias.item()
+        """,
+        hosts=1,
+    )
+    assert done.status == 0

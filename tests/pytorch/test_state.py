@@ -342,6 +342,14 @@ def test_a_batch_that_is_fetched_ahead_is_used_once(kind, fetches_again):
     assert used == [0, 1, 2, 3, 0, 1]
 
 
+def test_a_stream_that_the_script_moves_after_a_rewind_is_not_rewound_again():
+    own = Own([stream := Stream(at=0)])
+    saved = own.dump()
+    next(iter(stream)), own.rewind(saved)
+    stream.at = 2
+    assert list(stream) == [2, 3]
+
+
 def test_a_change_to_own_state_after_the_block_outlasts_an_attempt_that_is_dropped():
     own = Own([place := Counts(file=0, at=9)])
     saved = own.dump()

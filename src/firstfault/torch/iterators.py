@@ -32,6 +32,7 @@ class Source:
         self._after_first: bytes | None = None  # its digest, after the first item since `counted`
         self._first_item: bytes | None = None  # and that item's
         self._load: Callable[[], None] | None = None  # that the iterator may not have followed
+        self._as_loaded = b""  # its digest after that
         self.is_in_use = False
         plain = self._plain_iter = kind.__iter__
 
@@ -51,9 +52,12 @@ class Source:
     def loaded_back(self, load: Callable[[], None] | None) -> None:
         """`load` does that again."""
         self._load = load if self._after_first else None
+        self._as_loaded = self._digest() if self._load else b""
 
     def _items(self, made: Iterator[Any]) -> Iterator[Any]:
         while True:
+            if self._load and self._digest() != self._as_loaded:  # as by a `set_epoch` since
+                self._load = self._after_first = None
             item, load, self._load = next(made, _END), self._load, None
             if self._after_first is None:
                 self._after_first, self._first_item = self._digest(), _digest_of(item)
