@@ -17,10 +17,10 @@ from tests.recovery.test_planner import Cluster, verdict
 
 
 class Pair(Cluster):
-    """Two replicas of one host each."""
+    """Two replicas, or more, of one host each."""
 
-    def __init__(self, **job):
-        super().__init__(tp=1, pp=1, dp=2, ranks_per_host=1, **job)
+    def __init__(self, dp=2, **job):
+        super().__init__(tp=1, pp=1, dp=dp, ranks_per_host=1, **job)
         self.roster, self.now_s = Roster("c0", 1, 0.0), 0.0
         self.ending = JobEnd(self.state, self.roster)
 
@@ -136,6 +136,18 @@ def test_a_signal_to_the_only_trainer_ends_the_job_only_if_no_rank_that_is_out_r
     job.say(0, "terminated", 20)
 
     assert job.after(0) == (records.End("terminated") if ends else None)
+
+
+def test_a_signal_to_most_ranks_ends_the_job_only_once_it_reaches_those_that_train():
+    job = Pair(dp=3)
+    job.apply(records.SitOut((1, 2), "they are still", b""))
+    job.say(0, "training", 20)
+    for replica in (1, 2):
+        job.say(replica, "terminated", 10)
+    assert job.after(0) is None
+
+    job.say(0, "terminated", 21)
+    assert job.after(0) == records.End("terminated")
 
 
 def test_saving_the_same_step_again_is_no_progress():

@@ -67,9 +67,9 @@ class JobEnd:
         if not self._has_exits and not state.view.stopping:
             return None
         unheard = roster.agreed_unheard_s(state.places, now_s)
-        everyone = self._count_phases(state.view.members(state.job), unheard)
-        everyone += self._count_those_out(unheard)
-        if 2 * everyone["terminated"] > everyone.total():
+        members = self._count_phases(state.view.members(state.job), unheard)
+        everyone = members + self._count_those_out(unheard)
+        if all(2 * each["terminated"] > each.total() for each in (members, everyone)):
             return End("terminated", roster.checkpoint)
         # A replica that was admitted after the others' last vote never joins them.
         phases = self._count_phases(state.holders_of_state(), unheard)
