@@ -155,3 +155,12 @@ def test_bodies(http, route, data):
         {"Content-Type": "application/json"},
     )
     _is_answered(http.post(f"/v1/{route}", content=body, headers=headers))
+
+
+def test_an_older_bundle_that_gives_no_verdict_promises_none(tmp_path):
+    empty = msgspec.structs.replace(
+        bundle.decode(pack(msgspec.msgpack.encode(next(_bundles())))), events=()
+    )
+    empty = msgspec.structs.replace(empty, rules_version=bundle.RULES_VERSION - 1)
+    (tmp_path / bundle.FILE_NAME).write_bytes(bundle.encode(empty))
+    assert run("replay", tmp_path).stderr.startswith("Error: the evidence in")

@@ -4,6 +4,7 @@ import pytest
 
 from firstfault.sim.checker import deadline
 from firstfault.sim.checker.run import Run
+from firstfault.sim.fuzz.trial import trial
 from firstfault.sim.virtual.run import play
 from tests.virtual.scenes import fault, scene
 
@@ -42,6 +43,12 @@ def test_a_mismatch_that_is_never_named_is_late(monkeypatch):
     assert late(mismatch, policy=watching)
     assert late(mismatch, policy=watching, job={"tp": 1})
     assert not late(mismatch | {"target": ["h0"]}, policy=watching, job={"tp": 1, "dp": 1})
+
+
+def test_a_mismatch_is_timed_though_other_ranks_end_that_step(monkeypatch):
+    monkeypatch.setattr(deadline, "_answers", lambda *_: False)
+    monkeypatch.setattr(deadline, "DEADLINE_S", 0.1)
+    assert trial("attribution", 53).late
 
 
 @pytest.mark.parametrize(("first_host", "is_late"), [("h3", False), ("h5", True)])

@@ -123,3 +123,10 @@ def test_a_verdict_that_names_the_root_closes_the_held_one_that_suspected_others
     state = Run(scenario, run(scenario)).state
     assert state.incidents[1].closing.reason == "incident 3 names its root"
     assert (list(state.aside), state.held()) == (["h3"], [])
+
+
+def test_status_of_an_unchanged_script_goes_by_its_true_step_and_not_the_told_one():
+    timing = {"step_s": 1.0, "told_step_s": 20.0, "collective_timeout_s": 600.0}
+    hang = fault("gpu_hang", "h3", at_s=6.0)
+    outcome = outcome_of(scene(hang, job={"elastic": False}, timing=timing, duration_s=40))
+    assert [text for text in outcome.violations if text.startswith("status:")] == []

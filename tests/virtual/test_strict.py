@@ -2,7 +2,6 @@
 
 import pytest
 
-from firstfault.sim.checker import status
 from firstfault.sim.checker.run import Run
 from firstfault.sim.fuzz.twin import twin_of
 from firstfault.sim.virtual.run import run
@@ -57,12 +56,3 @@ def test_the_sound_one_of_two_that_disagree_is_not_left_aside():
     assert "h3" in aside
     if len(aside) > 1:
         pytest.fail(f"{sorted(aside)} are aside")
-
-
-def test_status_of_an_unchanged_script_goes_by_its_true_step_and_not_the_told_one(monkeypatch):
-    timing = SLOW | {"step_s": 1.0, "told_step_s": 20.0}
-    hang = fault("gpu_hang", "h3", at_s=6.0)
-    seen = played(scene(hang, job={"elastic": False}, timing=timing, duration_s=40))
-    monkeypatch.setattr(status, "_usual_s", lambda *_: status.USUAL_STEPS * timing["step_s"])
-    if lies := list(status.status_tells_the_truth(seen)):
-        pytest.fail(lies[0])

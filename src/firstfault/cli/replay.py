@@ -34,7 +34,7 @@ def replay(bundle: Path, as_json: bool) -> None:
         evidence = bundles.decode(file.read_bytes())
         is_certified = evidence.rules_version >= bundles.FIRST_CERTIFIED_RULES
         verdict = attribute(evidence) if is_certified else older.attribute(evidence)
-        if evidence.rules_version < bundles.RULES_VERSION:
+        if evidence.rules_version < bundles.RULES_VERSION and (stored or verdict):
             _compare(evidence.rules_version, stored, verdict)
             if stored:
                 _prove(older.objections(stored, evidence, verdict), recorded)

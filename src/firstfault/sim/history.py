@@ -56,6 +56,7 @@ class Mismatched(_Observation, frozen=True):
     """A process of this host reached the wrong operation, in a group that has other members."""
 
     host: str
+    rank: int
 
 
 class Started(_Observation, frozen=True):

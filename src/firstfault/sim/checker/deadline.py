@@ -17,11 +17,12 @@ from firstfault.sim.checker.verdicts import (
     BLOCKS,
     KILLS,
     ORDER_S,
+    RIDES_OUT,
     causes,
     longest_pass_s,
     served,
 )
-from firstfault.sim.history import Mismatched, Stopped
+from firstfault.sim.history import Applied, Mismatched, Stopped
 
 DEADLINE_S = 60.0
 DATED_S = 0.05  # how late the history can date a step
@@ -75,6 +76,9 @@ def _loading(run: Run, hit: Injected) -> list[tuple[float, float]]:
     shown_s = hit.at_s + fault.report_delay_s if isinstance(fault, faults.GpuFatal) else math.inf
     struck = _struck(run, hit, hit.at_s)
     starts_s = (made.at_s for made, plan in run.plans if not struck.isdisjoint(plan.replicas))
+    if isinstance(fault, faults.PathBlackhole):  # a later plan may be the wrong answer to it
+        due_s = hit.at_s + RIDES_OUT * run.job.timing.stall_limit_s
+        starts_s = (at_s for at_s in starts_s if at_s < due_s)
     return [(at_s, min(at_s + for_s, shown_s)) for at_s in starts_s]
 
 
@@ -125,12 +129,13 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
 
 def _mismatched_s(run: Run, hit: Injected, by_s: float) -> float:
     """When it first reached the wrong operation and trained no more. Alone, a rank can train on."""
-    steps = (step for step in reversed(run.steps) if hit.at_s < step.at_s < by_s)
-    own_s = (s.at_s for s in steps if _struck(run, hit, s.at_s).issubset(s.members))
-    since_s = max(hit.at_s, next(own_s, -math.inf) - DATED_S)
-    wrong = (each for each in run.history.of(Mismatched) if each.host in hit.targets)
-    times_s = (each.at_s - run.zero_s for each in wrong)
-    return next((at_s for at_s in times_s if since_s <= at_s < by_s), by_s)
+    for wrong in run.history.of(Mismatched):
+        at_s = wrong.at_s - run.zero_s
+        if wrong.host in hit.targets and hit.at_s <= at_s < by_s:
+            own = (each for each in run.history.of(Applied) if wrong.rank in each.ranks)
+            if not any(at_s + DATED_S < each.at_s - run.zero_s < by_s for each in own):
+                return at_s
+    return by_s
 
 
 def _last_move_s(run: Run, hit: Injected, by_s: float) -> float:

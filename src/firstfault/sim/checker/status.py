@@ -57,17 +57,11 @@ def _is_fenced(run: Run, step: Step) -> bool:
 
 
 def _usual_s(run: Run, report: Reported) -> float:
-    """Until a host has seen its ranks take steps, it has only the figure that it was told.
-
-    An unchanged script shows no steps, so it must be seen to run for as long as that figure.
-    """
+    """Until a host has seen its ranks take steps, it has only the figure that it was told."""
     true_s, told_s = run.scenario.timing.step_s, run.job.timing.step_s
     at_s = report.at_s - run.zero_s
     starts_s = [made.at_s for made, _ in run.plans if made.at_s <= at_s]
     since_s = max(starts_s) + run.job.timing.resync_s if starts_s else 0.0
     times_s = [step.at_s for step in run.steps]
     steps = bisect_right(times_s, at_s) - bisect_left(times_s, since_s)
-    has_only_told = steps <= USUAL_STEPS
-    if not run.job.elastic:
-        has_only_told |= steps <= told_s / true_s + USUAL_STEPS
-    return USUAL_STEPS * (max(true_s, told_s) if has_only_told else true_s)
+    return USUAL_STEPS * (max(true_s, told_s) if steps <= USUAL_STEPS else true_s)

@@ -108,7 +108,7 @@ class RankProcess(Process):
         if core.is_mismatched != self._is_mismatched:
             self._is_mismatched = core.is_mismatched
             if core.is_mismatched:
-                self._world.observer.add(seen.Mismatched, self._host.name)
+                self._world.observer.add(seen.Mismatched, self._host.name, self.rank)
         if core.wake_at < self.armed_at:
             self.arm(core.wake_at)
 
