@@ -178,6 +178,25 @@ def test_probes_that_failed_while_an_agent_stalled_count_only_if_they_outlast_th
     assert site.after(for_s) == out
 
 
+def test_two_failed_probes_drop_no_host_that_is_heard_until_the_rest_of_its_panel_has_told():
+    site = Site()
+    beat = site.beats.pop("h2")
+    site.probes("h2", "silent")
+    assert site.after(2.0) == ()
+    site.beats["h2"] = beat
+    site.rank(3, HERE, "inside", for_s=1.0)
+    assert site.after(2.0) == ()
+    asked = {
+        ask.to
+        for _ in range(2)
+        if not site.after()
+        for ask in site.asks
+        if "h2" in ask.message.check
+    }
+    site.probes("h2", "silent", by=asked - {"h4", "h6"})
+    assert site.after() == (1,)
+
+
 def test_agents_that_stall_together_drop_nobody_while_their_kernels_answer():
     site = Site(dp=6)
     for host in ("h0", "h1", "h2", "h3"):
