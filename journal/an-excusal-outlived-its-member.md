@@ -21,5 +21,6 @@ back, `test_a_file_that_keeps_under_half_of_the_list_is_refused_with_the_safe_st
 The exhaustive search has a world in which the excused one of four is retired. With the excusal itself in
 the search it did not finish in 25 minutes, nor in 15 with the excused silent. So it now begins with the excusal known and
 covered, and the disk is lost after the change. That finishes in 53,131 states, and finds the old rule, planted as
-`CoversForOneThatIsGone`. An excusal that races with a retirement is left to the walks, and is not proved. The first world that we tried went from three to two and lost a batch, but one
+`CoversForOneThatIsGone`. An excusal that races with a retirement is left to the walks, and is not proved.
+`python -m tests.ledger.model unfinished` runs that wider world. The first world that we tried went from three to two and lost a batch, but one
 lost disk is no minority of two.

@@ -414,9 +414,23 @@ CHANGING = {
         4, {}, {"c1": ("old",)}, batch=True, mute=("c0",), lists=(THREE,)
     ),
 }
+# It ran for 25 minutes and found nothing, without finishing. It runs only if it is asked for.
+UNFINISHED = {
+    "unfinished: a batch, an excusal that races with a retirement, and a lost disk": World(
+        4,
+        {},
+        {"c1": ("empty",)},
+        excuses={"c0": "c3"},
+        away="c3",
+        batch=True,
+        mute=("c3",),
+        lists=(THREE,),
+    ),
+}
 
 if __name__ == "__main__":
-    for title, world in (SMALL | LARGE | EXCUSING | CHANGING).items():
+    worlds = UNFINISHED if "unfinished" in sys.argv else SMALL | LARGE | EXCUSING | CHANGING
+    for title, world in worlds.items():
         if not all(word in title for word in sys.argv[1:]):
             continue
         began_s, result = time.monotonic(), check(world)
