@@ -80,6 +80,8 @@ def test_nor_does_a_pipe_which_may_end_at_a_terminal(run, tmp_path):
     plain, data = job.process.communicate(timeout=PATIENCE_S)[0].splitlines()
     assert plain == b"a\\x1b]0;title\\x07 b\\x00"
     assert data.isascii() and json.loads(data) == "\x9b\x7f\u202e\x1b"
+    logged = next(job.folder.rglob("rank-0-g0.log")).read_bytes()
+    assert logged == 'a\x1b]0;title\x07 \x1b[31mb\0\n"\x9b\x7f\u202e\\u001b"\n'.encode()
 
 
 @pytest.mark.job
