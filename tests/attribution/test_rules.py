@@ -567,4 +567,5 @@ def test_a_suspension_that_a_twin_shared_does_not_count(scene, ago_s, answer):
 def test_a_twin_that_was_suspended_a_little_further_on_is_no_control(scene):
     scene.report(2, enqueued=2, suspended=True)
     scene.report(0, enqueued=3, suspended=True)
-    assert scene.answer() in (None, ("unattributed",))
+    scene.report(4, enqueued=4, suspended=True)
+    assert scene.answer() == ("unattributed",)

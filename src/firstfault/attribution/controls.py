@@ -75,8 +75,10 @@ class Controls:
         facts, shard = self._facts, self._facts.topology.shard(at.rank)
         here = facts.positions_on(facts.host(at.rank))
         beside = (p for p in here if facts.topology.shard(p.rank) == shard and p.state == "running")
-        twins = (self._furthest(shard), *(p for p in beside if not p.joining))
-        return next((twin for twin in twins if twin and progress(twin) > progress(at)), None)
+        twins = filter(None, (self._furthest(shard), *(p for p in beside if not p.joining)))
+        ahead = (twin for twin in twins if progress(twin) > progress(at))
+        # A signal for the whole job stops each rank at another point.
+        return next((twin for twin in ahead if not (twin.suspended and at.suspended)), None)
 
     def ask(self, ranks: Sequence[int]) -> None:
         """Asks where a few of these are, of those that may have moved."""
@@ -200,8 +202,6 @@ class Controls:
     def suspended_alone_s(self, at: Position, control: Position) -> float:
         """Its stillness, less a suspension that it shared. A job is woken host by host."""
         facts, shared_s = self._facts, 0.0
-        if at.suspended and control.suspended:
-            return 0.0
         others = filter(None, (control, self.waiter(at.rank))) if at.suspended or at.woken else ()
         for other in others:
             if other.woken and facts.host(other.rank) != facts.host(at.rank):
