@@ -200,3 +200,34 @@ def test_a_stalled_agent_is_not_named_though_its_replica_sits_out():
     for rank in (0, 4):
         scene.report(rank, view=1, still_s=0.0, probes={"h2": ("silent", LONG)})
     assert scene.verdict(moving=True) is None
+
+
+@pytest.mark.parametrize(("awaits", "answer"), [((0,), ("h2",)), ((), ())])
+def test_a_port_convicts_a_replacement_that_no_twin_answers(awaits, answer):
+    scene = Scene()
+    scene.view = View(number=1, regroup=1, healing=(1,), under_way=True)
+    scene.report(2, view=1, state="loading", awaits=awaits, port_down_s=LONG)
+    scene.report(0, view=1, still_s=0.0, probes={"h2": ANSWERED})
+    claims = examine(scene.bundle()).claims
+    assert tuple(h for each in claims if each.rule == "port_down" for h in each.hosts) == answer
+
+
+@pytest.mark.parametrize("trouble", ["dead", "unplugged", None])
+def test_a_host_whose_kernel_answers_is_not_named_beside_a_fault(trouble):
+    scene, failing = Scene(), {"h3": ("silent", LONG), "h2": ("silent", LONG)}
+    scene.silence(3, 2 * LONG, kernel_answers=True)
+    if trouble == "dead":
+        scene.silence(2, 2 * LONG)
+    else:
+        scene.report(2, recv(3, 2), port_down_s=LONG if trouble else None)
+    for rank in (0, 4, 1, 5):
+        scene.report(rank, dp(rank % 2), probes=failing if trouble else {"h3": failing["h3"]})
+    assert scene.answer() == ("attributed", "h2" if trouble else "h3")
+
+
+def test_a_joiner_does_not_excuse_a_frozen_donor():
+    scene = Scene()
+    scene.silence(2, kernel_answers=True)
+    for rank in (0, 4):
+        scene.report(rank, state="ready", probes={"h2": ("silent", LONG)})
+    assert scene.answer() == ("attributed", "h2")

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from firstfault.attribution import bundle as bundles
 from firstfault.attribution.rules import attribute, examine
-from firstfault.attribution.verdict import to_json
+from firstfault.attribution.verdict import Failure, to_json
 from firstfault.evidence.positions import Op, Outage, Pause, Position
 from firstfault.job.view import View
 from firstfault.recovery import records
@@ -569,3 +569,14 @@ def test_a_twin_that_was_suspended_a_little_further_on_is_no_control(scene):
     scene.report(0, enqueued=3, suspended=True)
     scene.report(4, enqueued=4, suspended=True)
     assert scene.answer() == ("unattributed",)
+
+
+@pytest.mark.parametrize(("this_job", "named"), [(True, ()), (False, ("h2",))])
+def test_only_this_jobs_mismatches_clear_a_host(scene, this_job, named):
+    for rank in (0, 2, 4):
+        scene.report(rank, replace(dp(0), name="broadcast") if rank == 2 else dp(0))
+    earlier = (Failure(f"s{n}", 2, "mismatch", 8, 5, -n, False, False) for n in (2, 1))
+    precedents = tuple(
+        bundles.Precedent(n, each, this_job, True) for n, each in enumerate(earlier, 1)
+    )
+    assert scene.verdict(precedents=precedents).hosts == named

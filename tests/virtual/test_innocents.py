@@ -79,6 +79,21 @@ def test_a_rack_that_loses_its_uplink_sits_out_and_is_named_whole(pp, dp, rack, 
     assert {host for each in judged.judgements for host in each.verdict.hosts} == set(rack)
 
 
+@pytest.mark.parametrize("elastic", [True, False])
+def test_idle_spares_do_not_outvote_most_of_the_job(elastic):
+    paths = ((one, other) for one in ("h0", "h2") for other in ("h1", "spare0", "spare1"))
+    scenario = scene(
+        *(fault("path_blackhole", *ends, id="".join(ends), at_s=5.0) for ends in paths),
+        job={"tp": 1, "pp": 1, "dp": 3, "elastic": elastic},
+        timing={"step_s": 2.0, "collective_timeout_s": 20.0, "resync_s": 3.0},
+        duration_s=34,
+    )
+    judged = Run(scenario, run(scenario))
+    sit_outs = [made.record for made in judged.decisions if isinstance(made.record, SitOut)]
+    assert [(each.replicas, each.upset) for each in sit_outs] == [((1,), "")] * elastic
+    assert {host for each in judged.judgements for host in each.verdict.hosts} <= {"h1"}
+
+
 def hang_among_dead_agents(stand_in):
     agents = (blind(host, 20, 170) | {"stand_in": stand_in} for host in ("h0", "h2", "h3"))
     hang = fault("gpu_hang", "h1", at_s=36.0)

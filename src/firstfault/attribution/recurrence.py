@@ -88,8 +88,11 @@ def _counted(facts: Facts, failure: Failure) -> Failure:
 def _came_back(facts: Facts, failure: Failure, evidence: Link) -> Claim | None:
     repeated = _repeated(facts, failure)
     before = repeated + (_repeated(facts, repeated[-1].failure) if repeated else [])
-    if failure.raised or failure.signature == MISMATCH:
-        before += [each for each in _alike(facts, failure) if each.failure.rank == failure.rank]
+    in_that_rank = [each for each in _alike(facts, failure) if each.failure.rank == failure.rank]
+    if failure.raised:
+        before += in_that_rank
+    elif failure.signature == MISMATCH:  # all look alike, so another job's says nothing of this one
+        before += [each for each in in_that_rank if each.this_job]
     elsewhere = [each for each in before if each.failure.host != failure.host]
     cleared = {n for each in elsewhere for n in (each.incident, *each.failure.earlier)}
     followed_rank = failure.followed_rank or not repeated

@@ -11,6 +11,7 @@ from itertools import islice
 from math import inf
 from statistics import median
 
+from firstfault.attribution import stalled_agents
 from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, NOBODY, Case, Claim, name_hosts
 from firstfault.attribution.facts import TRAINING, lone_donor
 from firstfault.attribution.graph import Node
@@ -76,6 +77,12 @@ def _own_stop_s(case: Case, host: str) -> float:
             longest = max(node.waiters, key=lambda each: each.still_s - each.allowed_s)
             waits_s.append(longest.still_s - longest.allowed_s)
             case.want_ages.add(facts.host(longest.rank))
+    for asker in (p for p in facts.positions_on(host) if p.awaits and not p.pending):
+        twins = case.controls.twins(asker.rank)
+        case.controls.ask(twins)
+        seen = filter(None, map(facts.positions.__getitem__, twins))
+        if any(twin.state == "running" and not twin.suspended for twin in seen):
+            waits_s.append(asker.still_s)  # a twin that runs answers at once, whatever it is doing
     return max(waits_s)
 
 
@@ -133,22 +140,9 @@ def _silent_s(case: Case, host: str) -> float:
     waited_s = _missed_s(case, host) if silence.never_heard else case.graph.longest_wait_s
     silent_s = median([unheard_s, probed_s, waited_s])
     if silence.kernel_answers:
-        silent_s = min(silent_s, _awaited_s(case, host))
+        silent_s = min(silent_s, stalled_agents.missed_s(case, host))
     # Its own word about its port needs no second clock.
     return max(silent_s, silence.unplugged_s)
-
-
-def _awaited_s(case: Case, host: str) -> float:
-    """While others pause or load, only a wait for it shows that more than its agent has stopped."""
-    facts = case.facts
-    idle = [each.rank for each in case.graph.idle if facts.circle(each.rank) == TRAINING]
-    if facts.is_healing(host) or not (facts.bundle.moving or idle):
-        return inf
-    if not facts.replicas_at(facts.places[host]).isdisjoint(map(facts.topology.replica, idle)):
-        return 0.0  # it may itself be waiting for that rank
-    waiters = [node.waiters[0] for node in _stuck_between(case, host)]
-    case.want_ages.update(facts.hosts(each.rank for each in waiters[:1]))
-    return max((max(w.still_s, w.apart_s) - w.allowed_s for w in waiters), default=0.0)
 
 
 def _missed_s(case: Case, host: str) -> float:
@@ -258,7 +252,10 @@ def _judge_side(case: Case, sides: Sides, side: Side) -> None:
     if not hosts or ((facts.bundle.moving or 2 * len(side) > count) and not is_left_behind):
         return  # the job trains here, or most of its hosts are here
     largest = max(len(sides.of(host)) for host in sides.probed)
-    is_lost = 2 * len(side) < count and (is_left_behind or 2 * largest > count)
+    has_the_job = 2 * len(side & facts.places.keys()) > len(facts.places)  # whatever spares say
+    is_lost = 2 * len(side) < count and (
+        is_left_behind or (2 * largest > count and not has_the_job)
+    )
     paths = ((host, far) for host in sorted(side) for far in sides.beyond(host))
     timed = [(_cut_s(case, by, p), by, p) for ends in paths for by, p in case.reach.between(*ends)]
     window_s, prober, probe = max(timed, key=lambda each: each[:2])

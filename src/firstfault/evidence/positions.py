@@ -54,7 +54,8 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     allowed_s: float = 0.0  # stillness declared in advance: start-up, or a long section
     noticed: bool = False  # it has seen a peer's error or a time-out in this view
     # Ranks whose messages its oldest pending operation still lacks, where it can know that.
-    # It only narrows which paths are probed; nobody is blamed on it.
+    # A replacement that has none gives the twin that it asks where the job is. No rank is blamed
+    # for being here.
     awaits: tuple[int, ...] = ()
     # Its oldest pending operation has a name that it has completed in that channel before.
     familiar: bool = False

@@ -148,8 +148,11 @@ class Runtime:
             return note  # type: ignore[no-any-return]
 
     def ask_a_twin(self) -> Course:
+        twin = twin_for(self.topology, self.driver.latest, self.sender.rank, 0)
+        self.position.move(awaits=twin[1:] if twin else ())
         while (told := self.await_later_loop(-1, RESEND_S)) is None:
             pass
+        self.position.move(awaits=())
         return told
 
     def await_later_loop(self, after: int, for_s: float) -> Course | None:

@@ -37,6 +37,7 @@ from firstfault.wire.messages import Duty, Heartbeat, Late
 LOOK_EVERY_S = 0.02  # at most, however many heartbeats bring news
 REST_S_PER_HOST = 3e-5  # with a late rank; several times what a look spends on it
 REASONS_GIVEN = 3
+ENDED = "a process has ended"
 UNFORMED = "the group across replicas does not form with it"
 
 
@@ -109,7 +110,12 @@ class SitOuts:
         weak = [
             host for host in self._reach.weak if not replicas.isdisjoint(state.replicas_on([host]))
         ]
-        if len(weak) == 1 and state.topology.closure(state.replicas_on(weak)) == replicas:
+        has_died = any(cause.why == ENDED for cause in named)
+        if (
+            len(weak) == 1
+            and not has_died
+            and state.topology.closure(state.replicas_on(weak)) == replicas
+        ):
             upset = upset or weak[0]
         return records.SitOut(tuple(sorted(replicas)), reason, hosts=hosts, upset=upset)
 
@@ -161,7 +167,7 @@ class SitOuts:
     def _own_trouble(self, replica: int, trouble: Trouble, cut_off: Cause | None) -> Cause | None:
         """Why this replica has stopped, if it waits on no other."""
         if trouble.down:
-            return Cause(trouble.down[0].host, "a process has ended")
+            return Cause(trouble.down[0].host, ENDED)
         for part, late in trouble.late("idle", self._twins.may_be_behind):
             if self._twins.is_behind(part, late) and self._has_stopped(part, late):
                 return Cause(part.host, f"rank {late.rank} has not moved for {late.for_s:.1f} s")

@@ -71,23 +71,33 @@ class _Slack:
 
 
 class _Poll(NamedTuple):
-    """What a host's panel has told so far."""
+    """What a host's panel has told so far. Spares only break a tie between the job's own hosts."""
 
-    size: int
-    side: frozenset[str]  # the host, and those that reach it
-    against: int
+    voters: set[str]  # the host, and its panel
+    placed: set[str]  # those of them that are in the job
+    side: set[str]  # the host, and those that reach it
+    against: set[str]
+
+    def _outnumbers_the_rest(self, hosts: set[str]) -> bool:
+        rest = self.voters - hosts
+        return (len(hosts & self.placed), len(hosts)) > (len(rest & self.placed), len(rest))
 
     @property
     def is_lost(self) -> bool:
-        return self.against >= WITNESSES_NEEDED and 2 * self.against > self.size + 1
+        return len(self.against) >= WITNESSES_NEEDED and self._outnumbers_the_rest(self.against)
 
     @property
     def is_won(self) -> bool:
-        return 2 * len(self.side) > self.size + 1
+        return self._outnumbers_the_rest(self.side)
 
     @property
     def is_over(self) -> bool:
-        return self.is_won or len(self.side) + self.against > self.size
+        return self.is_won or self.voters <= self.side | self.against
+
+    @property
+    def is_away(self) -> bool:
+        """Whether spares agree. If not, the job's other hosts may be the ones that are cut off."""
+        return 2 * len(self.against) > len(self.voters)
 
     @property
     def weakness(self) -> tuple[bool, str]:
@@ -182,13 +192,13 @@ class Reach:
             if at_s > since_s and self.is_heard(host)
         }
         if self.is_quiet:
-            self.reached, self.weak = set(), set()
+            self.reached, self.weak = set(), self._weak_links.look((), now_s)
             self.in_doubt = False
             return []
         failed, passed = self._results()
         reached = set(passed)
         failing = ((host, by) for host in filter(self.is_heard, failed) for by in failed[host])
-        self.weak = self._weak_links.look(failing, 2 * self._roster.timing.settle_s, now_s)
+        self.weak = self._weak_links.look(failing, now_s)
         self.reached, step, trains = reached, self._roster.step, self._trains
         for host, since in self._unheard.items():
             if host in reached or since > step or not trains(host):
@@ -207,11 +217,15 @@ class Reach:
         doubted = [h for h in failed if h not in cut and trains(h) and self.is_heard(h)]
         polls = self._polls(doubted, failed, passed)
         for host in (host for host, poll in polls.items() if poll.is_lost):
-            cut[host] = "most hosts cannot reach it" if host in reached else "no probe reaches it"
+            cut[host] = (
+                "most of the job cannot reach it" if host in reached else "no probe reaches it"
+            )
         paths = list(self._dead_paths(failed, reached, cut))
         open_ends = [host for ends, _ in paths for host in ends]
         polls |= self._polls([host for host in open_ends if host not in polls], failed, passed)
-        self.away, self.cut_off = list(cut), cut | self._ends_of(paths, polls)
+        self.away = [host for host in cut if host not in polls or polls[host].is_away]
+        self.weak -= cut.keys() - self.away
+        self.cut_off = cut | self._ends_of(paths, polls)
         is_polling = not all(poll.is_over or poll.is_lost for poll in polls.values())
         self.in_doubt = bool(paths or is_polling or set(unheard) - reached - served)
         first = self._one_of_each_replica(unheard, reached)
@@ -255,8 +269,9 @@ class Reach:
         known, polls = list(self._state.known) if hosts else [], {}
         for host in islice(dict.fromkeys(hosts), MAX_TARGETS):
             panel = set(self._witnesses(host, known, PANEL))
-            side = frozenset({host, *panel.intersection(passed.get(host, ()))})
-            polls[host] = _Poll(len(panel), side, len(panel.intersection(failed.get(host, ()))))
+            voters, side = {host, *panel}, {host, *panel.intersection(passed.get(host, ()))}
+            placed = {each for each in voters if each in self._state.places}
+            polls[host] = _Poll(voters, placed, side, panel.intersection(failed.get(host, ())))
         return polls
 
     def _gone(self, suspects: set[str]) -> set[str]:

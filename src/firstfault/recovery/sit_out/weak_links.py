@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Iterable
 
 REMEMBERED_S = 60.0
+LATELY_S = 10.0
 MIN_PATHS = 2
 
 
@@ -15,12 +16,12 @@ class WeakLinks:
     def __init__(self) -> None:
         self._failed_at_s: dict[tuple[str, str], float] = {}  # by a path's ends
 
-    def look(self, failing: Iterable[tuple[str, str]], lately_s: float, now_s: float) -> set[str]:
+    def look(self, failing: Iterable[tuple[str, str]], now_s: float) -> set[str]:
         """Those that have lately lost a path, and are on more such paths than any at their ends."""
         paths = {ends: s for ends, s in self._failed_at_s.items() if now_s - s <= REMEMBERED_S}
         self._failed_at_s = paths = paths | {(min(ends), max(ends)): now_s for ends in failing}
         count = Counter(host for ends in paths for host in ends)
-        lately = {host for ends, at_s in paths.items() if now_s - at_s <= lately_s for host in ends}
+        lately = {host for ends, at_s in paths.items() if now_s - at_s <= LATELY_S for host in ends}
         outdone = (
             near for a, b in paths for near, far in ((a, b), (b, a)) if count[near] <= count[far]
         )
