@@ -91,3 +91,17 @@ def test_a_stamped_record_has_the_id_that_the_last_release_gave_it():
     assert [event.id for event in posting.events(posted, 0, 1, NOW_NS)] == [
         "h0/3d5745c4bba7af80/u1"
     ]
+
+
+@pytest.mark.parametrize("newest_first", [False, True])
+@pytest.mark.parametrize("released", ["old", "new", "neither"])
+def test_only_the_new_line_convicts_in_whichever_order_a_log_comes(site, released, newest_first):
+    lines = {
+        "old": f"2026-12-29T00:04:00+00:00 h0 {XID}",
+        "new": f"2027-01-01T00:04:00+00:00 h0 {XID}",
+    }
+    if released in lines:
+        site.post("a", lines[released])
+        site.record(records.Release(("h0",)))
+    log = sorted(lines.values(), reverse=newest_first)
+    assert site.post("b", *log) == ([] if released == "new" else [lines["new"]])

@@ -48,9 +48,14 @@ def events(
     # With no date or uptime, nothing tells a line in another post from a second fault.
     copies = voided if recent else ()
     spent = {e.text.strip() for e in copies if e.incarnation == incarnation or _is_stamped(e.text)}
-    news = [at for at in recent if lines[at].strip() not in spent]
-    if all(_is_old(lines[at], wall_ns) for at in records):
-        news = []
+    unspent = [at for at in records if lines[at].strip() not in spent]
+    news = [at for at in unspent if not _is_old(lines[at], wall_ns)]
+    if (
+        urgent is not None
+        and urgent in unspent
+        and any(_are_close(lines[urgent], lines[at]) for at in news)
+    ):
+        news.insert(0, urgent)  # it may have turned a day old since, and can stand for them
     for at, (line, reading) in enumerate(zip(lines, readings, strict=True)):
         lane: Lane = "urgent" if at == urgent else "bulk"
         seqs[lane] += 1
