@@ -6,8 +6,9 @@ from msgspec.structs import replace
 from firstfault.evidence.positions import Probe
 from firstfault.job.spec import CAUTIOUS_TIMING, Job
 from firstfault.recovery import records
+from firstfault.recovery.laggards import Laggards
 from firstfault.recovery.roster import Roster
-from firstfault.recovery.sit_out.core import SitOuts
+from firstfault.recovery.sit_out.core import UNFORMED, SitOuts
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Duty, Heartbeat, Late, Lull, Overheard
 
@@ -359,3 +360,13 @@ def test_the_host_at_which_failed_paths_meet_sits_out_and_has_it_counted(earlier
         site.probes(host, "answered", by=["h4", "h5", "h6", "h7"])
     assert site.after() == (out,)
     assert site.model.next_record().upset == upset
+
+
+@pytest.mark.parametrize(("why", "counted"), [("no probe passes", 3), (UNFORMED, 1)])
+def test_a_replica_that_drops_out_again_before_it_has_trained_is_counted_again(why, counted):
+    site = Site()
+    laggards = Laggards(site.state, site.roster)
+    for record in (records.SitOut((1,), f"h2: {why}", upset="h2"), records.Admit((1,))) * 3:
+        site.record(record)
+        laggards.apply(records.Entry(record=record, by="c0", wall_ns=1))
+    assert len(laggards.upsets["h2"]) == counted

@@ -3,6 +3,7 @@
 import pytest
 
 from firstfault.sim.physical.physics import Physics
+from firstfault.sim.virtual.host import Kernel
 from firstfault.sim.virtual.network import Network
 from tests.virtual.scenes import fault, outcome_of, scene
 from tests.virtual.test_innocents import REAL, answers, blind, hang_among_dead_agents, outvoted
@@ -75,3 +76,43 @@ def test_a_hang_is_named_in_time_though_a_sound_pass_takes_almost_as_long():
         duration_s=800,
     )
     assert outcome_of(scenario).verdicts[0].after_s <= 60
+
+
+def test_a_stalled_agent_is_not_named_for_a_gpu_that_died_with_no_record(monkeypatch):
+    monkeypatch.setattr(Kernel, "may_refuse", lambda *_: False)  # its socket is still open
+    scenario = scene(
+        blind("h1", 7.5, 40),
+        fault("gpu_fatal", "h0", at_s=8.1, report_delay_s=40),
+        job={"tp": 1, "pp": 3, "dp": 1},
+        timing={"step_s": 1.0, "collective_timeout_s": 12.0},
+        duration_s=24,
+    )
+    assert ("attributed", "h1") not in answers(scenario)
+
+
+def test_a_blind_stage_that_hangs_is_named_alone():
+    job = {"tp": 1, "pp": 4, "dp": 1, "elastic": False}
+    scenario = scene(blind("h1", 0.1, 25), fault("gpu_hang", "h1", at_s=5.11), job=job)
+    assert answers(scenario)[0] == ("attributed", "h1")
+
+
+def test_a_blind_host_that_hangs_in_long_steps_is_named_in_time():
+    scenario = scene(
+        blind("h1", 190, 250),
+        fault("gpu_hang", "h1", at_s=226.0),
+        job={"pp": 1, "elastic": False},
+        timing=REAL | {"step_s": 45.0, "pass_s": 15.0},
+        duration_s=286,
+    )
+    assert ("attributed", "h1") in answers(scenario)
+
+
+def test_a_link_that_keeps_failing_under_an_unchanged_script_is_named():
+    drops = (
+        fault("path_blackhole", "h1", peer, id=f"{peer}-{at_s}", at_s=at_s, for_s=2.0)
+        for at_s in range(1, 24, 3)
+        for peer in ("h0", "h2")
+    )
+    job = {"tp": 1, "pp": 1, "dp": 3, "elastic": False}
+    scenario = scene(*drops, job=job, timing=REAL | {"step_s": 0.5}, duration_s=26)
+    assert ("attributed", "h1") in answers(scenario)

@@ -33,6 +33,7 @@ from firstfault.recovery.observed import SlowHost
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import Entry, Plan, Record
 from firstfault.recovery.roster import Roster
+from firstfault.recovery.sit_out.core import UNFORMED
 from firstfault.recovery.speeds import Speeds, Timed
 from firstfault.recovery.state import Incident, JobState
 from firstfault.wire.messages import Duty
@@ -85,7 +86,7 @@ class Laggards:
             self._speeds.forget(host for verdict in slow for host in verdict.hosts)
         if isinstance(record, records.SitOut) and record.upset:
             upsets = self.upsets.setdefault(record.upset, deque(maxlen=MAX_UPSETS + 1))
-            if not upsets or upsets[-1].out_ns:  # or it is the same one, in another of its replicas
+            if not upsets or _is_another(record, upsets[-1]):
                 upsets.append(_Upset(state.slot - 1, record, entry.wall_ns))
         elif isinstance(record, records.Healed):
             joined = (replica for replica in record.replicas if state.since.get(replica, 0))
@@ -299,6 +300,15 @@ class Laggards:
         """A coordinator that has just started has seen nothing against it yet."""
         replica = min(self._state.replicas_on([host]))
         return replica not in self._state.unproven and self._speeds.has_kept_up(host)
+
+
+def _is_another(record: records.SitOut, last: _Upset) -> bool:
+    """It may be the same one, in another of its replicas or in one more try to form a group.
+
+    A link that loses packets can drop a replica again before it has trained.
+    """
+    came_back = record.replicas == last.record.replicas and UNFORMED not in record.reason
+    return bool(last.out_ns) or came_back
 
 
 def _is_unconfirmed(incident: Incident) -> bool:
