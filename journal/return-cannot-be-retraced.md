@@ -11,5 +11,4 @@ expression. A jump that failed was an error.
 **Fix.** It jumps to the line of the statement's first instruction. Where no jump can go, as into an inner `for`, the loop
 ends as it used to, and the job is refused only if that is its own loop and another is around it.
 
-**Test.** `test_it_leaves_by_the_same_line_and_runs_no_other`, and
-`test_a_line_that_nothing_can_jump_to_is_left_out`.
+**Test.** `test_it_leaves_by_the_same_line_and_runs_no_other`, with `over_several_lines`.

@@ -8,8 +8,7 @@ step 15 to 40.
 **Cause.** A new process lacked the returned variable, so it let the loop run out, and only loops of
 the same function led to a refusal.
 
-**Fix.** The small variables in a `return`, and the last step's metrics, are recorded with it. If it
-returns something else that the process lacks, and no loop of that function is around it, the loop
-still runs out.
+**Fix.** The small variables in a `return`, and the last step's metrics, are recorded with it. A [later
+fix](returned-loss-trains-on.md) covers other values.
 
 **Test.** `test_it_leaves_by_the_same_line_and_runs_no_other`, with `with_a_score`.

@@ -8,4 +8,4 @@
 
 **Fix.** A process that does not hold the job's state keeps no metric.
 
-**Test.** The case clients-15 in `tests/bugs/`.
+**Test.** `test_what_a_replacement_shares_in_its_warm_up_is_dropped`.

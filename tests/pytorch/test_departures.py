@@ -7,6 +7,8 @@ import pytest
 
 pytest.importorskip("torch")
 
+import torch
+
 from firstfault.torch.departures import Retrace
 from firstfault.torch.exits import Exits, consumer
 
@@ -94,9 +96,9 @@ def with_a_missing_value(steps, ran):
 
 def with_a_score(steps, ran):
     for step in steps():
-        score = 2.5 * step
+        score = torch.tensor(2.5, requires_grad=True) * step
         if step == 1:
-            return score
+            return score.item()
     return "ran out"
 
 
@@ -145,18 +147,50 @@ def test_it_leaves_by_the_same_line_and_runs_no_other(script):
     assert missed(script, way) == (result, []) and not sys.gettrace()
 
 
-def test_a_line_that_nothing_can_jump_to_is_left_out():
-    _, way = departure_of(from_an_inner_for)
-    assert missed(from_an_inner_for, way) == ("ran out", [])
+def test_a_variable_that_it_has_itself_is_not_given_the_jobs_value():
+    def script(steps, ran):
+        shard = shards.pop()
+        for step in steps():
+            if step == 1:
+                return shard + 2, ran
 
-
-def test_it_returns_no_value_that_it_lacks_and_follows_no_other_loops_way():
-    _, way = departure_of(with_a_missing_value)
-    assert missed(with_a_missing_value, way) == missed(by_return, way) == ("ran out", [])
-
-
-@pytest.mark.xfail(strict=True, reason="no jump can reach the line, or it lacks the value")
-@pytest.mark.parametrize("script", [from_an_inner_for, with_a_missing_value])
-def test_it_never_runs_out_of_a_loop_that_the_job_returned_from(script):
+    shards = [1, 0]
     _, way = departure_of(script)
-    assert way.is_nested or missed(script, way)[0] != "ran out"
+    assert missed(script, way)[0] == (3, []) and not way.values
+
+
+def test_a_break_with_only_a_tracked_flag_is_no_reason_to_refuse():
+    def script(steps, ran):
+        for _ in range(1):
+            for step in steps():
+                with nullcontext(step):
+                    if step == 1:
+                        script.is_done = True
+                        break
+
+    assert not departure_of(script)[1].is_nested
+
+
+def test_it_follows_no_other_loops_way():
+    _, way = departure_of(with_a_score)
+    assert missed(by_return, way) == ("ran out", [])
+
+
+@pytest.mark.parametrize("script", [from_an_inner_for, with_a_missing_value])
+def test_a_return_that_cannot_be_retraced_is_known_to_end_a_callers_loop(script):
+    for _ in range(1):
+        _, way = departure_of(script)
+    assert way.is_nested
+
+
+@pytest.mark.xfail(strict=True, reason="no jump can reach the line")
+def test_it_runs_no_line_that_a_bare_return_from_an_inner_for_left_out():
+    def script(steps, ran):
+        for step in steps():
+            for each in [step]:
+                if each == 1:
+                    return
+        ran.append("ran out")
+
+    _, way = departure_of(script)
+    assert way.is_nested or missed(script, way)[1] == []

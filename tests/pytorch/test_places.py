@@ -340,15 +340,16 @@ def test_what_a_replacement_shares_in_its_warm_up_is_dropped(job):
                     die_once()
                 model(torch.ones(2)).sum().backward()
                 step.reduce()
-                job.share(is_untrained=model.bias.item() > -1)
+                if job.generation and model.bias.item() > -1:
+                    job.share(of_untrained_weights=1)
                 if step.number == 0:
                     model.bias.data.fill_(-2)
-            if step.committed and step.number > 2:
-                note(**step.shared)
+            if step.committed:
+                note(shared=list(step.shared))
             if until_whole(step, after=2):
                 break
     """)
-    assert (done.status, {note["is_untrained"] for note in done.notes}) == (0, {0})
+    assert done.status == 0 and done.notes and not any(note["shared"] for note in done.notes)
 
 
 def test_a_hang_in_taking_the_state_for_a_checkpoint_is_named(job):
@@ -448,3 +449,19 @@ def test_a_restart_passes_the_epochs_of_a_script_that_stops_by_its_score_itself(
         hosts=1,
     )
     assert done.status == 0
+
+
+@pytest.mark.xfail(strict=True, reason="lines between ended loops see the job's present step")
+def test_a_rerun_passes_the_epochs_of_a_script_that_stopped_by_its_step(job):
+    text = """
+        job.track(model, optimizer)
+        for epoch in range(1, 5):
+            for step in job.steps(100):
+                with step:
+                    train(step)
+                if job.step >= min(5 * epoch, 12):
+                    break
+            if job.step >= 12:
+                break
+    """
+    assert [job(text, hosts=1).status for _ in range(2)] == [0, 0]

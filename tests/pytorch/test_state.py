@@ -350,6 +350,14 @@ def test_a_stream_that_the_script_moves_after_a_rewind_is_not_rewound_again():
     assert list(stream) == [2, 3]
 
 
+def test_an_iterator_is_rewound_though_the_script_then_sets_something_else_in_its_stream():
+    own = Own([stream := Stream(at=0, length=1)])
+    items, saved = iter(stream), own.dump()
+    next(items), own.rewind(saved)
+    stream.length = 2
+    assert (list(items), stream.length) == ([0, 1, 2, 3], 2)
+
+
 def test_a_change_to_own_state_after_the_block_outlasts_an_attempt_that_is_dropped():
     own = Own([place := Counts(file=0, at=9)])
     saved = own.dump()
@@ -405,12 +413,13 @@ def test_a_load_leaves_alone_a_rate_that_was_only_the_first():
     assert (target.optimizers[0].param_groups[0]["lr"], peaks[1]) == (0.25, 0.5)
 
 
-def test_an_own_list_that_the_script_holds_is_rewound():
-    own = Own([Counts(order=(order := [1, 2, 3]))])
+@pytest.mark.parametrize("kind", [list, deque])
+def test_an_own_list_that_the_script_holds_is_rewound(kind):
+    own = Own([Counts(order=(order := kind([1, 2, 3])))])
     saved = own.dump()
     order.pop()
     own.restore(saved)
-    assert order == [1, 2, 3] and own.dump() == saved
+    assert list(order) == [1, 2, 3] and own.dump() == saved
 
 
 def test_a_buffer_in_no_state_dict_is_state_once_the_passes_change_it():

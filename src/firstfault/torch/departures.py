@@ -7,12 +7,15 @@ one more attempt, and as the loop's body begins, its frame is moved to those lin
 
 import ast
 import dis
+import inspect
 import linecache
 import sys
 from collections.abc import Iterator
-from types import FrameType
+from traceback import walk_stack
+from types import CodeType, FrameType
 from typing import Any
 
+import torch
 from msgspec import Struct
 
 from firstfault.torch import snapshot
@@ -21,11 +24,14 @@ from firstfault.torch.rounds import (
     MISSING,
     hash_of,
     look_up,
+    statements_around,
     statements_at,
     stored_in,
     variables_of,
 )
 from firstfault.torch.tallies import is_small
+
+_MODES = "long_section", "autocast"
 
 
 class Departure(Struct, frozen=True, array_like=True):
@@ -33,8 +39,8 @@ class Departure(Struct, frozen=True, array_like=True):
     lines: tuple[int, ...]  # to run, counted from that statement. The last is the one that leaves
     blocks: tuple[int, ...]  # those of the `with step:` around them, if there is one
     reads: tuple[str, ...]  # the other variables in what it returns
-    is_nested: bool  # another loop of that function is around it
-    values: bytes = b""  # of the function's small variables in what it returns
+    is_nested: bool  # it may end another loop too
+    values: bytes = b""  # of the small ones that only the loop sets
     step: int = 0  # the number and the metrics of its last attempt
     shared: dict[str, float] = {}
 
@@ -67,14 +73,20 @@ def departure(frame: FrameType, start: int, offset: int) -> Departure | None:
     # A `with` may do more than mark a step or a mode.
     is_apart = any(each.lineno == way.lineno or not _can_enter(each, way) for each in within)
     calls = (node for each in blocks for item in each.items for node in ast.walk(item))
-    is_apart |= any(isinstance(node, ast.Call) and bool(node.args) for node in calls)
+    is_apart |= any(map(_may_act, calls))
     reads = {each.id for each in ast.walk(way) if isinstance(each, ast.Name)} - stored_in(
         loop.target
     )
-    own = reads.intersection(frame.f_code.co_varnames)
+    own = reads & _set_only_in(loop, frame.f_code)
     with variables_of(frame) as variables:
-        values = {name: variables[name] for name in own if is_small(variables.get(name, MISSING))}
+        found = {name: _detached(variables.get(name, MISSING)) for name in own}
         del variables
+    values = {name: value for name, value in found.items() if is_small(value)}
+    if isinstance(way, ast.Break) and not (loop.orelse or _sets_a_name(suite, flags)):
+        around = ()  # its flags are attributes, which a script tracks
+    if isinstance(way, ast.Return) and way.value:  # which may end a caller's loop
+        callers = (each for each, _ in walk_stack(frame) if each is not frame)
+        around = (*(each for caller in callers for each in statements_around(caller)), *around)
     return Departure(
         loop=_text_of(path, loop),
         lines=() if is_apart else tuple(each - loop.lineno for each in (*flags, line)),
@@ -155,6 +167,36 @@ def _ways_out(suite: list[ast.stmt], may_break: bool) -> Iterator[tuple[ast.stmt
                 for name in ("body", "orelse", "finalbody"):
                     inner = may_break and not (is_a_loop and name == "body")
                     yield from _ways_out(getattr(part, name, []), inner)
+
+
+def _set_only_in(loop: ast.For, code: CodeType) -> set[str]:
+    """Any other variable has a value in every process, and that may be the process's own."""
+    starred = (code.co_flags & (inspect.CO_VARARGS | inspect.CO_VARKEYWORDS)).bit_count()
+    names = set(code.co_varnames[code.co_argcount + code.co_kwonlyargcount + starred :])
+    for each in dis.get_instructions(code):
+        line = each.positions.lineno if each.positions else None
+        if "STORE_FAST" in each.opname and (line or 0) < loop.lineno:
+            names -= {each.argval} if isinstance(each.argval, str) else set(each.argval)
+    return names
+
+
+def _sets_a_name(suite: list[ast.stmt], lines: list[int]) -> bool:
+    return any(
+        "." not in (name or "")
+        for each in suite
+        if each.lineno in lines
+        for name in stored_in(each)
+    )
+
+
+def _detached(value: Any) -> object:
+    """Such as a loss."""
+    return value.detach().cpu() if type(value) is torch.Tensor and value.numel() == 1 else value
+
+
+def _may_act(node: ast.AST) -> bool:
+    is_a_call = isinstance(node, ast.Call) and bool(node.args)
+    return is_a_call and getattr(getattr(node, "func", None), "attr", "") not in _MODES
 
 
 def _can_enter(statement: ast.stmt, way: ast.stmt) -> bool:

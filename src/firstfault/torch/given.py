@@ -5,6 +5,7 @@ they are filled and put back. That is right only where the state that is loaded 
 any other may be a constant that was only a value's start, or the model's own weights.
 """
 
+from collections import deque
 from collections.abc import Collection, Iterator, Sequence
 from typing import Any
 
@@ -64,11 +65,11 @@ def _keys(root: dict[str, Any]) -> list[str]:
 def _items(value: Any) -> list[tuple[Any, Any]]:
     if isinstance(value, dict):
         return list(value.items())
-    return list(enumerate(value)) if isinstance(value, list) or type(value) is tuple else []
+    return list(enumerate(value)) if isinstance(value, list | deque) or type(value) is tuple else []
 
 
 def _parts(value: Any, path: str) -> Iterator[tuple[str, Any]]:
-    if isinstance(value, (*_ARRAYS, dict, list, set)):
+    if isinstance(value, (*_ARRAYS, dict, list, deque, set)):
         yield path, value
     for key, item in _items(value):
         if not isinstance(item, int | float | str):
@@ -85,8 +86,9 @@ def _put_back(loaded: Any, path: str, given: dict[str, Any]) -> Any:
         held.clear()
         for key, item in items:
             held[key] = item
-    elif isinstance(held, list):
-        held[:] = [item for _, item in items]
+    elif isinstance(held, list | deque):
+        held.clear()
+        held.extend(item for _, item in items)
     elif held is loaded or (isinstance(held, _ARRAYS) and not _fits(held, loaded)):
         return loaded
     elif isinstance(held, set):

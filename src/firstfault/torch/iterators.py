@@ -9,14 +9,14 @@ before, it has followed. Only otherwise is a new one made in its place.
 
 import gc
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import wraps
+from functools import partial, wraps
 from itertools import cycle, islice
 from types import GeneratorType
 from typing import Any
 
 import torch
 
-from firstfault.torch import digests, skeleton
+from firstfault.torch import digests, skeleton, snapshot
 from firstfault.torch.rounds import enclosing_fors
 
 MAX_WRAPPERS = 6
@@ -57,7 +57,8 @@ class Source:
     def _items(self, made: Iterator[Any]) -> Iterator[Any]:
         while True:
             if self._load and self._digest() != self._as_loaded:  # as by a `set_epoch` since
-                self._load = self._after_first = None
+                now = snapshot.pack(self._iterable.state_dict())
+                self._load = partial(self._load_packed, now)
             item, load, self._load = next(made, _END), self._load, None
             if self._after_first is None:
                 self._after_first, self._first_item = self._digest(), _digest_of(item)
@@ -73,6 +74,9 @@ class Source:
             if item is _END:
                 return
             yield item
+
+    def _load_packed(self, state: bytes) -> None:
+        self._iterable.load_state_dict(snapshot.unpack(state))
 
     def _is_repeat(self, item: object) -> bool:
         is_same = self._first_item is not None and _digest_of(item) == self._first_item

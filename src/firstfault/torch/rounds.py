@@ -16,6 +16,7 @@ from enum import Enum, IntEnum
 from functools import lru_cache, partial
 from itertools import islice, pairwise, takewhile
 from pathlib import PurePath
+from traceback import walk_stack
 from types import FrameType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
@@ -61,6 +62,12 @@ def marks_at(frame: FrameType | None, tracked: Sequence[object]) -> Marks:
                 del variables
         frame = frame.f_back
     return marks
+
+
+def text_at(frame: FrameType | None) -> list[str]:
+    """The lines that have led there, wherever an edit has moved them."""
+    places = ((each.f_code.co_filename, line) for each, line in walk_stack(frame)) if frame else ()
+    return [linecache.getline(*place).strip() for place in places]
 
 
 def hash_of(values: object) -> int:

@@ -28,7 +28,7 @@ from firstfault.torch.departures import Departure
 from firstfault.torch.groups import Needs
 from firstfault.torch.phases import Choice, Phases
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.rounds import Kind, hash_of, is_counted_from, is_only_shown
+from firstfault.torch.rounds import Kind, hash_of, is_counted_from, is_only_shown, text_at
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.state import read_course
 from firstfault.torch.world import World
@@ -79,13 +79,18 @@ class Start:
         """Whether the script may have gone by itself past the loop that its checkpoint ended."""
         return self._was_asked and self._driver.restores and self._point.course.ended
 
-    def repeats_export(self, path: Path, line: int) -> bool:
+    def repeats_export(self, path: Path, frame: FrameType | None) -> bool:
         """Whether the job is known to have run this line, which comes before the first loop."""
-        course, name = self._point.course, hash_of((str(path), line))
+        course, place = self._point.course, str(path)
+        by_text, by_line = (
+            hash_of((place, text_at(frame))),
+            hash_of((place, Call.at(frame, 0, 0).line)),
+        )
         if self._driver.restores and not self._has_checkpoint:
-            course.first_exports |= {name}
+            course.first_exports |= {by_text, by_line}
             return False
-        if name in course.first_exports:
+        # A script that has skipped its loops may have come to the same text after them.
+        if (by_line if self.may_be_past_latest else by_text) in course.first_exports:
             return True
         return self._has_checkpoint and not (self._is_rerun or self.may_be_past_latest)
 

@@ -228,7 +228,7 @@ class Training:
 
     def _write(self, path: str | os.PathLike[str], write: Callable[[BinaryIO], object]) -> bool:
         course, place = self._point.course, Path(path).absolute()
-        if self._start and self._start.repeats_export(place, Call.at(_caller(), 0, 0).line):
+        if self._start and self._start.repeats_export(place, _caller()):
             return False
         if self.leads:
             return self._exports.write(place, course.step, write)
