@@ -14,5 +14,8 @@ left to the rules for hangs.
 
 **Test.** `tests/attribution/test_cuts.py`, the unused port and the twins that pause, and the script.
 
+**What failed.** At first no idle rank counted at all. A rank that the port had stopped inside Gloo was then named as hung,
+with no word of the port, which an existing test showed. It counts again once others have entered the collective that it owes.
+
 **Cost.** If probes take another port than training does, and the dead port stops a rank outside any
 operation, the verdict is a hang's, which waits for any allowance.

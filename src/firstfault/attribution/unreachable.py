@@ -68,7 +68,8 @@ def ports(case: Case) -> None:
 def _own_stop_s(case: Case, host: str) -> float:
     """The longest wait that its port would explain: in an operation that no rank holds up.
 
-    A rank that waits on nobody, or on one that is seen to be behind, does not wait for a port.
+    A rank that waits on one that is seen to be behind does not wait for a port. One that waits on
+    nobody may, inside a library, but only if others have entered the collective that it owes.
     """
     facts, waits_s = case.facts, [0.0]
     for node in _stuck_between(case, host):
@@ -77,6 +78,11 @@ def _own_stop_s(case: Case, host: str) -> float:
             longest = max(node.waiters, key=lambda each: each.still_s - each.allowed_s)
             waits_s.append(longest.still_s - longest.allowed_s)
             case.want_ages.add(facts.host(longest.rank))
+    ours = (p for p in case.graph.idle if p.rank in facts.ranks_on(host) and p.state == "running")
+    for idle in (p for p in ours if not (p.between_steps or case.controls.is_crowded(p))):
+        control = case.controls.waiter(idle.rank, as_control=True, alike=True)
+        if control and case.controls.hosts_stopped_with(idle) <= 1:
+            waits_s.append(case.controls.own_stall_s(idle, control))
     for asker in (p for p in facts.positions_on(host) if p.awaits and not p.pending):
         twins = case.controls.twins(asker.rank)
         case.controls.ask(twins)
