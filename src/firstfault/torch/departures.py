@@ -84,7 +84,11 @@ def departure(frame: FrameType, start: int, offset: int) -> Departure | None:
     values = {name: value for name, value in found.items() if is_small(value)}
     if isinstance(way, ast.Break) and not (loop.orelse or _sets_a_name(suite, flags)):
         around = ()  # its flags are attributes, which a script tracks
-    if isinstance(way, ast.Return) and way.value:  # which may end a caller's loop
+    asked = statements_around(frame.f_back)[-1:] if frame.f_back else ()
+    is_ignored = any(isinstance(each, ast.Expr) for each in asked)
+    if (
+        isinstance(way, ast.Return) and way.value and not is_ignored
+    ):  # which may end a caller's loop
         callers = (each for each, _ in walk_stack(frame) if each is not frame)
         around = (*(each for caller in callers for each in statements_around(caller)), *around)
     return Departure(

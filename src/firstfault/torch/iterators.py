@@ -56,13 +56,14 @@ class Source:
 
     def _items(self, made: Iterator[Any]) -> Iterator[Any]:
         while True:
-            if self._load and self._digest() != self._as_loaded:  # as by a `set_epoch` since
+            # As by a `set_epoch` since. Only the item can then show that the iterator has followed.
+            if is_moved := bool(self._load) and self._digest() != self._as_loaded:
                 now = snapshot.pack(self._iterable.state_dict())
                 self._load = partial(self._load_packed, now)
             item, load, self._load = next(made, _END), self._load, None
             if self._after_first is None:
                 self._after_first, self._first_item = self._digest(), _digest_of(item)
-            elif load and not self._is_repeat(item):
+            elif load and not self._is_repeat(item, is_moved):
                 is_in_place = self._digest() == self._after_first
                 load()
                 item = next(fresh := self._plain_iter(self._iterable), _END)
@@ -78,9 +79,9 @@ class Source:
     def _load_packed(self, state: bytes) -> None:
         self._iterable.load_state_dict(snapshot.unpack(state))
 
-    def _is_repeat(self, item: object) -> bool:
+    def _is_repeat(self, item: object, is_moved: bool) -> bool:
         is_same = self._first_item is not None and _digest_of(item) == self._first_item
-        return is_same and self._digest() == self._after_first
+        return is_same and (is_moved or self._digest() == self._after_first)
 
     def _digest(self) -> bytes:
         return digests.of_tree([self._iterable.state_dict()])
