@@ -586,3 +586,22 @@ def test_a_sampler_goes_through_each_sample_once_an_epoch(drop_last, seen):
     ]
     assert all(len(each) == len(set(each)) == seen for each in epochs)
     assert epochs[0] != epochs[1] and sampler[0] == epochs[0][:3]
+
+
+def test_a_pass_goes_on_though_a_setting_since_the_rewind_changes_its_items():
+    class Stream(Counts):
+        def __iter__(self):
+            self.place = 0
+            while True:
+                self.place += 1
+                yield self.place, self.length
+
+    own = Own([stream := Stream(place=0, length=0)])
+    items = iter(stream)
+    next(items)
+    own.counted()
+    before, stream.length = own.dump(), 1
+    assert next(items) == (2, 1)
+    own.restore(before)
+    stream.length = 2
+    assert [next(items), next(items)] == [(2, 2), (3, 2)]

@@ -29,7 +29,8 @@ class Source:
 
     def __init__(self, iterable: Any) -> None:
         self._iterable, kind = iterable, type(iterable)
-        self._after_first: bytes | None = None  # its digest, after the first item since `counted`
+        self._before_first = b""  # its state, before the first item since `counted`
+        self._after_first: bytes | None = None  # its digest after that item
         self._first_item: bytes | None = None  # and that item's
         self._load: Callable[[], None] | None = None  # that the iterator may not have followed
         self._as_loaded = b""  # its digest after that
@@ -55,33 +56,47 @@ class Source:
         self._as_loaded = self._digest() if self._load else b""
 
     def _items(self, made: Iterator[Any]) -> Iterator[Any]:
+        is_new = True
         while True:
-            # As by a `set_epoch` since. Only the item can then show that the iterator has followed.
-            if is_moved := bool(self._load) and self._digest() != self._as_loaded:
-                now = snapshot.pack(self._iterable.state_dict())
-                self._load = partial(self._load_packed, now)
-            item, load, self._load = next(made, _END), self._load, None
+            load, self._load = self._load, None
             if self._after_first is None:
+                self._before_first = snapshot.pack(self._iterable.state_dict())
+                item = next(made, _END)
                 self._after_first, self._first_item = self._digest(), _digest_of(item)
-            elif load and not self._is_repeat(item, is_moved):
-                is_in_place = self._digest() == self._after_first
-                load()
-                item = next(fresh := self._plain_iter(self._iterable), _END)
-                if is_in_place and self._digest() != self._after_first:
-                    load()  # its items are random, and a new iterator starts it afresh
-                    item = next(made, _END)
-                else:
-                    made = fresh
+            elif load and self._digest() == self._as_loaded:
+                made, item = self._again(made, load)
+            else:
+                if load and not is_new and not self._follows(made):
+                    made = self._plain_iter(self._iterable)
+                item = next(made, _END)
             if item is _END:
                 return
+            is_new = False
             yield item
+
+    def _again(self, made: Iterator[Any], load: Callable[[], None]) -> tuple[Iterator[Any], Any]:
+        """The iterator to go on with, and the item that it gives in place of the dropped one."""
+        item = next(made, _END)
+        is_in_place = self._digest() == self._after_first
+        if is_in_place and self._first_item is not None and _digest_of(item) == self._first_item:
+            return made, item
+        load()
+        item = next(fresh := self._plain_iter(self._iterable), _END)
+        if is_in_place and self._digest() != self._after_first:
+            load()  # its items are random, and a new iterator starts it afresh
+            return made, next(made, _END)
+        return fresh, item
+
+    def _follows(self, made: Iterator[Any]) -> bool:
+        """The script has changed the object since the load, so the trial is on its old state."""
+        now = snapshot.pack(self._iterable.state_dict())
+        (load := partial(self._load_packed, self._before_first))()
+        kept, _ = self._again(made, load)
+        self._load_packed(now)
+        return kept is made
 
     def _load_packed(self, state: bytes) -> None:
         self._iterable.load_state_dict(snapshot.unpack(state))
-
-    def _is_repeat(self, item: object, is_moved: bool) -> bool:
-        is_same = self._first_item is not None and _digest_of(item) == self._first_item
-        return is_same and (is_moved or self._digest() == self._after_first)
 
     def _digest(self) -> bytes:
         return digests.of_tree([self._iterable.state_dict()])
