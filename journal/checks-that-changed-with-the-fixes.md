@@ -14,3 +14,15 @@ Each was read by a model that had not written it.
 | The script for K1 | A thread now writes checkpoints, so the old one could not set up | Fair, but it no longer covers the survivors' look at the folder |
 
 The script for clients-7 now restarts its lone coordinator before it adds a third, as the product requires. Nobody else has read that change.
+
+## With the second set of fixes
+
+| Check | Why it changed | What its readers found |
+|---|---|---|
+| The script for K64 | It wanted six ranks to train on five usable hosts | The old demand was impossible. The new one also checks who is named, but waits 90 s for the recovery, where it waited 3 |
+| The ledger's model, with an excused member that is retired | It never finished | Narrower, and now in the suite. The wide world is kept as a manual run |
+| Six cases of `analyze`, with a missing dump or a worker that Ray lost | That evidence could convict a sound host | Still exact, but they ask only for an ambiguous verdict |
+| `run`'s output to a pipe | Control characters are escaped again, as released | Looser for the pipe. The rank's log is now checked for every byte |
+| Two tests of sit-outs | A panel now judges a cut, where two probes did | Their workload changed. The case of two probes is back, with its new outcome |
+| The script for tools-10 | Its restarts reused a store's port | Its timing changed. The clash itself is the open case tools-port |
+| The fixture of real disks | A disk that was never repaired now bars `recover` | Faults begin later, so the first moments after a start are not covered |
