@@ -194,3 +194,19 @@ def test_it_runs_no_line_that_a_bare_return_from_an_inner_for_left_out():
 
     _, way = departure_of(script)
     assert way.is_nested or missed(script, way)[1] == []
+
+
+@pytest.mark.parametrize("script", [from_an_inner_for, with_a_missing_value])
+def test_it_returns_no_value_that_it_lacks_or_cannot_reach(script):
+    assert missed(script, departure_of(script)[1]) == ("ran out", [])
+
+
+def test_it_returns_the_jobs_plain_number():
+    def script(steps, ran):
+        for step in steps():
+            score = 2.5 * step
+            if step == 1:
+                return score
+        return "ran out"
+
+    assert missed(script, departure_of(script)[1]) == (2.5, [])
