@@ -96,7 +96,10 @@ def hearing(record: Record) -> Iterator[str]:
 
 def _steps_with_an_agent(record: Record, from_s: float, at_s: float) -> bool:
     """False only if every host that has stepped since the latest kill of an agent had its own
-    killed after `from_s`, long enough before `at_s` to be missed, and not yet heard of again."""
+    killed after `from_s`, long enough before `at_s` to be missed, and not yet heard of again.
+
+    A step is dated late, so the last one of a rank that has since been replaced does not count.
+    """
     failures = (note for note in record.of("failure") if from_s < note["at_s"] < at_s - MISSED_S)
     killed = {note["target"]: note["at_s"] for note in failures if note["what"] == "agent killed"}
     since_s = min(max(killed.values(), default=from_s), at_s - READING_S)
@@ -104,7 +107,9 @@ def _steps_with_an_agent(record: Record, from_s: float, at_s: float) -> bool:
         if killed.get(back["host"], at_s) < back["at_s"] < at_s - READING_S:
             del killed[back["host"]]
     steps = (note for note in record.of("step") if since_s < note["at_s"] <= at_s)
-    return any(note["host"] not in killed for note in steps)
+    latest = {n["rank"]: n["generation"] for n in record.of("rank_start") if n["at_s"] < at_s}
+    current = (note for note in steps if note["generation"] >= latest.get(note["rank"], 0))
+    return any(note["host"] not in killed for note in current)
 
 
 def _around(read: Note) -> tuple[float, float]:
