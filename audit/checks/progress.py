@@ -107,9 +107,18 @@ def _steps_with_an_agent(record: Record, from_s: float, at_s: float) -> bool:
         if killed.get(back["host"], at_s) < back["at_s"] < at_s - READING_S:
             del killed[back["host"]]
     steps = (note for note in record.of("step") if since_s < note["at_s"] <= at_s)
-    latest = {n["rank"]: n["generation"] for n in record.of("rank_start") if n["at_s"] < at_s}
-    current = (note for note in steps if note["generation"] >= latest.get(note["rank"], 0))
+    current = (note for note in steps if not (killed and _is_a_last_step(record, note)))
     return any(note["host"] not in killed for note in current)
+
+
+def _is_a_last_step(record: Record, step: Note) -> bool:
+    """Whether it was read together with the start of its rank's successor."""
+    return any(
+        start["rank"] == step["rank"]
+        and start["generation"] > step["generation"]
+        and abs(start["at_s"] - step["at_s"]) < READING_S
+        for start in record.of("rank_start")
+    )
 
 
 def _around(read: Note) -> tuple[float, float]:

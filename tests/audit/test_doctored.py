@@ -341,16 +341,16 @@ def test_every_check_has_a_lie():
     assert {lie.split(":")[0] for lie in LIES} == {check.__name__ for check in checks.CHECKS}
 
 
-@pytest.mark.parametrize("is_replaced", [False, True])
-def test_the_last_step_of_a_replaced_rank_is_not_one_that_could_be_heard(is_replaced):
+@pytest.mark.parametrize(("replaced_s", "is_excused"), [(None, False), (2.8, True), (4.5, False)])
+def test_the_last_step_of_a_replaced_rank_is_not_one_that_could_be_heard(replaced_s, is_excused):
     doctor = Doctor()
     LIES["hearing: said unheard"](doctor)
     (at_s,) = (note["at_s"] for note in doctor.notes if note.get("condition") == "unheard")
     for host in {note["host"] for note in doctor.notes if note["kind"] == "step"}:
         doctor.add("failure", what="agent killed", target=host, at_s=at_s - 3)
     doctor.add("step", host="another", rank=9, generation=0, at_s=at_s - 2.9)
-    if is_replaced:
-        doctor.add("rank_start", rank=9, generation=1, at_s=at_s - 2.8)
+    if replaced_s:
+        doctor.add("rank_start", rank=9, generation=1, at_s=at_s - replaced_s)
     doctor.notes.sort(key=lambda note: note["at_s"])
     found = [text for text in checks.violations(doctor.notes) if text.startswith("hearing")]
-    assert bool(found) != is_replaced
+    assert bool(found) != is_excused
