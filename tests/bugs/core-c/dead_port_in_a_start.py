@@ -8,7 +8,9 @@ they do where they take another port. It is a replacement that is still importin
 
 import signal
 import sys
+from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "core-b"))
 from kit import DOWN, main, now, rules, sh, until
 
 

@@ -5,7 +5,10 @@ process on h0 is stopped. h0's kernel still answers. --control: h0 is also off b
 """
 
 import signal
+import sys
+from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "core-b"))
 from kit import main, now, rules, until
 
 

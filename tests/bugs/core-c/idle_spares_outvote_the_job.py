@@ -4,6 +4,10 @@ A rack that holds one of three training hosts, and both spares, loses its uplink
 hosts still reach each other, and are enough for `min_replicas`. --control: only h1 is cut off.
 """
 
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "core-b"))
 from kit import main, now, rules, until
 
 

@@ -5,6 +5,10 @@ fixed, and a new job trains. Then one host always enters the wrong operation, wi
 --control: the earlier job had no such bug.
 """
 
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "core-b"))
 from kit import main, now, rules, until
 
 

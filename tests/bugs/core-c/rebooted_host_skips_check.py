@@ -4,6 +4,10 @@ An unchanged script, with no spare. h1 reboots, and its check now takes 8 s and 
 in place cancels it. --control: the check fails at once.
 """
 
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "core-b"))
 from kit import main, now, until
 
 

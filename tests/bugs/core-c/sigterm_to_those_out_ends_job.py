@@ -5,7 +5,10 @@ hosts are shut down. The replica that trains gets no signal. --control: they get
 """
 
 import signal
+import sys
+from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "core-b"))
 from kit import main, now, until
 
 
