@@ -13,4 +13,9 @@ The agent weighs again any line that was written later. A line that it read as i
 
 **What was rejected.** Wall clocks, since a host whose clock is ahead could then never be released. A release's age at sending alone, since orders wait in TCP's queue during a cut.
 
-**Limits.** A backlog's line with no uptime counts as old, and so does any line if the agent or all coordinators restart before the release is heard of. The kernel's stamps can drift from the steady clock, so an old line of a backlog may need a second release.
+**The rest of it.** The first fix kept those lines and the release's time only in memory, so a restart of the agent, or of the coordinator whose orders came first, lost them.
+The lines are now in the agent's stored memory. One from an earlier boot is dated by the host's own wall clock, and never within this boot, so a second release always clears it.
+A coordinator that replays a release dates it by its entry's stamp. The last four tests of that file cover these, and each was seen to fail without the fix.
+
+**Limits.** A backlog's line with no uptime counts as old, and so does one from an earlier boot if the host's clock has since been set back past it. The kernel's stamps can drift from the steady clock,
+and a coordinator's wall clock can be behind, so an old line may need a second release.

@@ -361,6 +361,27 @@ def test_a_ledger_that_begins_anew_is_told_the_fatal_record_and_is_not_left_agai
     uvloop.run(scenario())
 
 
+def test_an_unrelated_ledger_is_told_the_fatal_record_by_an_agent_that_has_restarted(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            agent = await cluster.start("h0")
+            cluster.tell("h0", orders(9, running=False, ledger=5))
+            await until(lambda: cluster.beats["h0"].slot == 9)
+            agent.feed([XID_79])
+            await until(lambda: cluster.faults() and not agent.unacknowledged)
+            agent.close()
+            await cluster.start("h0")
+            await until(lambda: cluster.beats["h0"].begun == 0)
+            cluster.tell("h0", orders(2, running=False, ledger=6))
+            await until(lambda: cluster.beats["h0"].slot == 2)
+            assert cluster.beats["h0"].broken
+            await until(lambda: [event.slot for event in cluster.faults()] == [9, 2])
+            cluster.tell("h0", orders(3, running=False, ledger=6, released={"h0": 3}))
+            await until(lambda: not cluster.beats["h0"].broken)
+
+    uvloop.run(scenario())
+
+
 def test_an_agent_leaves_its_shared_memory_only_for_ranks(tmp_path):
     async def scenario():
         async with cluster_in(tmp_path) as cluster:

@@ -2,7 +2,11 @@
 
 import pytest
 
-from tests.agent.driver import XID_79, Driver, orders
+from firstfault.coordinator.decider.core import Decider
+from firstfault.effects import Now
+from firstfault.recovery import records
+from firstfault.wire.messages import Heartbeat
+from tests.agent.driver import JOB, XID_79, Driver, orders
 
 THEIRS_S = 7_000.0  # how far the coordinator's clock is ahead
 
@@ -72,7 +76,6 @@ def test_a_coordinator_that_has_rebooted_is_timed_afresh():
     assert not counts_after_the_release(driver)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_line_that_came_after_a_release_outlasts_the_agents_restart():
     before = spare(was_broken=False)
     before.wait(15)
@@ -80,3 +83,58 @@ def test_a_line_that_came_after_a_release_outlasts_the_agents_restart():
     after = Driver(host="s0", at_s=130.0, memory=before.memory)
     send(after, 5, 130, 115)
     assert after.beat.broken
+
+
+@pytest.mark.parametrize(("released_at_s", "counts"), [(115, True), (121, False)])
+def test_so_does_one_on_a_host_that_was_broken_already(released_at_s, counts):
+    before = spare(was_broken=True)
+    before.wait(15)
+    before.do("on_lines", [XID_79])
+    after = Driver(host="s0", at_s=130.0, memory=before.memory)
+    send(after, 5, 130, released_at_s)
+    assert counts_after_the_release(after) == counts
+
+
+class Rebooted(Driver):
+    """At 200 s by the clocks of the last boot."""
+
+    def __init__(self, memory, set_back_s):
+        self._wall_s = 200 - set_back_s
+        super().__init__(host="s0", at_s=30.0, memory=memory, settings={"boot": "the next"})
+
+    @property
+    def now(self):
+        return Now(self.now_s, int((self.now_s + self._wall_s) * 1e9))
+
+
+@pytest.mark.parametrize(
+    ("released_at_s", "set_back_s", "counts"),
+    [(115, 0, True), (121, 0, False), (150, 0, False), (210, 0, False), (210, 3600, False)],
+)
+def test_a_line_from_before_a_reboot_is_dated_by_its_hosts_own_clock(
+    released_at_s, set_back_s, counts
+):
+    before = spare(was_broken=False)
+    before.wait(15)
+    before.do("on_lines", [XID_79])
+    after = Rebooted(before.memory, set_back_s)
+    send(after, 5, 230, released_at_s)
+    assert counts_after_the_release(after) == counts
+
+
+@pytest.mark.parametrize(
+    ("learns", "age_s"), [("as it is made", 0), ("at a start", 40), ("from a snapshot", 40)]
+)
+def test_a_coordinator_that_has_restarted_still_says_when_a_release_was_made(learns, age_s):
+    now = Now(500.0, 100 * 10**9)
+    decider = Decider("c0", ("c0",), None, now)
+    decider.active = learns == "as it is made"
+    for record in (records.Begin(JOB), records.Release(("s0",))):
+        entry = records.Entry(record=record, by="c1", wall_ns=60 * 10**9)
+        decider.on_chosen(records.encode(entry), now)
+    if learns == "from a snapshot":
+        snapshot, decider = decider.snapshot(), Decider("c0", ("c0",), None, now)
+        decider.restore(snapshot, now)
+    decider.active = True
+    (sent,) = decider.on_heartbeat("s0", Heartbeat(1, 0, 0, 0, (), True), Now(501.0, 0))
+    assert sent.message.released_at_s == {"s0": 500.0 - age_s}

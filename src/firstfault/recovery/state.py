@@ -81,7 +81,8 @@ class JobState:
         self.known: dict[str, None] = {}  # the job's hosts and spares, in order of arrival
         self.removed: frozenset[str] = frozenset()  # from the pool, so they cannot offer themselves
         self.standings = Standings()
-        self.released: dict[str, int] = {}
+        self.released: dict[str, int] = {}  # host -> `slot` at an operator's latest release
+        self.released_at_ns: dict[str, int] = {}  # and that entry's stamp
         self.echoed: dict[str, int] = {}  # host -> the stamp up to which link errors are explained
         self.unproven: set[int] = set()  # replicas that have not trained since they last joined
         self.untrained: set[int] = set()  # those of them that never have, in their generation
@@ -248,6 +249,7 @@ class JobState:
                 self.standings.release(record.hosts)
                 if not record.automatic:
                     self.released.update(dict.fromkeys(record.hosts, self.slot))
+                    self.released_at_ns.update(dict.fromkeys(record.hosts, entry.wall_ns))
             case records.Pause():
                 self.paused = True
             case records.Resume():

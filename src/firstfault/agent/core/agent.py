@@ -89,7 +89,7 @@ class Agent:
             inventory,
             now.mono_s,
         )
-        self._releases = Releases(self._pauses, now.mono_s)
+        self._releases = Releases(self._pauses, memory, settings.boot, now)
         self._triage = Triage(
             settings.host, classify, self._recorder, self._reporter, self._ports, self._hardware,
             self._releases,
@@ -324,6 +324,7 @@ class Agent:
             self._triage.look(now)
         reporter.send_if_due(now)
         self._recorder.tick(now_s)
+        self._hardware.changed |= self._releases.changed
         if self._hardware.changed:  # a sync now would hold up a fault's own batch
             self._sync_at_s = min(self._sync_at_s, now_s + SYNC_AFTER_S)
         changed = self._supervisor.changed or self._ports.changed or self._hardware.changed
@@ -467,6 +468,7 @@ class Agent:
     def _remember(self, sync: bool) -> None:
         self._said, self._sync_at_s = self._last_words(), inf if sync else self._sync_at_s
         self._supervisor.changed = self._ports.changed = self._hardware.changed = False
+        self._releases.changed = False
         memory = Memory(
             slot=self._recorder.slot,
             job=self._job,
@@ -476,5 +478,7 @@ class Agent:
             ledger=self.ledger,
             mark=self._pulse.mark,
             from_first_release=self._from_first_release,
+            lines=self._releases.lines,
+            boot=self._settings.boot,
         )
         self._out.append(Remember(self._hardware.remembered(memory), sync))

@@ -6,7 +6,7 @@ from typing import Literal, Protocol
 from msgspec import Struct
 
 from firstfault.agent.core.last_words import Clue, Said
-from firstfault.effects import Broadcast, Send
+from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Event
 from firstfault.evidence.positions import RankState
@@ -27,6 +27,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     checks_health: bool = False  # an idle host is unhealthy until `on_health` says otherwise
     max_spool_bytes: int = 64 << 20  # of unacknowledged bulk batches, compressed
     timing: Timing = Timing()  # until it has a job; see `timing_before`
+    boot: str = ""  # differs whenever the steady clock has begun again
 
 
 # (rank, generation) -> what that process last published, even if it has since died.
@@ -70,6 +71,13 @@ class Gauge(Struct, frozen=True, array_like=True):
     value: str
 
 
+class Line(Struct, frozen=True, array_like=True):
+    """A fatal line, and when it was written."""
+
+    clue: Clue
+    written: Now
+
+
 class Started(Struct, frozen=True, array_like=True):
     rank: int
     generation: int
@@ -100,6 +108,8 @@ class Memory(Struct, frozen=True, kw_only=True):
     gauges: tuple[Gauge, ...] = ()
     links: tuple[Record, ...] = ()  # the first and last errors of links that may be this host's
     mark: int = 0  # `Orders.mark` at `slot`
+    lines: tuple[Line, ...] = ()  # that a release of which it has yet to hear may not cover
+    boot: str = ""  # whose steady clock dates those
 
 
 class Ping(Struct, frozen=True, array_like=True, gc=False, tag="ping"):

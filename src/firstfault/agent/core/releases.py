@@ -1,13 +1,19 @@
 """Which of the host's fatal lines came after a release that the agent heard of late.
 
 A release is of the lines that were written before it. An agent that was down or cut off must not
-take it for one of all that it has read by now. No wall clocks are compared. A coordinator gives the
-release's time by its own steady clock, and the quickest of its orders shows how that clock stands
-to this host's. Both errors make the release seem later, so no line from before it is kept.
+take it for one of all that it has read by now. A coordinator gives the release's time by its own
+steady clock, and the quickest of its orders shows how that clock stands to this host's. Both errors
+make the release seem later, so no line from before it is kept.
+
+The lines outlast the agent. Only the host's own wall clock can date one from an earlier boot, and
+it is never dated in this boot, so whatever that clock does, a release made since covers the line.
 """
 
 from math import inf
 
+from msgspec.structs import replace
+
+from firstfault.agent.core.contract import Line, Memory
 from firstfault.agent.core.last_words import Clue
 from firstfault.agent.core.stillness import Pauses
 from firstfault.effects import Now
@@ -20,10 +26,16 @@ CATCH_UP_S = 2.0  # for an agent that starts or wakes to read what was written m
 
 
 class Releases:
-    def __init__(self, pauses: Pauses, now_s: float) -> None:
-        self._pauses, self._started_at_s = pauses, now_s
+    def __init__(self, pauses: Pauses, memory: Memory, boot: str, now: Now) -> None:
+        self._pauses, self._started_at_s = pauses, now.mono_s
         self._behind_s: dict[str, tuple[float, float]] = {}  # each coordinator's clock, and when
-        self._lines: dict[str, tuple[Clue, Now]] = {}  # the latest of each kind, and when written
+        lines = memory.lines if memory.boot == boot else _before_this_boot(memory.lines, now)
+        self._lines = {each.clue.reading.kind: each for each in lines}  # the latest of each kind
+        self.changed = False  # since the core last remembered them
+
+    @property
+    def lines(self) -> tuple[Line, ...]:
+        return tuple(sorted(self._lines.values(), key=lambda each: each.written.mono_s))
 
     def on_connected(self, coordinator: str) -> None:
         self._behind_s.pop(coordinator, None)  # it may have rebooted
@@ -41,10 +53,23 @@ class Releases:
         at_s = now.mono_s if is_fresh else stamps.uptime_s(clue.line)
         if at_s is not None and at_s <= now.mono_s:
             written = Now(at_s, now.wall_ns - int((now.mono_s - at_s) * 1e9))
-            self._lines[clue.reading.kind] = clue, written
+            before = self._lines.get(clue.reading.kind)
+            # A flood of them is remembered once a second.
+            self.changed |= before is None or int(before.written.mono_s) != int(at_s)
+            self._lines[clue.reading.kind] = Line(clue, written)
 
-    def lines_after(self, coordinator: str, orders: Orders, host: str) -> list[tuple[Clue, Now]]:
+    def lines_after(self, coordinator: str, orders: Orders, host: str) -> tuple[Line, ...]:
         """For orders that release the host. The earlier lines are forgotten."""
         at_s = orders.released_at_s.get(host, inf) + self._behind_s[coordinator][0] + LAG_S
-        self._lines = {kind: each for kind, each in self._lines.items() if each[1].mono_s > at_s}
-        return sorted(self._lines.values(), key=lambda each: each[1].mono_s)
+        self._lines = {k: each for k, each in self._lines.items() if each.written.mono_s > at_s}
+        return self.lines
+
+
+def _before_this_boot(lines: tuple[Line, ...], now: Now) -> tuple[Line, ...]:
+    """Where the wall clock puts one in this boot, it has been set back, and the line is old."""
+    dated = ((each, now.mono_s - (now.wall_ns - each.written.wall_ns) / 1e9) for each in lines)
+    return tuple(
+        Line(replace(each.clue, at_s=at_s), Now(at_s, each.written.wall_ns))
+        for each, at_s in dated
+        if at_s < 0
+    )

@@ -14,7 +14,7 @@ lines are recorded, and kept for the judging of its own exit. They change nothin
 from collections.abc import Callable, Sequence
 from math import inf
 
-from firstfault.agent.core.contract import METRIC_PREFIX, Record
+from firstfault.agent.core.contract import METRIC_PREFIX, Line, Record
 from firstfault.agent.core.hardware import ADAPTER_FAULT, DRAIN_ADVISED, Hardware
 from firstfault.agent.core.last_words import Clue
 from firstfault.agent.core.ports import Ports
@@ -130,12 +130,12 @@ class Triage:
         then = Now(now.mono_s, record.wall_ns or now.wall_ns)
         self._record_with_snapshot(record.kind, record.line, then, Fault("device"))
 
-    def release(self, slot: int, later: list[tuple[Clue, Now]], idle: bool, now: Now) -> None:
+    def release(self, slot: int, later: Sequence[Line], idle: bool, now: Now) -> None:
         """The `later` lines came after it, so they are weighed again, each at its own time."""
         self._hardware.release(slot)
         self._reporter.noted = self._hardware.noted
-        for clue, written in later:
-            self._weigh(clue, idle, Now(now.mono_s, written.wall_ns))
+        for line in later:
+            self._weigh(line.clue, idle, Now(now.mono_s, line.written.wall_ns))
 
     def forget_echoes(self, to_ns: int) -> None:
         self._hardware.forget_echoes(to_ns)

@@ -208,9 +208,7 @@ class HostAgent:
 
     def _join(self, orders: Orders) -> None:
         """Slots and generations start again in a new ledger, so nothing said of the old holds."""
-        memory = self._core.legacy(orders.ledger)
-        if supersedes(orders.ledger, self._core.ledger):
-            memory = with_hardware_of(self._memory, memory, orders)
+        memory = with_hardware_of(self._memory, self._core.legacy(orders.ledger), orders)
         _log.warning(
             "the coordinators have a new ledger; leaving the old one's job",
             ranks=len(memory.started),

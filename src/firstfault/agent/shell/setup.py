@@ -15,6 +15,7 @@ import structlog
 
 from firstfault.agent.core.contract import Effect, Settings
 from firstfault.agent.shell.rank_processes import Screen
+from firstfault.agent.shell.spawn import boot_id
 from firstfault.agent.shell.spool import StateError
 from firstfault.config.cluster import Config
 from firstfault.evidence.batch import Batch
@@ -84,6 +85,7 @@ def settings_for(config: Config, host: str, spare: bool) -> Settings:
         checks_health=bool(table.health_check),
         timing=timing_before(config.job_spec()),
         max_spool_bytes=table.spool_mib << 20,
+        boot=boot_id(),
     )
 
 

@@ -163,6 +163,8 @@ class Decider:
         match entry.record:
             case records.Begin() | records.AddSpares():
                 roster.expect(state.known, now.mono_s)
+            case records.Release(hosts=released, automatic=False):
+                self._dispatcher.date_releases(released, now, are_new=self.active)
             case records.Regroup():
                 self._incidents.regrouped_at_step = roster.step
             case records.Checkpointed():
@@ -201,7 +203,7 @@ class Decider:
         self._drafter.ending.begin_life()
         self._drafter.sit_outs.on_record(now.mono_s)
         self._open_evidence.on_new_view()
-        self._dispatcher.start_afresh()
+        self._dispatcher.start_afresh(now)
         self._roster.missed_to = state.view.epoch if state.begun else -1
         self._draft, self._draft_since_s, self._investigation.case = None, inf, None
         while self._early:

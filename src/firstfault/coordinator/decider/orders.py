@@ -17,7 +17,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from firstfault.effects import Broadcast, Send
+from firstfault.effects import Broadcast, Now, Send
 from firstfault.job.view import View
 from firstfault.recovery import records
 from firstfault.recovery.records import Record
@@ -55,7 +55,7 @@ class Dispatcher:
         self._ran: dict[str, set[tuple[int, int]]] = {}  # by host: replicas, with generations
         self._blank: dict[str, tuple[int, float]] = {}  # an agent with no memory, and its wait
         self._echoed_at: dict[str, int] = {}  # host -> the slot at its latest echo
-        self._released_at_s: dict[str, float] = {}  # when this coordinator learned of each
+        self._released_at_s: dict[str, float] = {}  # by when each was made
         self._now_s = 0.0
         self._doubted: dict[str, Heartbeat] = {}  # of agents that may have seen such records
 
@@ -64,12 +64,18 @@ class Dispatcher:
         """A `recover` over empty disks ends a job that this ledger never began."""
         return bool(self._state.begun or self._state.ended)
 
-    def start_afresh(self) -> None:
+    def start_afresh(self, now: Now) -> None:
         """The state has come from a snapshot, so there are no recent orders to amend."""
         self.changed_at_slot = self._state.slot
-        self._released_at_s.clear()  # it may hold later releases
+        self.date_releases(self._state.released, now, are_new=False)
         self._recent.clear()
         self._recent.append((self._state.slot, self._state.view))
+
+    def date_releases(self, hosts: Iterable[str], now: Now, *, are_new: bool) -> None:
+        """Another's wall clock dates only those that this coordinator was not there to see."""
+        for host in hosts:
+            age_ns = 0 if are_new else max(0, now.wall_ns - self._state.released_at_ns[host])
+            self._released_at_s[host] = now.mono_s - age_ns / 1e9
 
     def hear(self, host: str, beat: Heartbeat) -> None:
         state = self._state
@@ -84,8 +90,6 @@ class Dispatcher:
         if isinstance(record, _NOT_FOR_AGENTS):
             return []
         state, self._now_s = self._state, now_s
-        if isinstance(record, records.Release) and not record.automatic:
-            self._released_at_s.update(dict.fromkeys(record.hosts, now_s))
         if astray := {host for host, beat in self._doubted.items() if state.contradicts(beat)}:
             hosts = [host for host in hosts if host not in astray]
         if isinstance(record, records.Checkpointed):
