@@ -76,8 +76,9 @@ class Stopped(BaseException):
 class MemoryDisk(Disk):
     """Replays what an act has seen, lets it make one move, and stops it before the next."""
 
-    def __init__(self, files, seen=(), every_read=False):
+    def __init__(self, files, seen=(), every_read=False, is_alone=False):
         super().__init__(Path("/folder"))
+        self._is_alone = is_alone  # in its lineage, whose choice no other rank then reads
         self.files, self.seen, self.changed = dict(files), list(seen), []
         self._at, self._replayed, self._every_read = 0, len(seen), every_read
 
@@ -111,7 +112,8 @@ class MemoryDisk(Disk):
 
     def create(self, path, write):
         write(data := io.BytesIO())
-        self._do(path not in self.files, self._set, path, data.getvalue())
+        is_private = self._is_alone and path.endswith("/choice")
+        self._do(path not in self.files and not is_private, self._set, path, data.getvalue())
 
     def link(self, existing, path):
         changes = existing in self.files and path not in self.files
@@ -211,7 +213,7 @@ class Model:
             number=rank.epoch, lineage=rank.epoch, ledger=1 + rank.job,
             restore=ledger.plans[rank.epoch], recorded=rank.recorded,
         )  # fmt: skip
-        disk = MemoryDisk(state.files, rank.seen, self.world.every_read)
+        disk = MemoryDisk(state.files, rank.seen, self.world.every_read, self.world.shards == 1)
         try:
             rank = getattr(self, act)(self.folder(disk, self.shape, rank.shard), view, rank)
             skips = act == "save" and rank.shard > 0  # only shard 0 prunes

@@ -285,3 +285,60 @@ def test_a_shard_is_never_whole_in_memory(tmp_path):
     _, peak = tracemalloc.get_traced_memory()
     tracemalloc.stop()
     assert pieces == 64 and peak < 4 * len(piece)
+
+
+def _post(job, generation, since, data):
+    Folder(Disk(job.ranks[0].root), TWO_STAGES, 0).post_late(job.view, 7, generation, since, data)
+
+
+@pytest.mark.parametrize("since", [24, 25])
+def test_a_replaced_rank_that_wakes_in_a_post_leaves_its_replacements_own_state(
+    tmp_path, monkeypatch, since
+):
+    job, rename = Lineage(tmp_path, 1), Path.replace
+
+    def paused(draft, place):
+        monkeypatch.undo()
+        _post(job, 3, since, b"the replacement's")
+        return rename(draft, place)
+
+    monkeypatch.setattr(Path, "replace", paused)
+    _post(job, 0, 24, b"the zombie's")
+    assert job.ranks[0].posted_late(job.view, 7, since) == b"the replacement's"
+
+
+def test_a_post_stands_until_a_later_one_which_clears_those_of_all_generations(tmp_path):
+    job = Lineage(tmp_path, 1)
+    _post(job, 0, -1, b"first")
+    assert job.ranks[0].posted_late(job.view, 7, -1) == b"first"
+    _post(job, 3, 30, b"later")
+    assert [path.name for path in tmp_path.glob("lineage-0/late/*/*")] == ["30-3"]
+
+
+def test_a_replaced_rank_that_wakes_in_a_steps_folder_replaces_and_revives_nothing(tmp_path):
+    job = Lineage(tmp_path, 1).save(10, 20)
+    job.ranks[0].save_late(job.view, 7, 20, b"the replacement's")
+    job.prune(Checkpoint(0, 20), keep=1)
+    for step in (10, 20):
+        job.ranks[0].save_late(job.view, 7, step, b"the zombie's")
+    assert job.ranks[0].read_late(Checkpoint(0, 20), 7) == b"the replacement's"
+    job.prune(Checkpoint(0, 20), keep=2)
+    assert kept(tmp_path) == ["lineage-0/step-20"]
+
+
+def test_a_rank_that_wakes_cannot_void_a_lineage_that_its_peers_have_trained(tmp_path):
+    live = Lineage(tmp_path, 1).save(10)
+    rival, peers = Lineage(tmp_path, 2), []
+
+    class Slow(Disk):
+        def link(self, existing, path):
+            if "parent" in path and kept(tmp_path) == ["lineage-0/step-10"]:
+                live.save(20).prune(Checkpoint(0, 20), keep=1)
+            elif path in ("lineage-2/void", "lineage-2/choice") and not peers:
+                rival.claim()  # its links to step 10 now count
+                peers.append(Lineage(tmp_path, 3).save(30))
+            super().link(existing, path)
+
+    woken = Folder(Slow(tmp_path), TWO_STAGES, 0).origin(View(ledger=3))
+    assert woken == peers[0].origin
+    assert Lineage(tmp_path, 3, **restart(1, restore=Checkpoint(0, 30))).read() == b"3 30"

@@ -60,7 +60,8 @@ class Disk:
     def post(self, path: str, data: bytes) -> None:
         """Replaces a file that need not outlast the job, and so is not synced."""
         folder = (self.root / path).parent
-        folder.mkdir(exist_ok=True)
+        for each in (folder.parent, folder):  # and no further up, where a mount may be missing
+            each.mkdir(exist_ok=True)
         with tempfile.NamedTemporaryFile(dir=folder, prefix=".", delete=False) as temporary:
             temporary.write(MAGIC + _DIGESTS[MAGIC](data).digest() + data)
         Path(temporary.name).replace(self.root / path)

@@ -68,7 +68,7 @@ class Folder:
         self._disk, self._shape, self._shard = disk, shape, shard
         self._intents: dict[int, Intent] = {}
         self._has_seen_job = False
-        self._own_folder = self._posted = ""
+        self._own_folder = ""
         self.root = disk.root
         self.path_hash = xxhash.xxh32_intdigest(bytes(disk.root)) or 1  # 0 means "not known"
 
@@ -84,14 +84,7 @@ class Folder:
     def origin(self, view: View) -> Checkpoint | None:
         """What this view's lineage starts from, for all its ranks alike. None is step 0."""
         try:
-            while not self._hold_parent(own := self._announce(view)):
-                if (
-                    _of_this_job(view.restore, view)
-                    or own.claimed
-                    or self._choose_origin(view) == own.origin
-                ):
-                    break  # there is no other to choose, and `read` says what is missing
-                # A live run has pruned it. No rank can find it whole, so all choose again.
+            while not self._stands(own := self._announce(view), view):
                 self._disk.link(f"{own.folder}/intent", f"{own.folder}/void")
         except OSError as error:
             if not lacks_room(error):
@@ -192,17 +185,19 @@ class Folder:
     def read_late(self, origin: Checkpoint, replica: int) -> bytes | None:
         return self._disk.get(f"{folder_of(origin)}/late-{replica}-{self._shard}")
 
-    def post_late(self, view: View, replica: int, since: int, data: bytes) -> None:
-        """The name has the step, so that a replaced process that wakes overwrites nothing later."""
-        if path := self._posted_at(view, replica, since):
-            self._disk.post(path, data)
-            before, self._posted = self._posted, path
-            if before not in ("", path):
-                self._disk.remove(before)
+    def post_late(self, view: View, replica: int, generation: int, since: int, data: bytes) -> None:
+        """Each process has its own names, so one that wakes replaces or removes nothing later."""
+        if folder := self._posts_of(view, replica):
+            self._disk.post(f"{folder}/{since}-{generation}", data)
+            for step, poster in self._posts_in(folder):
+                if step < since:
+                    self._disk.remove(f"{folder}/{step}-{poster}")
 
     def posted_late(self, view: View, replica: int, since: int) -> bytes | None:
-        path = self._posted_at(view, replica, since)
-        return self._disk.get(path) if path else None
+        """By the latest generation that has posted."""
+        folder = self._posts_of(view, replica)
+        posters = [poster for step, poster in self._posts_in(folder) if step == since]
+        return self._disk.get(f"{folder}/{since}-{max(posters)}") if posters else None
 
     def latest_complete(self, view: View) -> Checkpoint | None:
         """Of this view's lineage, as its ledger counts."""
@@ -274,10 +269,30 @@ class Folder:
     def _look(self) -> Lineages:
         return Lineages(self._disk, self._shape, self._intents)
 
-    def _posted_at(self, view: View, replica: int, since: int) -> str:
+    def _posts_of(self, view: View, replica: int) -> str:
         if not self._own_folder and (own := self._look().begun_in(view.lineage, view)):
             self._own_folder = own.folder
-        return self._own_folder and f"{self._own_folder}/late/{replica}-{self._shard}-{since}"
+        return self._own_folder and f"{self._own_folder}/late/{replica}-{self._shard}"
+
+    def _posts_in(self, folder: str) -> list[tuple[int, int]]:
+        names = self._disk.names(folder) if folder else []
+        found = (re.fullmatch(r"(-?\d+)-(\d+)", name) for name in names)
+        return [(int(each[1]), int(each[2])) for each in found if each]
+
+    def _stands(self, own: Lineage, view: View) -> bool:
+        """False if a live run has pruned its parent, so that all its ranks must choose again.
+
+        Ranks look at different times, and may disagree. The first to say so decides for all.
+        """
+        is_held = self._hold_parent(own)
+        if own.origin is None or _of_this_job(view.restore, view):
+            return True
+        if (choice := self._disk.get(path := f"{own.folder}/choice")) is None:
+            # With no other to choose, `read` says what is missing.
+            stands = is_held or own.claimed or self._choose_origin(view) == own.origin
+            self._disk.put(path, b"stands" if stands else b"void")
+            choice = self._disk.get(path)
+        return choice != b"void"
 
     def _announce(self, view: View) -> Lineage:
         """This view's lineage, whose intent the first rank to ask writes."""

@@ -2,11 +2,12 @@
 
     lineage-2/intent           whose lineage this is, and the checkpoint that it starts from
     lineage-2/claim            the same file, once every rank has loaded that and trained with it
-    lineage-2/void             the same file, if that checkpoint was pruned before it was linked
+    lineage-2/choice           whether that checkpoint stands, or was pruned before it was linked
+    lineage-2/void             the intent again, in the second case
     lineage-2/step-20/shard-3
     lineage-2/step-20/shared-3 the means of the metrics that were shared just after that step
     lineage-2/step-20/late-7-3 what replica 7 had done by then, since its last batch that counted
-    lineage-2/late/7-3-24      the same as of now, for a replacement; that batch was in step 24
+    lineage-2/late/7-3/24-5    the same as of now, by generation 5; that batch was in step 24
     lineage-2/parent/shard-3   a hard link to that checkpoint's shard, which its owner may prune
     lineage-2/views/7          the latest views of the lineage, which fence replaced writers
     exports/9f3c/2-5-20-0      the latest `Turn` at one of the script's own files

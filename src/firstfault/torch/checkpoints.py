@@ -126,12 +126,13 @@ class Checkpoints:
         saves = step is not None and (late.own or late.metrics)
         if not (posts or saves):
             return
+        data, generation = msgspec.msgpack.encode(late), self._assignment.generation
         with self.on_storage(), suppress(OSError, Unusable):  # a save reports the folder's trouble
             if posts:
-                self._folder.post_late(view, self._replica, since, msgspec.msgpack.encode(late))
+                self._folder.post_late(view, self._replica, generation, since, data)
                 self._posted = since, dict(late.own)
             if step is not None and saves:
-                self._folder.save_late(view, self._replica, step, msgspec.msgpack.encode(late))
+                self._folder.save_late(view, self._replica, step, data)
 
     def late_at_origin(self) -> Late:
         return _late(self._folder.read_late(self._origin, self._replica) if self._origin else None)
