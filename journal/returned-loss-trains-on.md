@@ -11,5 +11,5 @@ entered. A `return` that could not be retraced was refused only for a loop of th
 **Fix.** A tensor of one element is recorded, and a long section is entered. Any other `return` of a
 value is refused if a caller has a loop around it.
 
-**Test.** `test_a_return_that_cannot_be_retraced_is_known_to_end_a_callers_loop`, and `with_a_score`
+**Test.** `test_it_is_refused_where_it_would_go_on_otherwise_than_the_job`, and `with_a_score`
 in the same file.

@@ -2,6 +2,7 @@
 
 import sys
 from contextlib import nullcontext
+from types import SimpleNamespace
 
 import pytest
 
@@ -23,7 +24,7 @@ def by_return(steps, ran):
                 return "never"
             if step == 1:
                 ran.append("once")
-                return len(ran) > 99
+                return len([steps]) > 99
     return "ran out"
 
 
@@ -118,12 +119,27 @@ def departure_of(script):
     return script(steps, []), ways[0]
 
 
-def missed(script, way):
+class Refused(Exception):
+    pass
+
+
+def missed(script, way, attempts=0):
+    """As a new process, or as one that has had some attempts and sat out the rest."""
+    exits = Exits()
+
     def steps():
-        retrace = Retrace(consumer(), way)
-        if retrace.is_for_this_loop() and retrace.begin():
+        for step in range(attempts):
+            exits.follow_for(int)
+            yield step
+            exits.forget_for()
+        retrace = Retrace(frame := consumer(), way)
+        if retrace.is_for_this_loop():
+            jumps = retrace.begin(exits.entry(frame), ())
             try:
-                yield 0
+                if not retrace.is_exact:
+                    raise Refused
+                if jumps:
+                    yield 0
             finally:
                 retrace.end()
 
@@ -168,7 +184,7 @@ def test_a_break_with_only_a_tracked_flag_is_no_reason_to_refuse():
                         script.is_done = True
                         break
 
-    assert not departure_of(script)[1].is_nested
+    assert missed(script, departure_of(script)[1]) == (None, [])
 
 
 def test_it_follows_no_other_loops_way():
@@ -176,29 +192,171 @@ def test_it_follows_no_other_loops_way():
     assert missed(by_return, way) == ("ran out", [])
 
 
-@pytest.mark.parametrize("script", [from_an_inner_for, with_a_missing_value])
-def test_a_return_that_cannot_be_retraced_is_known_to_end_a_callers_loop(script):
-    for _ in range(1):
-        _, way = departure_of(script)
-    assert way.is_nested
+def from_an_inner_for_before_more_lines(steps, ran):
+    for step in steps():
+        for each in [step]:
+            if each == 1:
+                return
+    ran.append("ran out")
 
 
-@pytest.mark.xfail(strict=True, reason="no jump can reach the line")
-def test_it_runs_no_line_that_a_bare_return_from_an_inner_for_left_out():
-    def script(steps, ran):
+def from_an_inner_for_in_a_round(steps, ran):
+    for _ in range(2):
         for step in steps():
             for each in [step]:
                 if each == 1:
                     return
-        ran.append("ran out")
-
-    _, way = departure_of(script)
-    assert way.is_nested or missed(script, way)[1] == []
 
 
-@pytest.mark.parametrize("script", [from_an_inner_for, with_a_missing_value])
-def test_it_returns_no_value_that_it_lacks_or_cannot_reach(script):
-    assert missed(script, departure_of(script)[1]) == ("ran out", [])
+def with_a_large_value_that_began_as_none(steps, ran):
+    best = None
+    for step in steps():
+        best = torch.ones(3) * step
+        if step == 1:
+            return best
+    return best
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        from_an_inner_for,
+        with_a_missing_value,
+        from_an_inner_for_before_more_lines,
+        from_an_inner_for_in_a_round,
+        with_a_large_value_that_began_as_none,
+    ],
+)
+def test_it_is_refused_where_it_would_go_on_otherwise_than_the_job(script):
+    with pytest.raises(Refused):
+        missed(script, departure_of(script)[1])
+    assert not sys.gettrace()
+
+
+def with_a_first_value(steps, ran):
+    score = None
+    for step in steps():
+        score = 2.5 * step
+        if score > 1:
+            return score
+
+
+def with_sums(steps, ran):
+    total, count = 0.0, 0
+    for step in steps():
+        total, count = total + step + 1, count + 1
+        if step == 1:
+            return total / count
+
+
+def with_the_fors_own_count(steps, ran):
+    for count, step in enumerate(steps(), 5):
+        if step == 1:
+            return count
+
+
+def with_a_dict_that_it_fills(steps, ran):
+    result = {}
+    for step in steps():
+        if step == 1:
+            result["stopped"] = step
+            return {name: 2 * value for name, value in result.items()}
+
+
+def by_a_computed_flag(steps, ran):
+    done = False
+    for step in steps():
+        done = step >= 1
+        if not done:
+            continue
+        break
+    return done
+
+
+def by_an_attribute_that_a_method_sets(steps, ran):
+    stopper = SimpleNamespace(should_stop=False)
+    for step in steps():
+        vars(stopper).update(should_stop=step >= 1)
+        if stopper.should_stop:
+            break
+    return stopper.should_stop
+
+
+def by_a_flag_on_the_line_of_its_if(steps, ran):
+    done = False
+    for step in steps():
+        if step == 1: done = True; break  # fmt: skip  # noqa: E701, E702
+    return done
+
+
+def from_an_inner_for_as_the_end_does(steps, ran):
+    score = None
+    for step in steps():
+        for score in [2.5 * step]:
+            if score > 1:
+                return score
+    print("it ran out")
+    return score
+
+
+@pytest.mark.parametrize("attempts", [0, 1])
+@pytest.mark.parametrize(
+    "script",
+    [
+        with_a_first_value,
+        with_sums,
+        with_the_fors_own_count,
+        with_a_dict_that_it_fills,
+        by_a_computed_flag,
+        by_an_attribute_that_a_method_sets,
+        by_a_flag_on_the_line_of_its_if,
+        from_an_inner_for_as_the_end_does,
+    ],
+)
+def test_it_goes_on_with_the_values_that_the_job_left_with(script, attempts):
+    result, way = departure_of(script)
+    assert result and missed(script, way, attempts)[0] == result
+
+
+def test_a_number_that_began_as_its_own_is_not_given_the_jobs_though_the_loop_sets_it():
+    def script(steps, ran):
+        shard = shards.pop()
+        for step in steps():
+            if step == 0:
+                shard += 2
+            if step == 1:
+                return shard
+
+    shards = [1, 0]
+    assert missed(script, departure_of(script)[1], attempts=1)[0] == 3
+
+
+def test_a_large_value_that_the_caller_drops_is_no_reason_to_refuse():
+    def train(steps):
+        for step in steps():
+            outputs = torch.ones(3) * step
+            if step == 1:
+                return outputs
+
+    def script(steps, ran):
+        torch.no_grad()(train)(steps)
+
+    assert missed(script, departure_of(script)[1]) == (None, [])
+
+
+def test_a_break_in_the_scripts_generator_is_not_taken_for_a_return_of_its_reader():
+    def attempts(steps):
+        for step in steps():
+            yield step
+            break
+
+    def script(steps, ran):
+        for step in attempts(steps):
+            if step == 7:
+                return "never"
+            ran.append(step)
+
+    assert departure_of(script)[1] is None
 
 
 def test_it_returns_the_jobs_plain_number():

@@ -17,8 +17,9 @@ docs/pytorch.md is the manual. In reading order:
     world, start             a process joins its replica, and finds its place in the job
     calls, rounds, phases, tallies
                              what the job records of that place, and of the lines that led there
-    loop, automatic, exits, departures
-                             attempts at steps, their last lines, and the ways of leaving
+    loop, automatic, exits   attempts at steps, their last lines, and how a loop is left
+    departures, ways, variables
+                             how a process that missed that leaves it too
     commit                   what the training thread does while it waits in `reduce()`
     averaging, buckets, twins
                              the reduction across replicas

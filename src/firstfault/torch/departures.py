@@ -1,103 +1,93 @@
 """How the job left a loop, and how a process that did not come to that line leaves it the same way.
 
 Such a process has sat out the last step, or has begun since. Its iterator can only end, which is
-not what `return` does, or a `break` that skips an `else` or follows `done = True`. So it is given
-one more attempt, and as the loop's body begins, its frame is moved to those lines.
+not what `return` does, or a `break` that skips an `else` or follows `done = True`. So it takes the
+job's variables, and is given one more attempt. As the loop's body begins, its frame is moved to
+those lines. Where that cannot be done, the loop may run out only if that leads to the same.
 """
 
 import ast
 import dis
-import inspect
-import linecache
 import sys
-from collections.abc import Iterator
-from traceback import walk_stack
-from types import CodeType, FrameType
+from collections.abc import Collection
+from types import FrameType
 from typing import Any
 
-import torch
 from msgspec import Struct
 
-from firstfault.torch import snapshot
+from firstfault.torch import snapshot, variables
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.rounds import (
-    MISSING,
-    hash_of,
-    look_up,
-    statements_around,
-    statements_at,
-    stored_in,
-    variables_of,
-)
+from firstfault.torch.rounds import MISSING, statements_around, statements_at, stored_in
 from firstfault.torch.tallies import is_small
-
-_MODES = "long_section", "autocast"
+from firstfault.torch.variables import Entry, Prints
+from firstfault.torch.ways import text_of, ways_out
 
 
 class Departure(Struct, frozen=True, array_like=True):
     loop: int  # a hash of the `for` statement's text
     lines: tuple[int, ...]  # to run, counted from that statement. The last is the one that leaves
     blocks: tuple[int, ...]  # those of the `with step:` around them, if there is one
-    reads: tuple[str, ...]  # the other variables in what it returns
-    is_nested: bool  # it may end another loop too
-    values: bytes = b""  # of the small ones that only the loop sets
+    reads: tuple[str, ...]  # the variables in what it returns
+    must_be_taken: bool  # the loop's end would lead elsewhere
+    values: bytes = b""  # the small ones that the loop has set, of those that this way depends on
     step: int = 0  # the number and the metrics of its last attempt
     shared: dict[str, float] = {}
+    began_with: Prints = {}  # what those held as the loop began, unless they are alike in all twins
+    large: dict[str, str] = {}  # the types of the others that it has set, if a caller gets them
+    targets: tuple[str, ...] = ()  # those of `values` that the `for` itself assigns
 
 
-def departure(frame: FrameType, start: int, offset: int) -> Departure | None:
+def entry_of(frame: FrameType, tracked: Collection[object]) -> Entry:
+    """For a frame that is at a `for`."""
+    ways = ways_out(frame.f_code.co_filename, frame.f_lineno)
+    paths = {path for way in ways for path in way.paths}
+    return Entry(variables.read(frame, paths, tracked) if paths else {})
+
+
+def departure(
+    frame: FrameType, start: int, offset: int, entry: Entry, tracked: Collection[object]
+) -> Departure | None:
     """From the `for` at `start`, by the way that led to `offset`. None if its end would do."""
     path, code = frame.f_code.co_filename, list(dis.get_instructions(frame.f_code))
-    around = statements_at(path, _line_at(frame, start))
-    if not around or not isinstance(loop := around[-1], ast.For):
-        return None
     ways = {
-        line: (way, suite)
-        for way, suite in _ways_out(loop.body, may_break=True)
-        for line in range(way.lineno, (way.end_lineno or 0) + 1)
+        line: way
+        for way in ways_out(path, _line_at(frame, start))
+        for line in range(way.statement.lineno, (way.statement.end_lineno or 0) + 1)
     }
-    lines = [(each.offset, each.positions.lineno) for each in code if each.positions]
-    last = next(
-        (line for at, line in reversed(lines) if start < at <= offset and line in ways), None
-    )
-    if last is None:
+    lines = [(each.offset, each.positions.lineno or 0) for each in code if each.positions]
+    passed = [line for at, line in lines if start < at <= offset and line in ways]
+    if not passed:
         return None
-    way, suite = ways[last]
-    line = next(line for _, line in lines if line and line in ways and ways[line][0] is way)
-    flags = [each.lineno for each in suite[: suite.index(way)] if _sets_a_flag(each)]
-    flags = flags if suite is not loop.body else []
-    if isinstance(way, ast.Break) and not (loop.orelse or flags):
+    way = ways[passed[-1]]
+    loop, line = way.loop, next(line for _, line in lines if ways.get(line) is way)
+    targets, assigned = stored_in(loop.target), stored_in(*loop.body)
+    now = variables.read(frame, way.paths, tracked)
+    prints = variables.prints_of(now)
+    changed = {
+        name: value
+        for name, value in now.items()
+        if value is not MISSING and (name in assigned or prints[name] != entry.prints.get(name))
+        if name.partition(".")[0] not in targets or name in way.returned & targets
+    }
+    values = {name: value for name, value in changed.items() if is_small(value)}
+    needs_a_jump = isinstance(way.statement, ast.Return) or bool(loop.orelse or way.flags)
+    if not (needs_a_jump or values):
         return None
-    within = [each for each in statements_at(path, way.lineno) if each is not way][len(around) :]
-    blocks = [each for each in within if isinstance(each, ast.With)]
-    # A `with` may do more than mark a step or a mode.
-    is_apart = any(each.lineno == way.lineno or not _can_enter(each, way) for each in within)
-    calls = (node for each in blocks for item in each.items for node in ast.walk(item))
-    is_apart |= any(map(_may_act, calls))
-    reads = {each.id for each in ast.walk(way) if isinstance(each, ast.Name)} - stored_in(
-        loop.target
-    )
-    own = reads & _set_only_in(loop, frame.f_code)
-    with variables_of(frame) as variables:
-        found = {name: _detached(variables.get(name, MISSING)) for name in own}
-        del variables
-    values = {name: value for name, value in found.items() if is_small(value)}
-    if isinstance(way, ast.Break) and not (loop.orelse or _sets_a_name(suite, flags)):
-        around = ()  # its flags are attributes, which a script tracks
-    asked = statements_around(frame.f_back)[-1:] if frame.f_back else ()
-    is_ignored = any(isinstance(each, ast.Expr) for each in asked)
-    if (
-        isinstance(way, ast.Return) and way.value and not is_ignored
-    ):  # which may end a caller's loop
-        callers = (each for each, _ in walk_stack(frame) if each is not frame)
-        around = (*(each for caller in callers for each in statements_around(caller)), *around)
+    is_ignored = _is_ignored(frame)
+    large = (changed.keys() - values.keys() - targets) & assigned & way.returned
+    alike = {name for name in way.tested & assigned if "." not in name} | targets
+    reads = (name for name in way.returned - targets if now.get(name, MISSING) is not MISSING)
+    to_run = (*(each.lineno for each in way.flags), line)
     return Departure(
-        loop=_text_of(path, loop),
-        lines=() if is_apart else tuple(each - loop.lineno for each in (*flags, line)),
-        blocks=tuple(each.lineno - loop.lineno for each in blocks),
-        reads=tuple(sorted(reads - values.keys())),
+        loop=text_of(path, loop),
+        lines=tuple(n - loop.lineno for n in to_run if needs_a_jump and way.can_be_jumped_to()),
+        blocks=tuple(each.lineno - loop.lineno for each in way.blocks),
+        reads=tuple(sorted(name for name in reads if "." not in name)),
+        must_be_taken=not way.is_like_running_out(is_ignored),
         values=snapshot.pack(values) if values else b"",
-        is_nested=any(isinstance(each, ast.For | ast.While) for each in around[:-1]),
+        began_with={name: entry.prints.get(name, 0) for name in values.keys() - alike},
+        large={name: type(now[name]).__name__ for name in large if not is_ignored},
+        targets=tuple(sorted(values.keys() & targets)),
     )
 
 
@@ -108,28 +98,29 @@ class Retrace:
         self._frame, self._way, self._first = frame, way, frame.f_lineno
         self._todo = [self._first + each for each in way.lines]
         self._blocks = [self._first + each for each in way.blocks]
+        self._targets: dict[str, Any] = {}
         self._sent_to = 0
+        self.is_exact = False  # the script goes on as the job did, with or without a jump
 
     def is_for_this_loop(self) -> bool:
         path = self._frame.f_code.co_filename
-        return any(_text_of(path, at) == self._way.loop for at in statements_at(path, self._first))
+        return any(text_of(path, at) == self._way.loop for at in statements_at(path, self._first))
 
-    def begin(self) -> bool:
-        """Returns whether the frame can be taken there."""
-        frame = self._frame
-        with variables_of(frame) as variables:
-            outer = frame.f_builtins | frame.f_globals
-            local = {*frame.f_code.co_varnames, *frame.f_code.co_cellvars}
-            values = [look_up(n, variables, {} if n in local else outer) for n in self._way.reads]
-            del variables
-        if not self._todo or any(each is MISSING for each in values) or sys.gettrace():
-            return False
-        with variables_of(frame) as variables:
-            variables.update(snapshot.unpack(self._way.values) if self._way.values else {})
-            del variables
-        frame.f_trace = self._trace
-        sys.settrace(getattr)  # as in `Exits`
-        return True
+    def begin(self, entry: Entry, tracked: Collection[object]) -> bool:
+        """Returns whether the frame is to be given an attempt, and taken there."""
+        frame, way = self._frame, self._way
+        theirs = snapshot.unpack(way.values) if way.values else {}
+        self._targets = {name: theirs[name] for name in way.targets}
+        variables.take(frame, theirs, way.began_with, variables.read(frame, theirs, tracked), entry)
+        ours = variables.read(frame, (*way.reads, *way.large), tracked)
+        has_all = all(type(ours.get(name)).__name__ == kind for name, kind in way.large.items())
+        can_return = all(ours[name] is not MISSING for name in way.reads)
+        jumps = bool(self._todo) and can_return and not sys.gettrace()
+        self.is_exact = has_all and (jumps or not way.must_be_taken)
+        if jumps:
+            frame.f_trace = self._trace
+            sys.settrace(getattr)  # as in `Exits`
+        return jumps
 
     def end(self) -> None:
         if self._frame.f_trace == self._trace:
@@ -140,6 +131,8 @@ class Retrace:
         sent_to, self._sent_to = self._sent_to, 0
         if event != "line" or frame.f_lineno == self._first or frame.f_lineno == sent_to:
             return
+        if self._targets:
+            frame.f_locals.update(self._targets)  # which the `for` has just assigned
         # Nothing can jump into a `with`, so that is entered first.
         line = (self._blocks or self._todo).pop(0)
         if line != frame.f_lineno:
@@ -156,59 +149,14 @@ def _line_at(frame: FrameType, offset: int) -> int:
     return next(line or 0 for start, end, line in frame.f_code.co_lines() if start <= offset < end)
 
 
-def _text_of(path: str, statement: ast.stmt) -> int:
-    return hash_of(linecache.getlines(path)[statement.lineno - 1 : statement.end_lineno])
-
-
-def _ways_out(suite: list[ast.stmt], may_break: bool) -> Iterator[tuple[ast.stmt, list[ast.stmt]]]:
-    for statement in suite:
-        if isinstance(statement, ast.Return) or (may_break and isinstance(statement, ast.Break)):
-            yield statement, suite
-        elif not isinstance(statement, ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef):
-            is_a_loop = isinstance(statement, ast.For | ast.While)
-            parts = *getattr(statement, "handlers", ()), *getattr(statement, "cases", ())
-            for part in statement, *parts:
-                for name in ("body", "orelse", "finalbody"):
-                    inner = may_break and not (is_a_loop and name == "body")
-                    yield from _ways_out(getattr(part, name, []), inner)
-
-
-def _set_only_in(loop: ast.For, code: CodeType) -> set[str]:
-    """Any other variable has a value in every process, and that may be the process's own."""
-    starred = (code.co_flags & (inspect.CO_VARARGS | inspect.CO_VARKEYWORDS)).bit_count()
-    names = set(code.co_varnames[code.co_argcount + code.co_kwonlyargcount + starred :])
-    for each in dis.get_instructions(code):
-        line = each.positions.lineno if each.positions else None
-        if "STORE_FAST" in each.opname and (line or 0) < loop.lineno:
-            names -= {each.argval} if isinstance(each.argval, str) else set(each.argval)
-    return names
-
-
-def _sets_a_name(suite: list[ast.stmt], lines: list[int]) -> bool:
-    return any(
-        "." not in (name or "")
-        for each in suite
-        if each.lineno in lines
-        for name in stored_in(each)
+def _is_ignored(frame: FrameType) -> bool:
+    """Whether what it returns is dropped, though a caller may first pass it on."""
+    if (caller := frame.f_back) is None:
+        return True
+    following = (
+        each for each in dis.get_instructions(caller.f_code) if each.offset > caller.f_lasti
     )
-
-
-def _detached(value: Any) -> object:
-    """Such as a loss."""
-    return value.detach().cpu() if type(value) is torch.Tensor and value.numel() == 1 else value
-
-
-def _may_act(node: ast.AST) -> bool:
-    is_a_call = isinstance(node, ast.Call) and bool(node.args)
-    return is_a_call and getattr(getattr(node, "func", None), "attr", "") not in _MODES
-
-
-def _can_enter(statement: ast.stmt, way: ast.stmt) -> bool:
-    """By a jump, or by its own first line. A `for` or an `except` has a value on the stack."""
-    if isinstance(statement, ast.Try):
-        return way.lineno <= (statement.body[-1].end_lineno or 0)
-    return isinstance(statement, ast.If | ast.With | ast.While)
-
-
-def _sets_a_flag(statement: ast.stmt) -> bool:
-    return isinstance(statement, ast.Assign) and isinstance(statement.value, ast.Constant)
+    if next((each.opname for each in following), "") == "POP_TOP":
+        return True
+    asked = statements_around(caller)[-1:]
+    return any(isinstance(each, ast.Return) for each in asked) and _is_ignored(caller)

@@ -13,12 +13,13 @@ import inspect
 import signal
 import sys
 import traceback
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import lru_cache
 from types import CodeType, FrameType
 from typing import Any, NoReturn
 
-from firstfault.torch.departures import Departure, departure
+from firstfault.torch.departures import Departure, departure, entry_of
+from firstfault.torch.variables import Entry
 
 # With these, `break` and `return` drop a loop's iterator. They cannot raise.
 _DROPS_AN_ITERATOR = ("POP_TOP", "POP_ITER")
@@ -35,9 +36,12 @@ class Exits:
         self._body = range(0)  # the offsets of that statement's body
         self._offset = 0  # the latest in it that the frame is known to have come to
         self._on_break: Callable[[], object] = int
+        self._entries: dict[tuple[CodeType, int], Entry] = {}  # of the latest loop, by its `for`
+        self.tracked: Collection[object] = ()
 
     def open_loop(self) -> None:
         """Nothing else shows the status of a `sys.exit` between two steps."""
+        self._entries = {}
         if sys.exit != self._exit:
             self._plain_exit, sys.exit = sys.exit, self._exit
 
@@ -52,14 +56,21 @@ class Exits:
         self._for, self._on_break, self._offset = None, on_break, 0
         if _instruction(frame) == "FOR_ITER":
             self._for, self._body = frame, _body(frame.f_code, frame.f_lasti)
+            self._entries[frame.f_code, frame.f_lasti] = self.entry(frame)
             self.look()
 
+    def entry(self, frame: FrameType) -> Entry:
+        """Of the `for` that the frame is at, which may have had no attempt."""
+        return self._entries.get((frame.f_code, frame.f_lasti)) or entry_of(frame, self.tracked)
+
     def departure(self) -> Departure | None:
-        """Once that `for` has been left on purpose."""
-        if self._for is None:
+        """Once that `for` has been left on purpose, and not just a generator that it reads."""
+        frame, start = self._for, self._body.start - 2
+        if frame is None or frame.f_lasti == start:
             return None
-        self._note_offset(self._for)
-        return departure(self._for, self._body.start - 2, self._offset)
+        self._note_offset(frame)
+        entry = self._entries[frame.f_code, start]
+        return departure(frame, start, self._offset, entry, self.tracked)
 
     def forget_for(self) -> None:
         self.look_away()

@@ -98,6 +98,7 @@ class Passage:
             if not self._point.state.parameters():
                 raise RefusalError("track() was given no parameters; give it the model")
             self.is_tracking, self._refusal, self._tracked = True, None, [*shared, *own]
+            self._exits.tracked = self._tracked
             self.start.load_early()
 
     def steps(self, frame: FrameType, total: int, manual: bool) -> Steps:
@@ -177,20 +178,24 @@ class Passage:
 
     def _depart(self, way: Departure | None, is_latest: bool) -> Iterator[Step]:
         """Takes the script out of a loop that has ended, by the lines that the job took."""
-        if way is None or not (retrace := Retrace(exits.consumer(), way)).is_for_this_loop():
+        frame = exits.consumer()
+        if way is None or not (retrace := Retrace(frame, way)).is_for_this_loop():
             return
-        if retrace.begin():
+        jumps = retrace.begin(self._exits.entry(frame), self._tracked)
+        # After an earlier loop, a process that strays does not come to the job's, and is refused.
+        if is_latest and not retrace.is_exact:
+            retrace.end()
+            self._refusal = RefusalError(
+                "the job has left this loop by a line that a process which missed it cannot run; "
+                "put that `return` or `break` on its own line, in no inner `for` or `except`, and "
+                "return only small or tracked values"
+            )
+            raise self._refusal
+        if jumps:
             try:
                 yield Step.spent(way.step, self._runtime.replica, way.shared)
             finally:
                 retrace.end()
-        elif is_latest and way.is_nested:
-            self._refusal = RefusalError(
-                "the job has left this loop by a line that a process which missed it cannot run; "
-                "put that `return` or `break` on its own line, in no inner `for`, and return "
-                "only plain or tracked values"
-            )
-            raise self._refusal
 
     def _leave_on_purpose(self, loop: Loop) -> None:
         if loop is self.loop:

@@ -112,6 +112,25 @@ def statements_around(frame: FrameType) -> tuple[ast.stmt, ...]:
     return statements_at(frame.f_code.co_filename, frame.f_lineno)
 
 
+def scope_at(path: str, line: int) -> ast.AST:
+    """The function, class or module that holds `statements_at` that line."""
+    scopes = (each for each in ast.walk(_parsed(path)) if isinstance(each, _SCOPES))
+    found = [
+        each
+        for each in scopes
+        if isinstance(each, ast.stmt) and each.lineno <= line <= (each.end_lineno or 0)
+    ]
+    return found[-1] if found else _parsed(path)
+
+
+def is_a_report(statement: ast.stmt) -> bool:
+    """Whether it only prints or logs, if that."""
+    if isinstance(statement, ast.If):
+        return all(map(is_a_report, (*statement.body, *statement.orelse)))
+    is_shown = isinstance(statement, ast.Expr) and _is_a_shower(statement.value)
+    return is_shown or isinstance(statement, ast.Pass)
+
+
 def is_counted_from(frame: FrameType, attribute: str) -> bool:
     """Whether the frame's line adds to that attribute of something, or keeps it in a variable."""
     return any(
@@ -133,8 +152,7 @@ def is_only_shown(frame: FrameType, attribute: str) -> bool:
             frame.f_lineno,
         ):
             yield False
-        name = (path_of(node.func) or "").rpartition(".")[2] if isinstance(node, ast.Call) else ""
-        is_shown = isinstance(node, ast.JoinedStr) or name in _SHOWERS
+        is_shown = isinstance(node, ast.JoinedStr) or _is_a_shower(node)
         is_shown |= isinstance(node, ast.keyword) and node.arg == "initial"  # of a progress bar
         for part in ast.iter_child_nodes(node):
             yield from (is_shown or each for each in uses(part))
@@ -149,6 +167,10 @@ def enclosing_fors(frame: FrameType) -> Iterator[list[dis.Instruction]]:
     for index, each in enumerate(code):
         if each.opname == "FOR_ITER" and each.offset < frame.f_lasti < each.argval:
             yield code[index + 1 :]
+
+
+def _is_a_shower(node: ast.AST) -> bool:
+    return isinstance(node, ast.Call) and (path_of(node.func) or "").rpartition(".")[2] in _SHOWERS
 
 
 def _marks(

@@ -1,0 +1,106 @@
+"""The variables on which a loop's way out depends, for a process that did not run its last step.
+
+A variable's text does not show whose it is, so that is told by its values. The job records what
+each held as the loop began and as it was left. One that the loop has not changed is the process's
+own, and so is one that began with another name or number there than in the job, as a shard does.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+from types import FrameType
+from typing import Any
+
+import torch
+
+from firstfault.torch.rounds import MISSING, hash_of, look_up, variables_of
+from firstfault.torch.tallies import is_small
+
+Prints = dict[str, int]  # hashes of values, by a name such as `score` or `self.done`
+
+
+def read(frame: FrameType, paths: Iterable[str], tracked: Collection[object]) -> dict[str, Any]:
+    """Leaves out what a tracked object holds, since a process gets that with the state."""
+    ours, found = set(map(id, tracked)), {}
+    with variables_of(frame) as variables:
+        for path in paths:
+            names = path.split(".")
+            outer = {} if _is_local(frame, names[0]) else frame.f_builtins | frame.f_globals
+            way = [look_up(".".join(names[: n + 1]), variables, outer) for n in range(len(names))]
+            if len(names) == 1 or ours.isdisjoint(map(id, way[:-1])):
+                found[path] = _detached(way[-1])
+        del variables
+    return found
+
+
+def prints_of(values: Mapping[str, Any]) -> Prints:
+    return {path: _print_of(value) for path, value in values.items()}
+
+
+class Entry:
+    """What a process had as the loop began."""
+
+    def __init__(self, values: Mapping[str, Any]) -> None:
+        self.prints = prints_of(values)
+        # Nothing yet, or a measurement, which differs in a process that did not take it.
+        self.blank = {path for path, value in values.items() if _is_blank(value)}
+
+
+def take(
+    frame: FrameType,
+    theirs: Mapping[str, Any],
+    began_with: Prints,
+    ours: Mapping[str, Any],
+    entry: Entry,
+) -> None:
+    """Gives the frame the job's values. Those not in `began_with` are alike in all twins."""
+    for path, value in theirs.items():
+        if path not in ours or _print_of(own := ours[path]) == _print_of(value):
+            continue
+        began = began_with.get(path)
+        if "." in path or (began is not None and _can_fill(own, value)):
+            # An object may be the replica's own, and others may hold it too.
+            if _print_of(own) == began:
+                _fill(own, value) if _can_fill(own, value) else _assign(frame, path, value)
+        elif began is None or path in entry.blank or entry.prints.get(path) == began:
+            _assign(frame, path, value)
+
+
+def _assign(frame: FrameType, path: str, value: Any) -> None:
+    holder, _, name = path.rpartition(".")
+    if holder:
+        if (each := read(frame, [holder], ())[holder]) is not MISSING:
+            object.__setattr__(each, name, value)
+    elif _is_local(frame, name):
+        with variables_of(frame) as variables:
+            variables[name] = value
+            del variables
+    else:
+        frame.f_globals[name] = value
+
+
+def _can_fill(own: Any, value: Any) -> bool:
+    return type(own) is type(value) and type(own) in (list, dict, set)
+
+
+def _fill(own: Any, value: Any) -> None:
+    own.clear()
+    own.extend(value) if type(own) is list else own.update(value)
+
+
+def _is_local(frame: FrameType, name: str) -> bool:
+    code = frame.f_code
+    return name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars)
+
+
+def _print_of(value: Any) -> int:
+    if not is_small(value):
+        return hash_of(type(value).__name__)
+    return hash_of(value.item() if type(value) is torch.Tensor else value)
+
+
+def _is_blank(value: Any) -> bool:
+    return value is None or value is MISSING or isinstance(value, float | torch.Tensor)
+
+
+def _detached(value: Any) -> object:
+    """Such as a loss."""
+    return value.detach().cpu() if type(value) is torch.Tensor and value.numel() == 1 else value
