@@ -14,4 +14,4 @@ every step of a replaced rank, and a model that had not written it found that to
 **Test.** `test_the_last_step_of_a_replaced_rank_is_not_one_that_could_be_heard`. The failed history now has no violation.
 
 **Left.** In that history `status` went from `degraded` back to `unheard` for 0.3 s, just after the agent's return. That is a real flicker, which the old
-check hit by accident and this one allows. It is open, and its cause was not traced.
+check hit by accident. [It is fixed](status-went-back-to-unheard.md), and the check no longer allows it.

@@ -80,6 +80,7 @@ def hearing(record: Record) -> Iterator[str]:
     """A coordinator that has been in a quorum for a while does not call a stepping job unheard.
 
     It may if every host that steps has just had its agent killed, since nobody can hear it then.
+    But once it has heard the job again after that kill, it may not go back on that.
     """
     steps_s = sorted(note["at_s"] for note in record.of("step"))
     confirmed_s, unheard_s = collections.defaultdict(list), collections.defaultdict(list)
@@ -88,10 +89,22 @@ def hearing(record: Record) -> Iterator[str]:
         confirmed_s[node].append(read["at_s"])
         is_unheard = read["condition"] == "unheard" and _is_steady(steps_s, from_s, to_s)
         if is_unheard and _is_steady(confirmed_s[node], from_s, read["at_s"]):
-            unheard_s[node] += [read["at_s"]] * _steps_with_an_agent(record, from_s, read["at_s"])
+            is_wrong = _steps_with_an_agent(record, from_s, read["at_s"]) or _flickers(record, read)
+            unheard_s[node] += [read["at_s"]] * is_wrong
     for node, times_s in unheard_s.items():
         if times_s:
             yield f"{node} said unheard amid steps, {len(times_s)} times from {times_s[0]:.3f}"
+
+
+def _flickers(record: Record, read: Note) -> bool:
+    """Whether its coordinator has missed the job, and found it again, since the latest kill."""
+    kills = (note for note in record.of("failure") if note["what"] == "agent killed")
+    killed_s = max((note["at_s"] for note in kills if note["at_s"] < read["at_s"]), default=0.0)
+    ours = (note for note in record.of("status") if note["node"] == read["node"])
+    since = (note for note in ours if killed_s < note["sent_s"] and note["at_s"] < read["sent_s"])
+    said = (note["condition"] for note in since if not note["stale"])
+    later = itertools.dropwhile(lambda condition: condition != "unheard", said)
+    return any(condition in ("training", "degraded") for condition in later)
 
 
 def _steps_with_an_agent(record: Record, from_s: float, at_s: float) -> bool:

@@ -354,3 +354,18 @@ def test_the_last_step_of_a_replaced_rank_is_not_one_that_could_be_heard(replace
     doctor.notes.sort(key=lambda note: note["at_s"])
     found = [text for text in checks.violations(doctor.notes) if text.startswith("hearing")]
     assert bool(found) != is_excused
+
+
+@pytest.mark.parametrize("was_heard_again", [False, True])
+def test_no_agents_kill_excuses_a_status_that_goes_back_to_unheard(was_heard_again):
+    doctor = Doctor()
+    LIES["hearing: said unheard"](doctor)
+    (at_s,) = (note["at_s"] for note in doctor.notes if note.get("condition") == "unheard")
+    for host in {note["host"] for note in doctor.notes if note["kind"] == "step"}:
+        doctor.add("failure", what="agent killed", target=host, at_s=at_s - 3)
+    for read in (note for note in doctor.notes if note["kind"] == "status"):
+        if at_s - 2 < read["at_s"] < at_s - was_heard_again:
+            read["condition"] = "unheard"
+    doctor.notes.sort(key=lambda note: note["at_s"])
+    found = [text for text in checks.violations(doctor.notes) if text.startswith("hearing")]
+    assert bool(found) == was_heard_again

@@ -82,6 +82,23 @@ def test_one_that_starts_in_a_stall_says_so_within_two_seconds(job):
     assert job.run(2, *STUCK) == ["unheard", "stalled"]
 
 
+@pytest.mark.parametrize("tenths", range(10, 40))
+@pytest.mark.parametrize("hears", [[], SILENT], ids=["nobody", "only a spare"])
+def test_a_job_that_is_heard_again_stays_heard(tenths, hears):
+    job = Watched(elastic=True)
+    job.run(3, *STEPS)
+    job.run(tenths / 10, *hears)
+    assert job.run(4, *STEPS) in (["training"], ["unheard", "training"])
+
+
+def test_old_news_of_a_step_does_not_stand_for_a_job_that_has_stopped_meanwhile():
+    job = Watched(elastic=True)
+    job.run(3, *STEPS)
+    job.run(2.2, *SILENT)
+    job.run(1, *STUCK)
+    assert job.run(3, *STUCK) == ["unheard", "stalled"]
+
+
 @pytest.mark.parametrize("deaf_s", [1, 1.3, 2, 5])
 @pytest.mark.parametrize("hears", [[], SILENT], ids=["nobody", "only a spare"])
 def test_not_having_heard_is_no_stall(job, deaf_s, hears):

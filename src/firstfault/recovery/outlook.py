@@ -12,6 +12,9 @@ as long as it is used to waiting. That alone is not believed in three cases:
 | A rank has stopped outside any operation, and the rest do not go on | Stalled |
 | A host that trains is not heard, and the rest do not go on | It cannot tell |
 
+News of a step outlasts a short silence. If it has not lapsed when a host is heard again, and that
+host says that it moves, the news stands until the new run can tell.
+
 The job *goes on* while ranks work or move. See journal/what-status-knows.md.
 """
 
@@ -22,6 +25,8 @@ from firstfault.recovery.roster import Roster
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Heartbeat
 
+ROUND_BEATS = 3.5  # from the last heartbeat that may have been queued, until a run holds a round
+
 
 class Outlook:
     def __init__(self, state: JobState, roster: Roster) -> None:
@@ -30,6 +35,7 @@ class Outlook:
         self._halted_at_s = -inf  # when the job last made no headway
         self._stirred_at_s = -inf  # the first move after the latest stall; infinite until then
         self._doubted_at_s: dict[str, float] = {}  # by host, if its latest may have been queued
+        self._stands_until_s = -inf  # news of a step from before a silence
         # When a host last said that: none of its ranks moves; one has stopped outside any
         # operation; one works; one works with leave, as it loads or in a declared section.
         self._stuck_at_s = self._stopped_at_s = self._worked_at_s = self._excused_at_s = -inf
@@ -40,8 +46,13 @@ class Outlook:
         duties = [duty for duty in beat.duties if is_in_the_view(duty, view)]
         if not duties and not any(map(view.trains, state.replicas_on([host]))):
             return
+        moves = any(duty.moving for duty in duties)
+        if duties and not moves:
+            self._stands_until_s = -inf
         if self._roster.may_be_backlog(host, now_s):
             self._doubted_at_s[host] = now_s
+            if moves and self._has_just_stepped(now_s):
+                self._stands_until_s = now_s + ROUND_BEATS * self._roster.timing.heartbeat_s
             return
         self._doubted_at_s.pop(host, None)
         if not self._is_fresh(self._heard_at_s, now_s):
@@ -63,7 +74,7 @@ class Outlook:
     def is_moving(self, now_s: float) -> bool | None:
         """None if it has not heard enough to tell."""
         motion, roster = self._motion, self._roster
-        if motion.has_just_stepped(now_s):
+        if self._has_just_stepped(now_s):
             return True
         if not (self._has_a_round() and self._is_fresh(self._heard_at_s, now_s)):
             return None
@@ -84,6 +95,9 @@ class Outlook:
     def quiet_s(self) -> float:
         """As of the latest heartbeat, since ranks may have moved unheard after it."""
         return self._motion.quiet_s(self._roster.timing, self._heard_at_s)
+
+    def _has_just_stepped(self, now_s: float) -> bool:
+        return self._motion.has_just_stepped(now_s) or now_s <= self._stands_until_s
 
     def _follow(self, now_s: float) -> None:
         if self._is_halted(now_s):
