@@ -6,8 +6,9 @@
 
 **Cause.** A file gives the next job's whole pool, and neither the manual nor the refusal said so.
 
-**Fix.** The refusal names the ready hosts that the file does not list, and says how to use them. The manual says when added spares carry over.
+**First fix.** The refusal named the ready hosts that the file does not list. Keeping them was rejected, since under a scheduler the last job's hosts may by now be somebody else's.
+That holds for the last job's own hosts and for volunteers, but not for one that an operator added by name.
 
-**What was rejected.** Keeping them. Under a scheduler the last job's hosts may by now be somebody else's.
+**Fix.** A host from `spares add` joins each later job's pool, until it is removed or a job lists it among its `hosts`. It gets a place only while its agent is heard and runs that job's code.
 
-**Test.** `tests/decider/test_places.py::test_a_start_that_is_short_of_spares_names_the_ready_ones_that_it_does_not_list`.
+**Test.** `test_an_operators_spares_outlast_*` in `tests/decider/test_places.py`, and the case tools-b3, which failed before.

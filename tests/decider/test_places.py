@@ -1,6 +1,7 @@
 """Which hosts get a place, and which ranks they may start there."""
 
 import pytest
+from msgspec.structs import replace
 
 from firstfault.coordinator.decider.core import Refused
 from firstfault.job.view import Checkpoint
@@ -241,6 +242,17 @@ def test_a_start_that_is_short_of_spares_names_the_ready_ones_that_it_does_not_l
     site.wait(1)
     with pytest.raises(Refused, match="add spare0, which is ready, to the job's `spares`"):
         site.start(spares=())
+
+
+def test_an_operators_spares_outlast_a_jobs_file_until_they_are_removed_or_made_its_hosts():
+    site = Site.training(spares=1)
+    site.ask(records.AddSpares(("a", "b", "c")))
+    site.choose(records.AddSpares(("volunteer",)))
+    site.stop()
+    assert site.state.with_added_spares(site.job).spares == ("spare0", "a", "b", "c")
+    site.ask(records.RemoveSpares(("a",)))
+    site.choose(records.Begin(replace(site.job, hosts=("b", *site.job.hosts[1:]))))
+    assert site.state.with_added_spares(site.job).spares == ("spare0", "c")
 
 
 def test_the_record_of_a_host_that_was_replaced_unseen_refines_that_verdict():

@@ -79,6 +79,7 @@ class JobState:
         self.views = [View()]  # since the last regroup, oldest first
         self.places: dict[str, int] = {}  # holder -> place
         self.known: dict[str, None] = {}  # the job's hosts and spares, in order of arrival
+        self.added: dict[str, None] = {}  # by an operator, so that they outlast a job's file
         self.removed: frozenset[str] = frozenset()  # from the pool, so they cannot offer themselves
         self.standings = Standings()
         self.released: dict[str, int] = {}  # host -> `slot` at an operator's latest release
@@ -166,6 +167,11 @@ class JobState:
         taken = self.places.keys() | self.standings.unplaceable
         return [host for host in self.known if host not in taken]
 
+    def with_added_spares(self, job: Job) -> Job:
+        """A job's file need not list the spares that an operator has added."""
+        listed = {*job.hosts, *job.spares}
+        return replace(job, spares=(*job.spares, *(h for h in self.added if h not in listed)))
+
     def may_be_needed(self, host: str) -> bool:
         """Whether it holds a place, or may be given one."""
         return host in self.places or (host in self.known and host not in self.aside)
@@ -240,10 +246,12 @@ class JobState:
                 self.checkpoint_folder = record.folder
             case records.AddSpares():
                 self.known.update(dict.fromkeys(record.hosts))
+                self.added.update(dict.fromkeys(record.hosts if entry.request_id else ()))
                 self.removed -= frozenset(record.hosts)
             case records.RemoveSpares():
                 for host in record.hosts:
                     self.known.pop(host, None)
+                    self.added.pop(host, None)
                 self.removed |= frozenset(record.hosts)
             case records.Release():
                 self.standings.release(record.hosts)
@@ -312,6 +320,8 @@ class JobState:
         self.places = self.view.places(self.job)
         listed = record.job.hosts + record.job.spares
         self.known = {host: None for host in listed if host not in self.removed}
+        own = set(record.job.hosts)
+        self.added = {host: None for host in self.added if host not in own}
         self.unproven, self.sitting = set(range(record.job.dp)), {}
         self.untrained, self.planned = set(self.unproven), self.slot
         self.healing_retries, self.failed_starts = Counter(), Counter()

@@ -290,7 +290,7 @@ def _request(verb: str, action: Action, state: JobState, in_file: Job | None) ->
     if verb == "start":
         last = state.job if state.begun else in_file if state.ended else None
         if action.job is not None:
-            job = _checked(action.job)
+            job = state.with_added_spares(_checked(action.job))
         elif last:
             job = replace(last, spares=_pool_of(last, state))
         else:
