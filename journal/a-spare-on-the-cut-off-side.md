@@ -1,10 +1,18 @@
 # A plan picks a spare on the cut-off side
 
-**Found by** an independent model tester (core-b15). It is open, and no fix has been tried.
+**Found by** an independent model tester (core-b15).
 
 **How it showed.** A rack with two placed hosts and a spare lost its uplink. The verdict said that the two could reach only that
 spare, and the plan gave it a place. It took a second verdict and a second restart.
 
-**Cause,** by reading. The hosts that a plan takes to be away leave out the rest of the cut-off side.
+**Cause.** A spare was ready on its own word. Nothing asked whether the job could reach it.
 
-**Test.** `tests/bugs/core-b/island_spare_placed.py`, as an expected failure.
+**Fix.** While a probe fails to reach a host that is heard, or a host waits to return, three hosts that train knock at each spare. One that most of them cannot reach
+is not ready, and the knocks go on until it answers (`recovery/stranded.py`).
+
+**What was rejected.** Barring the hosts on the verdict's side, since a spare is on it only if it happened to be a witness, and the next refill has no verdict. Probes, since a failed one is
+evidence, and would have changed which side counts as the larger. Knocking all the time, for its cost to every healthy job.
+
+**Test.** `tests/decider/test_spares.py`, seen to fail without the fix, and the case core-b15.
+
+**Limit.** A cut that takes only spares is not noticed until one of them gets a place. That is then a fault of its own, with its own verdict.

@@ -1,6 +1,7 @@
 """No replica that trains on sound state is discarded for another's trouble."""
 
 import pytest
+from msgspec.structs import replace
 
 from firstfault.attribution.verdict import Finding
 from firstfault.evidence.positions import Probe
@@ -296,11 +297,42 @@ def test_a_coordinator_that_alone_misses_a_spare_lets_the_others_plan(others_mis
     assert bool(plans(site)) == others_miss_it
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_an_eviction_asked_of_a_coordinator_that_alone_misses_the_spare_parks_nothing():
-    site = Site.training(pp=1, spares=1)
-    site._decider.set_coordinators(("c0", "c1", "c2"))
+def two_coordinators(others_beat):
+    """The first hears no spare from now on. The second hears it as `others_beat` says."""
+    site, other = (Site.training(pp=1, spares=1) for _ in range(2))
+    other._beat = lambda host, usual=other._beat: (
+        others_beat(usual(host)) if host == "spare0" else usual(host)
+    )
+    for one, name, peer in ((site, "c0", other), (other, "c1", site)):
+        decider = one._decider
+        decider.name = decider._roster._name = name
+        decider.set_coordinators(("c0", "c1", "c2"))
+
+        def tick(now, usual=decider.tick, name=name, peer=peer):
+            for effect in usual(now):
+                if isinstance(effect.message, Unheard):
+                    peer._decider.on_unheard(name, effect.message, peer._now())
+            if name == "c0":
+                peer.wait(0.1)
+
+        decider.tick = tick
     site.lose_agent("spare0")
-    site.wait(2)
+    return site
+
+
+@pytest.mark.parametrize("missed_s", [0.5, 1.0, 1.5, 2.0, 2.5, 10.0])
+def test_an_eviction_asked_of_a_coordinator_that_alone_misses_the_spare_parks_nothing(missed_s):
+    site = two_coordinators(lambda beat: beat)
+    site.wait(missed_s)
     site.operator("evict", "h2")
-    assert not site.state.view.parked
+    assert [(plan.moves, plan.parked) for plan in site.state.plans] == [({2: "spare0"}, ())]
+
+
+@pytest.mark.parametrize("is_healthy", [True, False])
+def test_a_start_there_takes_that_spare_only_if_another_coordinator_finds_it_ready(is_healthy):
+    site = two_coordinators(lambda beat: replace(beat, healthy=is_healthy))
+    site.stop()
+    site.post("h1")
+    site.wait(5)
+    site.start()
+    assert site.state.view.moved == {1: "spare0" if is_healthy else ""}

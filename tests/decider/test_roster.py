@@ -5,7 +5,7 @@ import pytest
 from firstfault.evidence.positions import Probe
 from firstfault.job.spec import Timing
 from firstfault.recovery.roster import RECONNECT_S, Roster
-from firstfault.wire.messages import Heartbeat
+from firstfault.wire.messages import Heartbeat, Unheard
 
 BEAT = Heartbeat(1, 1, 1, 0, (), True)
 
@@ -25,7 +25,7 @@ def silences(roster, now_s):
 def test_silence_needs_a_majority_and_lasts_as_long_as_they_agree():
     roster = roster_that_lost_h1(coordinators=3)
     assert silences(roster, 10.0) == {}
-    roster.hear_peer("c2", {"h1": 4.0}, 10.0)
+    roster.hear_peer("c2", Unheard({"h1": 4.0}), 10.0)
     assert silences(roster, 10.0) == {"h1": 4.0}
 
 

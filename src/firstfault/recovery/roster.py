@@ -15,11 +15,12 @@ from firstfault.job.view import Checkpoint
 from firstfault.recovery.motion import Motion
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supply import Supply
-from firstfault.wire.messages import Duty, Heartbeat
+from firstfault.wire.messages import Duty, Heartbeat, Unheard
 
 MISSED_BEATS = 2.5  # a host is unheard after this many periods
 RECONNECT_S = 2.0  # the longest that an agent waits between tries to connect
 BEAT_SLACK = 1.2  # periods, for every host's next heartbeat to have come
+LATE_BEATS = 1.5  # peers are then asked about a spare, to answer before its own word lapses
 MAX_HOSTS = 1 << 17
 
 _ENDED = ("down", "terminated", "finished")
@@ -42,6 +43,7 @@ class Roster:
         # By host: a generation of which it has had a long-still rank since its last silence. Its
         # agent ends a replaced one at once, so few heartbeats may show it.
         self.still_holds: dict[str, int] = {}
+        self.stranded: set[str] = set()  # spares that the job cannot reach; see `stranded`
         self._leaving: set[str] = set()
         self._knocked_at_s: dict[str, float] = {}
         self._idle: set[str] = set()
@@ -52,7 +54,7 @@ class Roster:
         self._back_at_s: dict[str, float] = {}  # when each host's latest silence ended
         self._away_until_s: dict[str, float] = {}  # the same, if the silence was the host's own
         self._alive_until_s: dict[str, float] = {}  # by probes, since its last heartbeat
-        self._peers: dict[str, tuple[float, dict[str, float]]] = {}
+        self._peers: dict[str, tuple[float, Unheard]] = {}  # each one's latest, and when
 
     def set_timing(self, timing: Timing) -> None:
         self.timing, self.patience_s = timing, MISSED_BEATS * timing.heartbeat_s
@@ -143,8 +145,22 @@ class Roster:
             listened_s >= 0 and all(h in self.beats for h in hosts)
         )
 
-    def hear_peer(self, peer: str, silent_s: dict[str, float], now_s: float) -> None:
-        self._peers[peer] = now_s, silent_s
+    def hear_peer(self, peer: str, word: Unheard, now_s: float) -> None:
+        self._peers[peer] = now_s, word
+
+    def word_for_peers(self, silent_s: dict[str, float], state: JobState, now_s: float) -> Unheard:
+        """A spare that only this coordinator misses is as good as any, and the others can tell."""
+        late = self.overdue_s(now_s, LATE_BEATS * self.timing.heartbeat_s)
+        pool = (h for h in late if h in state.known and h not in state.aside)
+        asks = tuple(host for host in pool if not (state.running and host in state.places))
+        asked = (host for _, _, word in self._lately_said(now_s) for host in word.asks)
+        ready = {host: self.beats[host].code for host in asked if self._is_ready(host, now_s)}
+        return Unheard(silent_s, asks, ready)
+
+    def _lately_said(self, now_s: float) -> list[tuple[str, float, Unheard]]:
+        """By each peer, with its age."""
+        said = ((peer, now_s - at_s, word) for peer, (at_s, word) in self._peers.items())
+        return [each for each in said if each[1] <= self.patience_s]
 
     def hear_of(self, probe: Probe, now_s: float) -> None:
         """A host that responds to probes is only cut off. Its silence starts when that ends."""
@@ -206,11 +222,11 @@ class Roster:
         missed = set(filter(state.may_be_needed, missed))
         return missed - self.agreed_unheard_s(missed, now_s).keys() if missed else missed
 
-    def overdue_s(self, now_s: float) -> dict[str, float]:
+    def overdue_s(self, now_s: float, after_s: float = 0.0) -> dict[str, float]:
         overdue: dict[str, float] = {}
         until_s = min(now_s, self.read_to_s)
         for host, heard_at_s in self._heard_at_s.items():
-            if until_s - heard_at_s <= self.patience_s:
+            if until_s - heard_at_s <= (after_s or self.patience_s):
                 break
             overdue[host] = until_s - heard_at_s
         return overdue
@@ -223,11 +239,7 @@ class Roster:
         return tuple(found)
 
     def _agreed(self, unheard_s: dict[str, float], now_s: float) -> Iterator[Silence]:
-        peers = [
-            (peer, now_s - at_s, silent_s)
-            for peer, (at_s, silent_s) in self._peers.items()
-            if now_s - at_s <= self.patience_s
-        ]
+        peers = [(peer, age_s, word.silent_s) for peer, age_s, word in self._lately_said(now_s)]
         for host, own_s in unheard_s.items():
             agreed = [
                 (theirs[host] + age_s, peer) for peer, age_s, theirs in peers if host in theirs
@@ -259,13 +271,29 @@ class Roster:
         is_broken = beat.broken and is_news and not is_noted
         return is_idle and (is_broken or code not in ("", beat.code))
 
+    def being_checked(self, state: JobState, now_s: float) -> list[str]:
+        """Holders that the job waits for, and whose ranks start once their health checks end."""
+        return [
+            host
+            for host in sorted(self._idle.intersection(state.places))
+            if (beat := self.beats[host]).begun == state.begun and not beat.healthy
+            if any(map(state.view.trains, state.replicas_on([host])))
+            if self.silent_s(host, now_s) <= self.patience_s
+            and not self.is_unfit(host, state.job.code, state)
+        ]
+
     def is_ready_spare(self, host: str, code: str, now_s: float) -> bool:
+        if self.silent_s(host, now_s) <= self.timing.settle_s:
+            return self._is_ready(host, now_s) and code in ("", self.beats[host].code)
+        vouched = (word.ready for _, _, word in self._lately_said(now_s) if host in word.ready)
+        return any(code in ("", ready[host]) for ready in vouched)
+
+    def _is_ready(self, host: str, now_s: float) -> bool:
         beat = self.beats.get(host)
         return (
             beat is not None
             and beat.healthy
             and not beat.duties
-            and code in ("", beat.code)
             # Reports that say that it cannot be reached outlast its absence by a moment.
             and now_s - self._away_until_s.get(host, -inf) >= self.timing.settle_s
             and self.silent_s(host, now_s) <= self.timing.settle_s
@@ -273,8 +301,10 @@ class Roster:
 
     def supply(self, state: JobState, now: Now) -> Supply:
         now_s, standings = now.mono_s, state.standings
-        ready = [host for host in state.pool() if self.is_ready_spare(host, state.job.code, now_s)]
+        pool = (host for host in state.pool() if host not in self.stranded)
+        ready = [host for host in pool if self.is_ready_spare(host, state.job.code, now_s)]
         unheard = self.unheard_s(now_s).keys() - self.missed_only_here(state, now_s)
+        unheard -= {host for _, _, word in self._lately_said(now_s) for host in word.ready}
         used = set(state.job.hosts)
         returned, struck = standings.returned_at_ns, standings.strikes
         ready.sort(key=lambda h: (h in unheard, h in returned, h in struck, h in used))

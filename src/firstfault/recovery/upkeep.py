@@ -61,6 +61,8 @@ class Upkeep:
             return None
         if state.is_rescuing:  # no replica is left to join
             return self._checkpoint(now_s)
+        if not state.has_trained and (checked := self._roster.being_checked(state, now_s)):
+            self.waiting_for = f"the health check is still running on {hostlist.brief(checked)}"
         kept_out = self._apart().union(suspected) if state.view.healing else suspected
         return (
             self._healed(now_s)

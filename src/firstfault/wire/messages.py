@@ -208,3 +208,5 @@ class Unheard(Struct, frozen=True, array_like=True, gc=False, tag="unheard"):
     """Between coordinators: the hosts that the sender has missed heartbeats from, and how long."""
 
     silent_s: dict[str, float]
+    asks: tuple[str, ...] = ()  # idle hosts that it does not hear: are they ready for a place?
+    ready: dict[str, str] = {}  # those that it was asked about and are, each with its code

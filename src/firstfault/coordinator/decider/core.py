@@ -140,7 +140,7 @@ class Decider:
         return effects
 
     def on_unheard(self, peer: str, unheard: Unheard, now: Now) -> Effects:
-        self._roster.hear_peer(peer, unheard.silent_s, now.mono_s)
+        self._roster.hear_peer(peer, unheard, now.mono_s)
         return []
 
     def on_chosen(self, value: bytes, now: Now) -> Effects:
@@ -329,8 +329,9 @@ class Decider:
         }
         self._misses_some = bool(roster.missed_only_here(state, now_s))
         effects: Effects = [*self._investigation.look(unheard_s, now_s)]
-        if told_s and now_s - self._told_peers_at_s >= roster.timing.heartbeat_s / 2:
-            effects.append(Broadcast(self._peers, Unheard(told_s)))
+        word = roster.word_for_peers(told_s, state, now_s)
+        if word != Unheard({}) and now_s - self._told_peers_at_s >= roster.timing.heartbeat_s / 2:
+            effects.append(Broadcast(self._peers, word))
             self._told_peers_at_s = now_s
         self._drafter.laggards.look(now_s)
         self._keep(

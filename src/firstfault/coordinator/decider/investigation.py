@@ -26,6 +26,7 @@ from firstfault.recovery import returns
 from firstfault.recovery.incidents import Incidents
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.state import JobState
+from firstfault.recovery.stranded import StrandedSpares
 
 GATHER_S = 0.02  # after telling evidence, for faults of the same instant and the first symptoms
 MANY_HOSTS = 32  # when more than these are late at once, the cause is more likely our own backlog
@@ -43,6 +44,7 @@ class Investigation:
         self.pull = Pull(state, open_evidence)
         self.silences = Silences(state, roster, open_evidence)
         self.leavers = Leavers(state, roster)
+        self._stranded = StrandedSpares(state, roster)
         self._stall = StallClock()
         self._troubled: list[tuple[str, ...]] = []
         self.case: Case | None = None  # None while all is quiet, and from a record to the next look
@@ -60,7 +62,9 @@ class Investigation:
         returning = returns.candidates(self._state, self._roster, now_s)
         vouchers = returns.witnesses(self._state, self._roster, now_s)[0] if returning else []
         pulled = self.pull.hosts(case, now_s)
-        return self.inquiry.ask(case, unseen, probed, returning, vouchers, pulled, now_s)
+        doubted = {host for hosts in self._troubled for host in hosts}
+        knocks = self._stranded.look(bool(returning) or _shows_a_cut(case), doubted, now_s)
+        return self.inquiry.ask(case, unseen, probed, returning, vouchers, pulled, now_s) + knocks
 
     def of_a_failure(self, reason: str) -> Case:
         """The present evidence, with the fact that the job has failed whatever that shows."""
@@ -111,6 +115,8 @@ class Investigation:
         behind = len(open_evidence.lagging_since_s.keys() - unheard_s.keys()) > MANY_HOSTS
         is_deaf = not any(roster.silent_s(host, now_s) <= roster.patience_s for host in state.known)
         stuck = open_evidence.stalled and not (behind or is_deaf or roster.is_moving(now_s))
+        # A check has a time-out of its own, and new ranks would only wait for it again.
+        stuck = stuck and not roster.being_checked(state, now_s)
         stalled_s = self._stall.age_s(
             (state.view.regroup, roster.motion.moving_at_s) if stuck else None,
             (len(unheard_s), now_s if open_evidence.lagging_since_s else 0.0),
@@ -142,3 +148,12 @@ class Investigation:
             refines=next(unproved, None),
         )
         return examine(bundle)
+
+
+def _shows_a_cut(case: Case | None) -> bool:
+    """Whether a probe fails to reach a host that the coordinators hear."""
+    return case is not None and any(
+        probe.result == "silent" and host not in case.facts.silences
+        for host, results in case.reach.probes.items()
+        for probe in results.values()
+    )

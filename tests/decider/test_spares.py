@@ -1,0 +1,70 @@
+"""No spare is placed that the job cannot reach, and no restart waits out a health check twice."""
+
+import pytest
+from msgspec.structs import replace
+
+from firstfault.effects import Send
+from firstfault.evidence.batch import seal
+from tests.attribution.scene import dp
+from tests.decider.site import Site
+
+
+class Racks(Site):
+    """Its hosts knock as they are asked to. No knock passes between `cut` and the rest."""
+
+    def __init__(self, **options):
+        super().__init__(**options)
+        self.cut, self.checked, self._doors = set(), set(), {}
+        tick = self._decider.tick
+
+        def passing_on_asks(now):
+            for sent in tick(now):
+                if isinstance(sent, Send) and sent.message.knock:
+                    self._doors[sent.to] = sent.message.knock, now.mono_s
+
+        self._decider.tick = passing_on_asks
+
+    def report(self, host, *op, **position):
+        event = self._scene.report(self.state.places[host], *op, **position)
+        self._reported[host] = event.seq
+        self._decider.on_batch(seal([replace(event, slot=self.state.slot)]), self._now())
+
+    @property
+    def ready(self):
+        return self._decider.live(self._now()).ready_spares
+
+    def _beat(self, host):
+        beat, (doors, at_s) = super()._beat(host), self._doors.get(host, ((), 0.0))
+        doors = doors if self._now_s - at_s < 2 * self.job.timing.settle_s else ()
+        shut = tuple(each for each in doors if (each in self.cut) != (host in self.cut))
+        if host in self.checked:
+            return replace(beat, duties=(), healthy=False)
+        if self.checked:
+            beat = replace(beat, duties=tuple(replace(d, moving=False) for d in beat.duties))
+        return replace(beat, unanswered=shut, knocked=tuple(set(doors) - set(shut)))
+
+
+def test_a_spare_behind_a_cut_gets_no_place_until_the_cut_heals():
+    site = Racks.training(pp=1, spares=2)
+    site.cut = {"h1", "spare0"}
+    site.report("h0", probes={"h1": ("silent", 1.0)})
+    site.wait(2)
+    assert site.ready == ("spare1",)
+    site.break_gpu("h1", "h2")
+    site.wait(20)
+    assert (sorted(site.state.view.moved.values()), site.ready) == (["", "spare1"], ())
+    site.cut = set()
+    site.wait(3)
+    assert sorted(site.state.view.moved.values()) == ["spare0", "spare1"]
+
+
+@pytest.mark.parametrize("elastic", [True, False])
+def test_a_job_that_waits_for_a_health_check_is_not_given_up_on(elastic):
+    site = Racks(pp=1, elastic=elastic)
+    site.checked = {"h1"}
+    site.wait(4)
+    for host in sorted(site.state.places.keys() - site.checked):
+        site.report(host, dp(0), state="loading", still_s=2.0, step=0)
+    site.wait(60)
+    assert not site.state.incidents and not site.state.plans
+    assert site.waiting_for == "the health check is still running on h1"
