@@ -1,19 +1,21 @@
-# A stalled reader got a sound host named
+# A stalled reader got a host named
 
-**Found by** an independent model tester (later-7).
+**Found by** an independent model tester, as what remained of the stalled reader's first fix.
 
-**How it showed.** The reader of `run`'s output stopped for 30 s while a rank printed 200 MB. The
-rank's host was named as hung, and with a time-out the job failed.
+**How it showed.** With `run`'s reader stalled and no disk to spare for the backlog, a rank waited in
+`print`, and was named as hung.
 
-**Cause.** The console's copy was in memory, so at 64 MiB the rank was made to wait. To its peers
-and its agent, that wait is a hang.
+**Cause.** Output may not be lost and memory has a bound, so in the end a rank must wait, as under
+torchrun. Nothing told the agent that this wait was of its own making.
 
-**Fix.** No rank waits for the reader. Beyond 64 MiB the copy goes on in nameless files on the logs'
-disk. Excusing the wait was rejected: peers would still time out, and an elastic replica would still
-sit out, and no allowance outlives a peer's time-out.
+**Fix.** While the backlog and the rank's pipe are both full, the waiter writes down the time. The agent
+counts the rank's stillness from then. A hang after the reader returns is named as before.
 
-**Cost.** A reader that never returns uses disk, as `> file` would. The backlog stops 1 GiB (or a
-tenth) short of a full disk, or at about 70 files. Only then does the rank wait, and its host can
-then be named, since losing output would be worse.
+**What failed.** The time was first given as an allowance, like a long section. Allowances end when a peer
+times out, so the host was then named all the same.
 
-**Test.** `test_no_rank_waits_for_a_reader_that_has_stalled` in `tests/run/test_output.py`.
+**Cost.** A rank that waits like this counts as moving, so `status` does not call the job stalled.
+
+**Test.** `test_a_stalled_reader_gets_no_host_named_though_the_disk_takes_nothing` in `tests/run/test_output.py`.
+It was an expected failure, and asked that the job finish with 100 MB unread, which no bound allows. It now
+stalls the reader for three time-outs, and then checks the output, a real hang, and PyTorch's own time-out.

@@ -1,12 +1,17 @@
-# An exit that nobody saw can count as a kill
+# An exit that nobody saw counted as a kill
 
 **Found by.** The developers, by reading (K52).
 
-**How it showed.** The process that waits for a rank is killed, and the rank later ends without a word. A
-script that the watcher saw finish now counts as finished. One that leaves by `os._exit(0)` counts as killed.
+**How it showed.** The process that waits for a rank is killed, and the rank later ends without a word. One
+that left by `os._exit(0)`, or that never made a process group, counted as killed, and its host got a strike.
 
 **Cause.** Its status went with the process that waited for it.
 
-**Fix.** None. A kill of both at once, which is the usual way to lose that process, leaves the same traces.
+**Fix.** The agent asks the kernel, which tells of a zombie in `/proc`, and since Linux 6.15 of a reaped process
+through its pidfd. A Python rank also writes down the status that it gives to `os._exit`, which needs no agent.
 
-**Test.** `tests/agent/test_trust.py`, the exit that nobody saw. The second half is an expected failure.
+**Limit.** With the waiter killed, and no agent up or an older kernel, an exit that is neither of these nor seen
+by the watcher leaves the same traces as a kill of both, which is the usual way to lose a waiter.
+
+**Test.** `test_a_rank_whose_waiter_was_killed_is_judged_by_its_status` in `tests/agent/test_exits.py`, seen to
+fail without the fix. It replaces an expected failure that gave the core the very input of a kill.

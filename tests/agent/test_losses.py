@@ -47,7 +47,8 @@ def test_last_words_decide_at_once_and_a_flood_is_stored_or_counted(tmp_path, fl
             await until(lambda: cluster.beats["h0"].duties)
             agent.close()
             (tmp_path / "go").touch()
-            await until(lambda: (tmp_path / "h0/run/rank-0-g0.exit").exists())
+            exits = tmp_path / "h0/run/rank-0-g0.exit"
+            await until(lambda: exits.exists() and exits.read_text().strip())
             agent = await cluster.start("h0", command)
             if then == "restarts":
                 agent.close()

@@ -379,16 +379,9 @@ def test_disproving_one_port_says_nothing_of_one_that_went_down_later():
     assert list(driver.memory.ports_down_at_s) == ["ens8"]
 
 
-@pytest.mark.parametrize(
-    "last_state",
-    [
-        "finished",
-        pytest.param("running", marks=pytest.mark.xfail(strict=True, reason="a known issue")),
-    ],
-)
-def test_a_clean_exit_that_nobody_saw_is_no_kill(last_state):
+def test_a_clean_exit_that_nobody_saw_is_no_kill():
     driver = Driver.training()
-    driver.publish(0, state=last_state)
+    driver.publish(0, state="finished")
     driver.do("on_exit", 0, 0, None)
     driver.wait(1)
     assert causes(driver) == []

@@ -203,23 +203,32 @@ def test_a_program_that_is_not_python_can_sync_its_output(run):
 
 @needs_torch
 @pytest.mark.job
-@pytest.mark.xfail(strict=True, reason="with no disk for its backlog, a rank waits and looks hung")
-def test_a_stalled_reader_gets_no_host_named_though_the_disk_takes_nothing(run, tmp_path):
+@pytest.mark.parametrize("then", ["it reads", "the rank hangs", "PyTorch times out"])
+def test_a_stalled_reader_gets_no_host_named_though_the_disk_takes_nothing(run, tmp_path, then):
     text = f"""
-        import json, os, shutil, torch, torch.distributed as dist
+        import datetime, json, os, shutil, time, torch, torch.distributed as dist
         dist.init_process_group("gloo")
+        group = dist.new_group(timeout=datetime.timedelta(seconds=8)) if {"times" in then} else None
         for step in range(50):
-            dist.all_reduce(torch.ones(4))
+            dist.all_reduce(torch.ones(4), group=group)
             if step == 1:
                 shutil.rmtree(os.path.dirname(json.loads(os.environ["FIRSTFAULT_SEAT"])["log_path"]))
-            print("x" * 2_000_000 * (dist.get_rank() == 0))
-        open("{tmp_path}/done", "w").close()
+            if step == 32:
+                open("{tmp_path}/full", "w").close()
+            if dist.get_rank() == 0:
+                print("x" * 2_000_000)
+                time.sleep(600 * (step == 45 and {"hangs" in then}))
         """
     flags = "--local-hosts=2", "--collective-timeout=5"
     job = run(*flags, script(tmp_path, text), stdout=subprocess.PIPE)
-    until(lambda: list(job.folder.glob("*/firstfault.toml")))
-    until(lambda: (tmp_path / "done").exists() or job.verdicts())
-    assert (tmp_path / "done").exists() and not job.verdicts()
+    until((tmp_path / "full").exists)
+    time.sleep(15)
+    assert then == "PyTorch times out" or not job.verdicts()
+    shown = job.process.communicate(timeout=PATIENCE_S)[0]
+    if then == "it reads":
+        assert job.wait() == 0 and shown.count(b"x" * 2_000_000 + b"\n") == 50
+    named = [line.split()[3] for line in job.told("Verdict: a")]
+    assert named == ["node0:"] * (then == "the rank hangs")
 
 
 def test_with_no_disk_to_spare_a_backlog_is_bounded_and_loses_nothing(tmp_path, monkeypatch):

@@ -7,7 +7,8 @@ rank-R-gG.board         the rank's progress (see firstfault.rank.board)
 rank-R-gG.bell          a FIFO that the agent writes to when there is a new view
 rank-R-gG.out           a FIFO that takes its output, which its waiter copies to its log
 rank-R-gG.pid           written by the launcher, so that the agent's successor can adopt it
-rank-R-gG.exit          its exit status, written by its waiter
+rank-R-gG.held          when its output last had to wait for the console, written by its waiter
+rank-R-gG.exit          lines of a pid and its exit status, of which that pid's last counts
 """
 
 import os
@@ -25,6 +26,7 @@ from firstfault.job.view import View
 FORMAT = 1
 VARIABLE = "FIRSTFAULT_SEAT"
 STORE_VARIABLE = "FIRSTFAULT_STORE_PORT"  # MASTER_PORT as the agent gave it
+EXITS_VARIABLE = "FIRSTFAULT_EXITS"  # the path of the rank's file of exits
 AGENT_BELL = "bell"
 # In a followed log, this prefix and a number give the epoch of the lines after it. A log and a
 # board are read at different moments, so only the log itself can say which lines came first.

@@ -17,8 +17,8 @@ from typing import Protocol, runtime_checkable
 
 from firstfault.agent.shell import rendezvous, spawn
 from firstfault.agent.shell.datagrams import probe_address
-from firstfault.agent.shell.spawn import Spawned, exit_status, find, search, write_down
-from firstfault.agent.shell.waiter import Copier
+from firstfault.agent.shell.spawn import Pid, Spawned, exit_status, find, search, write_down
+from firstfault.agent.shell.waiter import Copier, note_exit
 from firstfault.config.cluster import Config
 from firstfault.job.spec import Job
 from firstfault.job.view import View
@@ -59,6 +59,9 @@ class SeesProcesses(Protocol):
     def is_stopped(self, assignment: Assignment) -> bool:
         """Whether a signal or a debugger holds the process."""
 
+    def held_until_s(self, assignment: Assignment) -> float:
+        """When it last had to wait for the console's reader, or 0."""
+
 
 def _with_local_rank(argument: str, local_rank: int) -> str:
     return argument.replace("${local_rank}", str(local_rank))
@@ -97,7 +100,7 @@ class Subprocesses:
             Assignment, asyncio.TimerHandle
         ] = {}  # for ranks that have been signalled
         self._shutting_down = False
-        self._untold: list[tuple[Assignment, OnExit]] = []  # exits during the shutdown
+        self._untold: list[tuple[Assignment, Pid, OnExit]] = []  # exits during the shutdown
 
     def start(self, assignment: Assignment, on_exit: OnExit) -> None:
         if self._shutting_down:
@@ -153,6 +156,9 @@ class Subprocesses:
     def is_stopped(self, assignment: Assignment) -> bool:
         return assignment in self._running and self._running[assignment][0].rank.is_stopped()
 
+    def held_until_s(self, assignment: Assignment) -> float:
+        return spawn.held_until_s(assignment)
+
     @property
     def running(self) -> bool:
         return bool(self._running)
@@ -186,13 +192,13 @@ class Subprocesses:
                 self._shutdown_s, self._signal, assignment, signal.SIGKILL
             )
 
-    def _tell(self, assignment: Assignment, on_exit: OnExit) -> None:
+    def _tell(self, assignment: Assignment, rank: Pid, on_exit: OnExit) -> None:
         if kill := self._kills.pop(assignment, None):
             kill.cancel()
-        self._untold.append((assignment, on_exit))
+        self._untold.append((assignment, rank, on_exit))
         while self._untold and not (self._shutting_down and self._running):
-            assignment, on_exit = self._untold.pop()
-            on_exit(-signal.SIGTERM if self._shutting_down else exit_status(assignment))
+            assignment, rank, on_exit = self._untold.pop()
+            on_exit(-signal.SIGTERM if self._shutting_down else exit_status(assignment, rank))
             if assignment not in self._running:  # or the next rank has been started in it already
                 self._pids.pop(assignment, None)
 
@@ -202,9 +208,12 @@ class Subprocesses:
         """Waits for the waiter, and then for the rank, which is left only if that was killed."""
 
         def ended() -> None:
+            rank, watched = spawned.rank, self._running[assignment][1]
+            if waited and (status := rank.wait_status(watched)) is not None:
+                note_exit(str(assignment.path("exit")), rank.number, status)
             self._unwatch(assignment)
             if waited:
-                self._tell(assignment, on_exit)
+                self._tell(assignment, rank, on_exit)
             else:
                 if spawned.child:
                     spawned.child.wait()
@@ -222,7 +231,7 @@ class Subprocesses:
                 self._copiers[assignment] = copier
                 loop.add_reader(copier.pipe, _copy, copier)
         elif waited:
-            loop.call_soon(self._tell, assignment, on_exit)
+            loop.call_soon(self._tell, assignment, spawned.rank, on_exit)
         else:
             self._watch(assignment, spawned, on_exit, waited=True)
 
@@ -261,6 +270,7 @@ class Subprocesses:
             "TORCHELASTIC_USE_AGENT_STORE": rendezvous.agent_has_store(job),
             "TORCH_NCCL_ASYNC_ERROR_HANDLING": given.get("TORCH_NCCL_ASYNC_ERROR_HANDLING", 1),
             "PYTHONPATH": with_hook(given.get("PYTHONPATH", "")),
+            files.EXITS_VARIABLE: assignment.path("exit"),
         }
         if not job.elastic:
             variables[files.STORE_VARIABLE] = port

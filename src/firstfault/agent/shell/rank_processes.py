@@ -81,18 +81,20 @@ class RankProcesses:
     def progress(self, rank: int, generation: int) -> Progress | None:
         held = self._held.get((rank, generation))
         found = held.board.read() if held else None
-        if held and found and self._is_stopped(held.assignment, found):
+        if held is None or found is None or self._processes is None:
+            return found
+        if time.monotonic() - found.moved_at_s < STOP_CHECK_AFTER_S:
+            return found
+        if self._processes.is_stopped(held.assignment):
             # Whatever it last published, a stopped process is neither waiting nor working.
             entered = max(0, found.enqueued - len(found.pending))
             return replace(
                 found, pending=(), enqueued=entered, awaits=(), allowed_s=0.0, suspended=True
             )
-        return found
-
-    def _is_stopped(self, assignment: Assignment, progress: Progress) -> bool:
-        if self._processes is None or time.monotonic() - progress.moved_at_s < STOP_CHECK_AFTER_S:
-            return False
-        return self._processes.is_stopped(assignment)
+        # A rank that waits for the console's reader is not still by any fault of its own. An
+        # allowance would not do, since those end when a peer times out.
+        held_until_s = self._processes.held_until_s(held.assignment)
+        return replace(found, moved_at_s=held_until_s) if held_until_s > found.moved_at_s else found
 
     def cursors(self) -> dict[str, Cursor]:
         return {held.assignment.log_path: held.log.cursor for held in self._held.values()}
@@ -283,7 +285,7 @@ class RankProcesses:
     def _let_go(self, key: Key) -> None:
         held = self._held.pop(key)
         held.close()
-        for suffix in ("board", "bell", "out", "pid", "exit", "exit.new"):
+        for suffix in ("board", "bell", "out", "pid", "held", "exit", "exit.new"):
             held.assignment.path(suffix).unlink(missing_ok=True)
 
     def _assignment(self, key: Key, job: Job) -> Assignment:

@@ -6,8 +6,10 @@ its variables, so nobody who looks for a rank finds its waiter.
 """
 
 import ctypes
+import fcntl
 import os
 import signal
+import struct
 import subprocess
 import sys
 from collections.abc import Collection, Iterator, Mapping, Sequence
@@ -27,6 +29,8 @@ from firstfault.store.disk import open_private
 # number on every architecture that has GPUs.
 _SYS_PIDFD_OPEN = 434
 _PR_CAP_AMBIENT, _PR_CAP_AMBIENT_CLEAR_ALL = 47, 4  # from linux/prctl.h
+# From linux/pidfd.h, since 6.15: the request, its flag, and the answer's mask and exit code.
+_PIDFD_GET_INFO, _PIDFD_INFO_EXIT, _PIDFD_INFO = 0xC040FF0B, 1 << 3, struct.Struct("Q52xi")
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -53,6 +57,19 @@ class Pid(NamedTuple):
         if Pid.of(self.number) == self:
             return descriptor
         os.close(descriptor)
+        return None
+
+    def wait_status(self, descriptor: int) -> int | None:
+        """Of another's child that has ended, if the kernel tells. `open` gave `descriptor`."""
+        with suppress(psutil.Error):  # /proc gives another user's status as 0
+            is_ours = set(psutil.Process(self.number).uids()) == {os.geteuid()}
+            is_ours &= set(psutil.Process(self.number).gids()) == {os.getegid()}
+            if is_ours and (fields := _stat(self.number))[:1] == [b"Z"] and self.exists():
+                return int(fields[49])
+        with suppress(OSError):  # it has been reaped
+            asked = _PIDFD_INFO.pack(_PIDFD_INFO_EXIT, 0)
+            mask, status = _PIDFD_INFO.unpack(fcntl.ioctl(descriptor, _PIDFD_GET_INFO, asked))
+            return int(status) if mask & _PIDFD_INFO_EXIT else None
         return None
 
     def exists(self) -> bool:
@@ -85,7 +102,8 @@ def spawn(
     With `fenced_whole`, a rank that fails takes its process group with it. `console` gets a copy of
     its output.
     """
-    assignment.path("exit").unlink(missing_ok=True)
+    for suffix in ("exit", "held"):
+        assignment.path(suffix).unlink(missing_ok=True)
     reading, writing = os.pipe()
     with open(reading, "rb") as pipe:
         with open(writing, "wb"), ExitStack() as opened:
@@ -172,12 +190,21 @@ def take_over_output(
     return None
 
 
-def exit_status(assignment: Assignment) -> int | None:
-    """Negative for a signal. None if the waiter was killed first."""
+def exit_status(assignment: Assignment, rank: Pid) -> int | None:
+    """Negative for a signal. None if nobody saw it. An earlier release's waiter gives no pid."""
+    with suppress(OSError, ValueError):
+        for line in reversed(assignment.path("exit").read_text().splitlines()):
+            if (words := line.split()) and words[:-1] in ([], [str(rank.number)]):
+                return int(words[-1])
+    return None
+
+
+def held_until_s(assignment: Assignment) -> float:
+    """The last time, on the monotonic clock, at which a print would have waited for the console."""
     try:
-        return int(assignment.path("exit").read_bytes())
+        return float(assignment.path("held").read_bytes())
     except (OSError, ValueError):
-        return None
+        return 0.0
 
 
 @cache

@@ -131,16 +131,20 @@ class Copier:
     """From a pipe that does not block, to a log. What the disk refuses is held, or else counted."""
 
     def __init__(self, pipe: int, log: int, path: str = "", console: int | None = None) -> None:
-        """`path` is the log's."""
-        self.pipe, self.log, self.path = pipe, log, path
+        """`path` is the log's. Its folder is kept open, since another may come to have its name."""
+        self.pipe, self.log, self.name = pipe, log, os.path.basename(path)
+        self._folder: int | None = None
+        with suppress(OSError):
+            self._folder = os.open(os.path.dirname(path), os.O_RDONLY | os.O_DIRECTORY)
         self._backlog = None if console is None else Backlog(console, os.path.dirname(path))
         self.has_writers = True
+        self.is_behind = False  # the console is, so the pipe is not being read
         self.held = bytearray()
         self._lost = 0
 
     def wait(self, *others: int) -> list[int]:
         """Until there may be something to copy. Returns those descriptors that are readable."""
-        is_full = self._backlog and self._backlog.is_full()
+        is_full = self.is_behind = bool(self._backlog and self._backlog.is_full())
         sources = [*others, self.pipe] if self.has_writers and not is_full else others
         return select.select(sources, [], [], RETRY_S if self.held or is_full else None)[0]
 
@@ -154,6 +158,8 @@ class Copier:
     def close(self) -> None:
         os.close(self.pipe)
         os.close(self.log)
+        if self._folder is not None:
+            os.close(self._folder)
         if self._backlog:
             self._backlog.close()
 
@@ -184,39 +190,47 @@ class Copier:
 
     def _log(self, data: bytearray) -> int:
         """At the limit that `ulimit -f` sets, the log is rotated, or last words would be lost."""
+        name, folder = self.name, self._folder
         try:
             return os.write(self.log, data)
         except OSError as error:
-            if error.errno != errno.EFBIG or not self.path:
+            if error.errno != errno.EFBIG or not name or folder is None:
                 raise
-            if not os.path.samestat(os.stat(self.path), os.fstat(self.log)):
+            if not os.path.samestat(os.stat(name, dir_fd=folder), os.fstat(self.log)):
                 raise  # somebody else has rotated it
-        os.replace(self.path, f"{self.path}.1")
-        fresh = os.open(self.path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        os.replace(name, f"{name}.1", src_dir_fd=folder, dst_dir_fd=folder)
+        fresh = os.open(name, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600, dir_fd=folder)
         os.dup2(fresh, self.log, inheritable=False)
         os.close(fresh)
         return os.write(self.log, data)
 
 
 def wait(pid: int, path: str, log_path: str, fenced_whole: bool, has_console: bool) -> None:
-    """Writes the status to `path` as one line. It is negative for a signal."""
+    """`path` is that of the rank's file of exits."""
     os.closerange(3, INHERITED_DESCRIPTORS)
-    draft = f"{path}.new"
-    _write(draft, b"\n")  # takes the room now, in case there is none later
+    held_path = f"{os.path.splitext(path)[0]}.held"
+    _write(path, b"\n", os.O_APPEND)  # takes the room now, in case there is none later
+    if has_console:
+        _write(held_path, b"\n")
     output = Copier(0, 1, log_path, 2 if has_console else None)
-    failed = _copy_until_exit(pid, output)
+    failed = _copy_until_exit(pid, output, held_path)
     try:
         if fenced_whole and failed:
             os.killpg(pid, signal.SIGKILL)  # the job goes on, so what the rank began must not
     finally:
         output.copy()
-        _write(draft, b"%d\n" % os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]), then_at=path)
+        note_exit(path, pid, os.waitpid(pid, 0)[1])
         # This process's exit tells of the rank's, so another serves the children that it left.
         if (output.has_writers or output.held) and not os.fork():
             _copy_to_the_end(output)
 
 
-def _copy_until_exit(pid: int, output: Copier) -> bool:
+def note_exit(path: str, pid: int, wait_status: int) -> None:
+    """Adds a line, and replaces none: a later rank may have been given this one's names."""
+    _write(path, b"%d %d\n" % (pid, os.waitstatus_to_exitcode(wait_status)), os.O_APPEND)
+
+
+def _copy_until_exit(pid: int, output: Copier, held_path: str) -> bool:
     """Whether it failed. It is not reaped, so no other process can take its group's number."""
     woken, wake = os.pipe2(os.O_NONBLOCK)
     signal.set_wakeup_fd(wake)
@@ -225,12 +239,21 @@ def _copy_until_exit(pid: int, output: Copier) -> bool:
     while not (ending := os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT | os.WNOHANG)):
         if woken in (ready := output.wait(woken)):
             os.read(woken, PIPE_BYTES)
+        if output.is_behind and _is_full(output.pipe):
+            _write(held_path, b"%20.3f\n" % time.monotonic())
         output.copy(read=output.pipe in ready)
     return bool(ending.si_status)
 
 
+def _is_full(pipe: int) -> bool:
+    """Whether a print would wait. Its bytes do not show that, since it fills by pages."""
+    with suppress(OSError), open(f"/proc/self/fd/{pipe}", "wb", buffering=0) as writing:
+        return not select.select([], [writing], [], 0)[1]
+    return True
+
+
 def _copy_to_the_end(output: Copier) -> None:
-    output.path = ""  # the exit has been told, so the log's name may pass to another rank
+    output.name = ""  # the exit has been told, so the log's name may pass to another rank
     while output.has_writers:
         output.copy(read=bool(output.wait()))
     deadline_s = time.monotonic() + LAST_RETRY_S
@@ -239,14 +262,13 @@ def _copy_to_the_end(output: Copier) -> None:
         output.copy()
 
 
-def _write(path: str, line: bytes, then_at: str = "") -> None:
+def _write(path: str, line: bytes, flags: int = 0) -> None:
     folder = os.path.dirname(path)
     try:
         os.makedirs(folder, 0o700, exist_ok=True)  # it may have been removed
         if os.lstat(folder).st_uid == os.geteuid():
-            with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+            with open(os.open(path, os.O_WRONLY | os.O_CREAT | flags, 0o600), "wb") as file:
                 file.write(line)
-            os.replace(path, then_at or path)
     except OSError:
         pass  # the rank is then judged by its board and its log
 

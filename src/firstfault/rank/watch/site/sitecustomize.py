@@ -89,6 +89,15 @@ def _log_behind(pipe: int) -> str:
     return log if name == os.path.basename(log).removesuffix(".log") + ".out" else ""
 
 
+def _exit(plain: Callable[[int], None], pid: int, path: str, status: int) -> None:
+    """It runs no exit handler. If the rank's waiter was killed, nobody else may see the status."""
+    try:
+        if os.getpid() == pid:
+            os.write(os.open(path, os.O_WRONLY | os.O_APPEND), b"%d %d\n" % (pid, status & 0xFF))
+    finally:
+        plain(status)
+
+
 def _run_the_sites_own() -> None:
     """This file hides any other of its name."""
     here = os.path.dirname(__file__)
@@ -100,6 +109,8 @@ def _run_the_sites_own() -> None:
 for _name in ("fsync", "fdatasync"):
     _plain = getattr(os, _name)
     setattr(os, _name, wraps(_plain)(partial(_sync, _plain)))
+if os.getsid(0) == os.getpid() and (_exits := os.environ.get("FIRSTFAULT_EXITS")):
+    os._exit = wraps(os._exit)(partial(_exit, os._exit, os.getpid(), _exits))  # type: ignore[assignment]
 if "FIRSTFAULT_STORE_PORT" in os.environ:  # an elastic script begins the watch itself
     sys.meta_path.insert(0, _AfterTorch())
 _run_the_sites_own()
