@@ -15,7 +15,6 @@ from msgspec.structs import replace
 from firstfault.agent.shell.host import HostAgent
 from firstfault.agent.shell.launch import Subprocesses
 from firstfault.agent.shell.rank_processes import RankProcesses
-from firstfault.agent.shell.rendezvous import MASTER_PORTS
 from firstfault.agent.shell.setup import Paths, Seams
 from firstfault.cli.run.local import free_ports
 from firstfault.config.cluster import Config
@@ -23,6 +22,7 @@ from firstfault.config.loading import validate
 from firstfault.evidence.batch import Batch, unseal
 from firstfault.job.ledgers import renewed
 from firstfault.job.view import View
+from firstfault.rank.progress import MASTER_PORTS
 from firstfault.wire.credentials import write_credentials
 from firstfault.wire.frames import frame
 from firstfault.wire.messages import Ack, Ask, Heartbeat

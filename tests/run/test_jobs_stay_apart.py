@@ -4,11 +4,14 @@ import os
 import signal
 import socket
 import time
+from contextlib import ExitStack
 
 import psutil
 import pytest
 
 from firstfault.cli.run.local import free_ports
+from firstfault.config.cluster import load_config
+from firstfault.rank.progress import MASTER_PORTS
 from tests.run.conftest import needs_torch, script, until
 
 pytestmark = pytest.mark.job
@@ -133,6 +136,36 @@ def test_a_taken_port_uses_no_restart_and_blames_no_host(run, tmp_path):
         assert job.wait() == 1
     assert job.told("the job has failed: the ranks cannot meet on port")
     assert not job.told("Verdict") and not job.told("Plan")
+
+
+@needs_torch
+@pytest.mark.parametrize("taken", [2, MASTER_PORTS])
+def test_a_restart_that_finds_its_port_taken_takes_the_next_and_counts_once(run, tmp_path, taken):
+    text = f"""
+        import os, time, torch.distributed as dist
+        dist.init_process_group("gloo")
+        life = os.environ["TORCHELASTIC_RESTART_COUNT"]
+        print("life", life, "met")
+        while not os.path.exists("{tmp_path}/go"):
+            time.sleep(0.05)
+        assert life == "2" or dist.get_rank() == 0
+        dist.barrier()
+        """
+    first = free_ports(1)
+    flags = "--local-hosts=2", "--max-restarts=2", f"--master-port={first}"
+    job = run(*flags, script(tmp_path, text))
+    until(lambda: job.output.count("life 0 met") == 2)
+    row = load_config(next(job.folder.glob("*/firstfault.toml"))).agent.master_port
+    with ExitStack() as others:
+        for life in range(1, taken + 1):
+            others.enter_context(socket.create_server(("", row + life % MASTER_PORTS)))
+        (tmp_path / "go").touch()
+        status = job.wait()
+    if taken == MASTER_PORTS:
+        assert status == 1 and job.told("the job has failed: the ranks cannot meet on port")
+    else:
+        assert status == 0 and job.output.count("life 2 met") == 2
+    assert not job.told("Verdict: attributed node0")
 
 
 def test_the_coordinator_imports_nothing_from_the_launch_folder(run, tmp_path):

@@ -41,6 +41,7 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # it up to date under the same `number`, since it changes nothing for the step protocol.
     recorded: Checkpoint | None = None
     last_folder: int = 0  # a hash of the path at which the ledger's earlier jobs last saved
+    false_starts: int = 0  # this job's restarts that were begun again on another port
 
     def trains(self, replica: int) -> bool:
         return replica not in self.healing and replica not in self.parked

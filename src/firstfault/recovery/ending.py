@@ -10,12 +10,14 @@ so. But ending is decided from exits alone, so that a job never idles for want o
 
 from collections import Counter
 from collections.abc import Callable, Container, Iterable
+from itertools import takewhile
 
 from firstfault.attribution.recurrence import OF_LIVE_RANKS
 from firstfault.job import hostlist
+from firstfault.rank.progress import MASTER_PORTS, PORT_TAKEN
 from firstfault.recovery.placement import places_of
 from firstfault.recovery.planner import Planner
-from firstfault.recovery.records import End, Replan
+from firstfault.recovery.records import End, Plan, Replan
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.roster import Roster
 from firstfault.recovery.state import JobState
@@ -59,9 +61,11 @@ class JobEnd:
             if failed and state.job.elastic and self._had_joined(duty.replica):
                 self._unreplaced[duty.replica] = host, duty.step
 
-    def end(self, now_s: float) -> End | None:
+    def end(self, now_s: float) -> End | Replan | None:
         """The ends that need no verdict. What processes do as they exit from these is no fault."""
         state, roster = self._state, self._roster
+        if self._had_a_false_start():
+            return None if state.paused else Replan(self._on_the_next_port())
         if self.refusal:
             return End("failed", roster.checkpoint, failure=self.refusal)
         if not self._has_exits and not state.view.stopping:
@@ -102,6 +106,30 @@ class JobEnd:
         if isinstance(plan, Hold):
             return End("failed", self._roster.checkpoint, failure=plan.reason)
         return Replan(plan)
+
+    def _had_a_false_start(self) -> bool:
+        """Whether a restart has found its store's port taken, and there is another to try."""
+        view = self._state.view
+        is_a_restart = view.lineage > view.first_epoch and not view.stopping
+        if not (is_a_restart and self.refusal.startswith(PORT_TAKEN)):
+            return False
+        tried = takewhile(lambda plan: plan.false_start, reversed(self._state.plans))
+        return sum(1 for _ in tried) < MASTER_PORTS
+
+    def _on_the_next_port(self) -> Plan:
+        """No rank has met another, so the last plan is carried out again as it was."""
+        view, last = self._state.view, self._state.plans[-1]
+        return Plan(
+            epoch=view.epoch + 1,
+            scope="full",
+            trigger="failure",
+            reason=f"{self.refusal.partition(';')[0]}, so they start again on the next",
+            escalation=last.escalation or "no_root",
+            replicas=tuple(range(self._state.job.dp)),
+            parked=view.parked,
+            restore=view.restore,
+            false_start=True,
+        )
 
     def _why_failed(self, now_s: float) -> str:
         state, roster = self._state, self._roster

@@ -67,6 +67,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     stopped: bool = False  # its parked replicas wait for `resume`, and not for a host
     follows_progress: bool = False  # the full restart before this one was not in vain
     vacant: tuple[int, ...] = ()  # those of a `stopped` plan's that do only wait for a host
+    false_start: bool = False  # the last plan's ranks could not meet, so this is no further restart
 
 
 class _Record(Struct, frozen=True, kw_only=True, tag=True):

@@ -66,7 +66,7 @@ class RestartCap:
             return False
         if self._trigger == "failure" and not self._verdicts:
             return False  # nothing shows that it is not the same fault again
-        before = self._roots_of(islice(reversed(state.plans), 1))
+        before = self._roots_of(islice(self._tries(), 1))
         findings = (each for verdict in self._verdicts.values() for each in verdict.findings)
         return all(each.hosts and before.isdisjoint(each.hosts) for each in findings)
 
@@ -81,9 +81,7 @@ class RestartCap:
             return None
         if policy.max_full_restarts:
             reason += f", and {repeats} full restarts have reached no new checkpoint"
-            tries = islice(
-                (each for each in reversed(state.plans) if each.scope == "full"), repeats
-            )
+            tries = islice((each for each in self._tries() if each.scope == "full"), repeats)
             if self._roots_of(tries).isdisjoint(roots):
                 return Hold(reason, AFTER_A_FIX)
             # One of those tries kept this host for want of a spare, so one without it is no repeat.
@@ -94,6 +92,10 @@ class RestartCap:
             asked = state.retried > state.planned
             return None if asked else Hold("an eviction would restart the job", _TO_EVICT)
         return Hold(f"{reason}, and no restart is allowed", _TO_ASK_FOR_RESTARTS)
+
+    def _tries(self) -> Iterable[Plan]:
+        """The latest first."""
+        return (plan for plan in reversed(self._state.plans) if not plan.false_start)
 
     def _roots_of(self, plans: Iterable[Plan]) -> set[str]:
         answered = (self._state.incidents[n - 1] for plan in plans for n in plan.incidents)

@@ -396,9 +396,12 @@ class JobState:
             "parked": _with(_without(view.parked, started), plan.parked),
         }
         if plan.scope == "full":
-            in_vain = not self.is_progress(plan.restore) and not plan.follows_progress
-            self.full_restarts = self.full_restarts + 1 if in_vain else 1
-            self.restarts += plan.trigger != "operator"
+            if plan.false_start:
+                changes.update(false_starts=view.false_starts + 1)
+            else:
+                in_vain = not self.is_progress(plan.restore) and not plan.follows_progress
+                self.full_restarts = self.full_restarts + 1 if in_vain else 1
+                self.restarts += plan.trigger != "operator"
             self.checkpoint = plan.restore
             changes.update(lineage=plan.epoch, restore=plan.restore, healing=(), generations={})
         else:

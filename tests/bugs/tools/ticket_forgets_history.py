@@ -5,18 +5,8 @@ have restarted it. With an unchanged script, every incident restarts every host.
 """
 
 import re
-import socket
 
 from kit import CONTROL, JOB, XID, Kit, run
-from rig import BASE
-
-
-def is_free(port):
-    try:
-        socket.create_server(("", port)).close()
-    except OSError:
-        return False
-    return True
 
 
 def show(site):
@@ -26,8 +16,6 @@ def show(site):
     def incident(host):
         count = len(site.get("c0", "/v1/incidents"))
         site.need("a ready spare", lambda: site.get("c0", "/v1/status")["ready_spares"])
-        # The hosts share one machine's eight ports, and an old store may still be starting.
-        site.need("the next store's port", lambda: is_free(BASE + 90 + (count + 1) % 8))
         site.http("c0", "/v1/events", {"id": str(count), "host": host, "lines": [XID]})
         site.need("a swap", lambda: rows()[host]["place"] is None)
         site.http("c0", "/v1/actions/release", {"hosts": [host]})

@@ -251,6 +251,7 @@ class Subprocesses:
         given, first = self._environment, assignment.rank - assignment.local_rank
         holders = (view.holder(job, place) for place in range(len(job.hosts)))
         cap = job.policy.max_restarts
+        restarts = assignment.generation - view.first_epoch - view.false_starts
         variables = {
             "RANK": assignment.rank,
             "LOCAL_RANK": assignment.local_rank,
@@ -265,7 +266,7 @@ class Subprocesses:
             "MASTER_PORT": port,
             "TORCHELASTIC_RUN_ID": given.get("TORCHELASTIC_RUN_ID", job.name),
             "TORCHELASTIC_ERROR_FILE": Path(assignment.log_path).with_suffix(".error.json"),
-            "TORCHELASTIC_RESTART_COUNT": assignment.generation - view.first_epoch,
+            "TORCHELASTIC_RESTART_COUNT": restarts,
             "TORCHELASTIC_MAX_RESTARTS": job.policy.max_full_restarts if cap is None else cap,
             "TORCHELASTIC_USE_AGENT_STORE": rendezvous.agent_has_store(job),
             "TORCH_NCCL_ASYNC_ERROR_HANDLING": given.get("TORCH_NCCL_ASYNC_ERROR_HANDLING", 1),

@@ -21,10 +21,10 @@ from firstfault.agent.shell.spawn import Pid
 from firstfault.files import replace_file
 from firstfault.job.spec import Job
 from firstfault.job.view import View
+from firstfault.rank.progress import MASTER_PORTS, PORT_TAKEN
 from firstfault.rank.run_folder import AGENT_BELL, Assignment
 from firstfault.store.disk import open_private
 
-MASTER_PORTS = 8
 BACKLOG = 1 << 16  # every rank may connect before the server has started; the kernel caps it
 EXIT_WAIT_S = 5.0
 EPHEMERAL_PORTS = Path("/proc/sys/net/ipv4/ip_local_port_range")
@@ -35,8 +35,11 @@ class PortTaken(OSError):
 
 
 def master_port(row: int, first: int | None, job: Job, view: View) -> int:
-    """Hosts restart at their own pace, so a life's port differs from the last one's."""
-    life = view.lineage if len(job.hosts) > 1 else 0
+    """Hosts restart at their own pace, so a life's port differs from the last one's.
+
+    A lone host's changes only when it has been found taken.
+    """
+    life = view.lineage if len(job.hosts) > 1 else view.false_starts
     return first if first and not life else row + life % MASTER_PORTS
 
 
@@ -74,7 +77,7 @@ def listen(assignment: Assignment, port: int) -> socket.socket:
     except OSError as error:
         cause = os.strerror(error.errno or 0)
         raise PortTaken(
-            f"the ranks cannot meet on port {port} of {assignment.host} ({cause}); "
+            f"{PORT_TAKEN} {port} of {assignment.host} ({cause}); "
             "choose another with --master-port or agent.master_port"
         ) from None
 

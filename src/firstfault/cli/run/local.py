@@ -18,7 +18,8 @@ from typing import Any
 
 import psutil
 
-from firstfault.agent.shell.rendezvous import MASTER_PORTS, ephemeral_ports
+from firstfault.agent.shell.rendezvous import ephemeral_ports
+from firstfault.rank.progress import MASTER_PORTS
 from firstfault.store.disk import open_private
 from firstfault.wire.credentials import write_credentials
 
