@@ -377,15 +377,90 @@ def test_a_coordinators_clock_that_jumps_changes_no_cost(elastic, jump_s, jumps_
     assert (cost(140.0).lost_s, cost(140.0).settled) == (pytest.approx(31 - elastic), True)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing lines two coordinators' clocks up")
-def test_a_second_proposer_whose_clock_differs_changes_no_cost():
-    ledger, ahead_ns = outage(), 3600 * S
+class Proposer:
+    """A real decider, which stamps records for a ledger. Host h0's clock is a day behind."""
+
+    def __init__(self, ahead_s=0.0):
+        self.ahead_s = ahead_s
+        self.decider = Decider("c0", ("c0",), None, self.at(0.0))
+        self.bookkeeper = self.decider._drafter.bookkeeper
+
+    def at(self, mono_s):
+        return Now(mono_s, int((90_000 + mono_s + self.ahead_s) * S))
+
+    def hears(self, step, mono_s, late_s=0.0):
+        view = self.decider.state.view
+        duty = Duty(0, view.generation(0), "training", view.number, step, moving=True, took_s=1.0)
+        self.bookkeeper.hear(Heartbeat(1, 2, 1, 0, (duty,), True), mono_s)
+        self.bookkeeper.host_clocks.hear("h0", int((3600 + mono_s - late_s) * S), mono_s)
+
+    def proposes(self, record, mono_s, history, *others):
+        draft = records.Entry(record=record, by="c0", wall_ns=0)
+        value = records.encode(self.bookkeeper.stamped(draft, self.at(mono_s)))
+        history.apply(value)
+        for each in (self, *others):
+            each.decider.on_chosen(value, each.at(mono_s))
+        return value
+
+
+def trained_for_100_s(history, first, *others):
+    values = [
+        first.proposes(
+            records.Begin(replace(Scene().job, spares=("spare0",))), 0.0, history, *others
+        )
+    ]
+    for step in range(1, 101):
+        for each in (first, *others):
+            each.hears(step, float(step))
+        if step == 1:
+            values.append(first.proposes(records.Healed((0, 1, 2)), 1.0, history, *others))
+    return values
+
+
+@pytest.mark.parametrize("ahead_s", [0, 3600, -3600])
+@pytest.mark.parametrize("second", ["was up", "was paused", "starts"])
+def test_a_second_proposer_whose_clock_differs_changes_no_cost(second, ahead_s):
+    history, scene, first, other = History(), Scene(), Proposer(), Proposer(ahead_s)
+    values = trained_for_100_s(history, first, *[other] * (second != "starts"))
+    scene.fault(2, "device")
+    ruling = records.Ruling(scene.verdict(), bundle.encode(scene.bundle()), held="paused")
+    values.append(first.proposes(ruling, 101.0, history, *[other] * (second == "was up")))
+    if second == "was paused":
+        other.hears(100, 120.0, late_s=19.5)
+    for value in {"was up": [], "was paused": values[-1:], "starts": values}[second]:
+        other.decider.on_chosen(value, other.at(120.0))
     plan = records.Plan(epoch=1, scope="full", trigger="failure", reason="", replicas=(0, 1, 2),
-                        moves={2: "spare0"}, incidents=(1,))  # fmt: skip
-    ledger.add(records.Replan(plan), wall_ns=1125 * S)
-    at_ns = 1131 * S + ahead_ns
-    ledger.add(records.Healed((0, 1, 2)), wall_ns=at_ns, pace=Pace(1, 102, at_ns, 1.0))
-    assert goodput.report(folded(ledger), None, at_ns, None).lost_s == pytest.approx(30)
+                        moves={2: "spare0"}, incidents=(1,),
+                        closings=(records.Closing(1, "replaced", ""),))  # fmt: skip
+    other.bookkeeper.host_clocks.hear("h0", 3724 * S, 124.0)
+    other.proposes(records.Replan(plan), 125.0, history)
+    other.hears(101, 131.0)
+    other.proposes(records.Healed((0, 1, 2)), 131.0, history)
+    cost = goodput.Figures(history, None, other.at(140.0).wall_ns).of_incident(1)
+    assert (cost.lost_s, cost.settled) == (pytest.approx(30), True)
+
+
+@pytest.mark.parametrize(("dead_s", "lost_s"), [(0.5, 0), (100, 99)])
+def test_time_in_which_no_rank_is_heard_is_no_training(dead_s, lost_s):
+    history, proposer = History(), Proposer()
+    trained_for_100_s(history, proposer)
+    now = proposer.at(100.0 + dead_s)
+    during = goodput.report(history, proposer.decider.live(now), now.wall_ns, None)
+    proposer.proposes(records.End("stopped"), now.mono_s, history)
+    after = goodput.report(history, None, now.wall_ns + 50 * S, None)
+    for report in (during, after):
+        assert report.lost_s == pytest.approx(lost_s)
+        assert report.goodput == pytest.approx(1 - lost_s / (99 + dead_s))
+
+
+def test_nor_is_it_known_to_be_once_the_coordinators_have_restarted_too():
+    history, restarted = History(), Proposer()
+    for value in trained_for_100_s(history, Proposer()):
+        restarted.decider.on_chosen(value, restarted.at(150.0))
+    now = restarted.at(200.0)
+    assert goodput.report(history, restarted.decider.live(now), now.wall_ns, None).unmeasured == 1
+    restarted.proposes(records.End("stopped"), 200.0, history)
+    assert goodput.report(history, None, now.wall_ns, None).unmeasured == 1
 
 
 @pytest.mark.xfail(strict=True, reason="a host's clock is measured once, at the verdict")

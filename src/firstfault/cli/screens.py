@@ -193,8 +193,8 @@ def report(found: Report) -> list[str]:
         f"Dropped: {words.count(found.replica_steps_dropped, 'replica-step')}.",
     ]
     if found.unmeasured:
-        older = words.count(found.unmeasured, "disturbance")
-        lines.append(f"That leaves out {older}, whose cost an earlier release did not record.")
+        unknown = words.count(found.unmeasured, "disturbance")
+        lines.append(f"That leaves out {unknown}, whose cost was not recorded.")
     if not found.counts_redone:
         lines.append("That leaves out any work that the script redid, since it reports no steps.")
     if found.causes:

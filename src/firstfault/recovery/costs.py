@@ -10,7 +10,7 @@ A *charge* opens with a verdict, a sit-out, a plan or a start with too few hosts
 by the first step after its replicas train again. The charges that are open in a period share its
 loss equally. A replica that is parked costs the others no time once they have stepped without it,
 so then its charge only counts the steps that it misses. A slow host is also charged for the steps
-by which it was named.
+by which it was named. A job that is ended as it stands still, with no verdict, is charged for that.
 Nothing is decided on these figures. See journal/what-an-incident-cost.md.
 """
 
@@ -65,6 +65,7 @@ class Costs:
         self._paying: list[Charge] = []  # those of `open` that may still cost the others time
         self._usual: Pace | None = None  # the latest stamp that knew the usual step
         self._copying: set[int] = set()  # replicas that were last admitted at a boundary
+        self.clocks_s: dict[str, float] = {}  # of the entry with which the disturbance began
 
     @property
     def disturbed(self) -> bool:
@@ -73,11 +74,15 @@ class Costs:
     def apply(self, entry: Entry) -> None:
         """Call it just after the job's state has applied the same entry."""
         record, state, pace = entry.record, self._state, entry.pace
+        if not self._paying:
+            self.clocks_s = entry.clocks_s
         rejoined = set(record.replicas) if isinstance(record, records.Healed) else set()
         if pace:
             self._count(pace, self.open, rejoined - self._copying)
         self._note_copying(record, rejoined)
         if isinstance(record, records.Begin | records.End):
+            if isinstance(record, records.End) and record.reason != "finished":
+                self._charge_last_stall(entry)
             self._end_job(entry.wall_ns)
             if isinstance(record, records.Begin) and state.running and state.view.parked:
                 charge = self._open("parked", entry.wall_ns, state.view.parked)
@@ -236,6 +241,19 @@ class Costs:
             earlier.cause, earlier.settled = "", True
         self.open = [each for each in self.open if not each.settled]
         return [charge]
+
+    def _charge_last_stall(self, end: Entry) -> None:
+        """With no stamp, its proposer has heard no rank since it started, and cannot time that."""
+        pace = end.pace
+        if self._paying or self._pace is None or (pace and not pace.stands):
+            return
+        charge = self._open("last_stall", end.wall_ns, [])
+        if pace:
+            charge.from_ns, charge.paid_ns = pace.at_ns, end.wall_ns
+            charge.lost_s = max(
+                0.0, (end.wall_ns - pace.at_ns) / 1e9 - pace.step_s * bool(pace.step)
+            )
+        charge.measured = pace is not None
 
     def _open(self, cause: str, wall_ns: int, replicas: Iterable[int]) -> Charge:
         charge = Charge(cause, wall_ns, set(replicas))

@@ -31,9 +31,12 @@ class Pacer:
         self._usual_s: deque[float] = deque(maxlen=STEPS_AVERAGED)
         self._disturbed_s = 0.0  # steps that began before this are not usual ones
         self._resumed_s = 0.0  # when a script with no steps last moved after standing still
+        self._moving_at_s = 0.0  # when a host last said that a rank moves, or has leave not to
 
     def hear(self, beat: Heartbeat, view: View, disturbed: bool, now_s: float) -> None:
         seen = self._seen
+        if any(duty.moving for duty in beat.duties):
+            self._moving_at_s = now_s
         if disturbed:
             self._disturbed_s = now_s
         for duty in beat.duties:
@@ -52,7 +55,7 @@ class Pacer:
                 last.at_s = min(last.at_s, at_s) if duty.step else max(last.at_s, at_s)
                 last.took_s = last.took_s or duty.took_s
 
-    def pace(self, now: Now) -> Pace | None:
+    def pace(self, now: Now, heartbeat_s: float = 0.0) -> Pace | None:
         if not self._seen:
             return None
         last, times_s = self._seen[-1], self._usual_s
@@ -66,6 +69,7 @@ class Pacer:
             spread_s=stdev(usual_s) if len(usual_s) > 1 else 0.0,
             samples=len(usual_s),
             ran_s=0.0 if last.step else last.at_s - self._resumed_s,
+            stands=now.mono_s - self._moving_at_s > heartbeat_s + STOOD_STILL_S,
         )
 
     def step_times(self, now: Now) -> tuple[StepTime, ...]:

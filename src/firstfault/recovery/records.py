@@ -275,6 +275,7 @@ class Pace(Struct, frozen=True, array_like=True):
     spread_s: float = 0.0  # their standard deviation
     samples: int = 0  # how many they were
     ran_s: float = 0.0  # with no steps: for how long up to `at_ns` the job had kept moving
+    stands: bool = False  # for a while now, no rank has been heard to move
 
 
 class Entry(Struct, frozen=True, kw_only=True):
@@ -288,6 +289,8 @@ class Entry(Struct, frozen=True, kw_only=True):
     request_id: str = ""  # makes an operator's retry count once
     pace: Pace | None = None
     lost: int = 0  # records that agents had seen and no disk held. The ledger starts anew here
+    # If a disturbance may begin with it: how far a few hosts' clocks are ahead of `wall_ns`'s.
+    clocks_s: dict[str, float] = {}
 
 
 _decoder = msgspec.msgpack.Decoder(Entry)

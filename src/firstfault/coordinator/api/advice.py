@@ -27,6 +27,8 @@ CAUSES = {
     "passed": "ranks gave up",
     "sit_out": "sit-out with no verdict",
     "unruled": "stall with no verdict yet",
+    "unheard": "no rank heard to move",
+    "last_stall": "stalled or unheard at the job's end",
     "regroup": "group formed again",
     "failure": "restart",
     "refill": "parked replica refilled",

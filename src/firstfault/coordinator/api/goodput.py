@@ -59,13 +59,21 @@ def _part_since(charge: Charge, since_ns: int) -> Charge | None:
 
 
 def _unruled_stall(history: History, live: Live | None, now_ns: int) -> list[Charge]:
-    """The ledger has no charge for a stall until its verdict, which may wait for a quorum."""
-    if not (live and live.pace and live.moving is False and live.stalled):
+    """The ledger has no charge for a stall until its verdict, which may wait for a quorum.
+
+    A job that is not heard gets none at all. That time counts as lost until it is heard again.
+    """
+    if not live or live.moving or history.costs.disturbed or not history.state.running:
         return []
-    if history.costs.disturbed or not history.state.running:
+    if (pace := live.pace) is None:
+        has_trained = bool(history.runs) and history.runs[-1].to_ns is None
+        is_unheard = has_trained and not live.unheard_s.keys().isdisjoint(history.state.places)
+        return [Charge("unheard", now_ns, set(), measured=False)] * is_unheard
+    if not (pace.stands if live.moving is None else live.stalled):
         return []
-    lost_s = (now_ns - live.pace.at_ns) / 1e9 - live.pace.step_s
-    return [Charge("unruled", live.pace.at_ns, set(), lost_s=lost_s, paid_ns=now_ns)] * (lost_s > 0)
+    cause = "unheard" if live.moving is None else "unruled"
+    lost_s = (now_ns - pace.at_ns) / 1e9 - pace.step_s
+    return [Charge(cause, pace.at_ns, set(), lost_s=lost_s, paid_ns=now_ns)] * (lost_s > 0)
 
 
 def _cost(charge: Charge) -> Cost:

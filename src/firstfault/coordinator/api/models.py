@@ -224,7 +224,7 @@ class Report(Struct, frozen=True, kw_only=True):
     margin_s: float = 0.0  # as in `Cost`
     brief: str = ""  # likewise
     replica_steps_dropped: int
-    unmeasured: int  # disturbances that an earlier release recorded, which count as nothing
+    unmeasured: int  # disturbances whose cost was not recorded, which count as nothing
     counts_redone: bool = True  # as in `Cost`. If not, or with any unmeasured, goodput is a bound
     causes: tuple[Share, ...]  # worst first
     hosts: tuple[str, ...]  # with incidents, worst first: by their number, then by their cost

@@ -12,6 +12,10 @@ from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Heartbeat
 
 JUMP_NS = 5 * 10**8
+_MAY_DISTURB = (
+    records.Begin | records.Ruling | records.Replan | records.Evict
+    | records.SitOut | records.Regroup | records.Close | records.Dismiss
+)  # fmt: skip
 
 
 class Bookkeeper:
@@ -19,40 +23,47 @@ class Bookkeeper:
         self._state, self.costs = state, Costs(state)
         self.pacer, self.host_clocks = Pacer(), HostClocks()
         self._began_at: Now | None = None  # the disturbance that is under way
+        self._apart_ns: int | None = None  # this clock, then, from that of its first record
 
     def hear(self, beat: Heartbeat, now_s: float) -> None:
         self.pacer.hear(beat, self._state.view, self.costs.disturbed, now_s)
 
     def jumped_ns(self, now: Now) -> int:
-        """How far this machine's clock has been set since the disturbance began.
+        """How far this machine's clock is from the one by which the disturbance began.
 
-        Its records are stamped without that, since a cost is the time between two of them.
+        It may have been set since, or that may be another coordinator's. Its records are stamped
+        without the difference, since a cost is the time between two of them.
         """
         if self._began_at is None or not self.costs.disturbed:
             return 0
         passed_ns = int((now.mono_s - self._began_at.mono_s) * 1e9)
-        jumped_ns = now.wall_ns - self._began_at.wall_ns - passed_ns
+        apart_ns = self._apart_ns
+        if apart_ns is None:  # it had heard no host yet, as when it has just started
+            apart_ns = self.host_clocks.apart_ns(self.costs.clocks_s, self._began_at) or 0
+        jumped_ns = now.wall_ns - self._began_at.wall_ns - passed_ns + apart_ns
         return jumped_ns if abs(jumped_ns) > JUMP_NS else 0
 
     def steady(self, now: Now) -> Now:
         return Now(now.mono_s, now.wall_ns - self.jumped_ns(now))
 
     def pace(self, now: Now) -> Pace | None:
-        return self.pacer.pace(self.steady(now))
+        return self.pacer.pace(self.steady(now), self._state.job.timing.heartbeat_s)
 
     def stamped(self, draft: Entry, now: Now) -> Entry:
         record, steady = draft.record, self.steady(now)
         if isinstance(record, records.Ruling):
             record = replace(record, ahead_s=self.host_clocks.ahead_s(steady))
+        if not self.costs.disturbed and isinstance(record, _MAY_DISTURB):
+            draft = replace(draft, clocks_s=self.host_clocks.sample_s(steady))
         return replace(draft, record=record, wall_ns=steady.wall_ns, pace=self.pace(now))
 
     def restore(self, costs: Costs, now: Now) -> None:
         vars(self.costs).update(vars(costs), _state=self._state)
-        self._began_at = now
+        self._began_at, self._apart_ns = now, None
 
     def apply(self, entry: Entry, now: Now) -> None:
         if self._began_at is None or not self.costs.disturbed:
-            self._began_at = now
+            self._began_at, self._apart_ns = now, self.host_clocks.apart_ns(entry.clocks_s, now)
         self.costs.apply(entry)
         self.costs.forget_settled()
         if isinstance(entry.record, records.Begin):
