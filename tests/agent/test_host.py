@@ -21,8 +21,7 @@ from firstfault.config.cluster import Config
 from firstfault.config.loading import validate
 from firstfault.evidence.batch import Batch, unseal
 from firstfault.job.ledgers import renewed
-from firstfault.job.view import View
-from firstfault.rank.progress import MASTER_PORTS
+from firstfault.job.view import MASTER_PORTS, View
 from firstfault.wire.credentials import write_credentials
 from firstfault.wire.frames import frame
 from firstfault.wire.messages import Ack, Ask, Heartbeat

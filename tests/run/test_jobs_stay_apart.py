@@ -11,7 +11,7 @@ import pytest
 
 from firstfault.cli.run.local import free_ports
 from firstfault.config.cluster import load_config
-from firstfault.rank.progress import MASTER_PORTS
+from firstfault.job.view import MASTER_PORTS
 from tests.run.conftest import needs_torch, script, until
 
 pytestmark = pytest.mark.job

@@ -25,7 +25,7 @@ from firstfault.agent.shell.setup import Paths
 from firstfault.cli.run.local import free_ports
 from firstfault.config.cluster import load_config
 from firstfault.config.writing import dump_toml
-from firstfault.rank.progress import MASTER_PORTS
+from firstfault.job.view import MASTER_PORTS
 from tests.site.networks import Loopback, TwoNetworks
 
 EXAMPLES = Path(__file__).parents[2] / "examples"

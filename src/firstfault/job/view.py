@@ -4,6 +4,9 @@ from msgspec import Struct
 
 from firstfault.job.spec import Job
 
+MASTER_PORTS = 8  # on which an unchanged script's lives meet, in turn
+PORT_TAKEN = "the ranks cannot meet on port"  # begins the one refusal that a restart can mend
+
 
 class Checkpoint(Struct, frozen=True, order=True, array_like=True):
     """Names an immutable checkpoint. A rollback repeats step numbers, so a step is not enough."""

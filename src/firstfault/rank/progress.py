@@ -6,8 +6,6 @@ from firstfault.evidence.positions import Op, RankState
 from firstfault.job.view import Checkpoint
 
 START_ALLOWANCE_S = 10.0  # beyond twice the job's `resync_s`, until a rank first publishes
-MASTER_PORTS = 8  # on which an unchanged script's lives meet, in turn
-PORT_TAKEN = "the ranks cannot meet on port"  # begins the one refusal that a restart can mend
 SLICE = " slice"  # follows the address of a GPU of which a rank has only a MIG instance
 
 

@@ -14,7 +14,7 @@ from itertools import takewhile
 
 from firstfault.attribution.recurrence import OF_LIVE_RANKS
 from firstfault.job import hostlist
-from firstfault.rank.progress import MASTER_PORTS, PORT_TAKEN
+from firstfault.job.view import MASTER_PORTS, PORT_TAKEN
 from firstfault.recovery.placement import places_of
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.records import End, Plan, Replan

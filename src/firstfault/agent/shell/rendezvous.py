@@ -20,8 +20,7 @@ from firstfault.agent.shell import store_server
 from firstfault.agent.shell.spawn import Pid
 from firstfault.files import replace_file
 from firstfault.job.spec import Job
-from firstfault.job.view import View
-from firstfault.rank.progress import MASTER_PORTS, PORT_TAKEN
+from firstfault.job.view import MASTER_PORTS, PORT_TAKEN, View
 from firstfault.rank.run_folder import AGENT_BELL, Assignment
 from firstfault.store.disk import open_private
 

@@ -19,7 +19,7 @@ from typing import Any
 import psutil
 
 from firstfault.agent.shell.rendezvous import ephemeral_ports
-from firstfault.rank.progress import MASTER_PORTS
+from firstfault.job.view import MASTER_PORTS
 from firstfault.store.disk import open_private
 from firstfault.wire.credentials import write_credentials
 
