@@ -43,9 +43,7 @@ def idle_ranks(case: Case) -> None:
         if host in case.blamed or host in facts.faulted:
             continue
         first = max(idle, key=lambda position: position.still_s - position.allowed_s)
-        # News of a view, or a donor's answer, may not get through to it.
-        is_cut_off = host in unreachable or (unreachable and host in facts.silences)
-        if is_cut_off and (first.pending or first.state == "ready"):
+        if unreachable and _may_lack_a_message(case, first, unreachable):
             continue
         if first.state == "crashed":
             case.suspect([host], f"rank {first.rank} crashed; its record is on its way")
@@ -57,6 +55,15 @@ def idle_ranks(case: Case) -> None:
             together.setdefault(facts.circle(first.rank), []).append(first)
     for circle, stuck in sorted(together.items()):
         _judge_together(case, circle, stuck)
+
+
+def _may_lack_a_message(case: Case, at: Position, unreachable: set[str]) -> bool:
+    """News of a view, a donor's answer, or the word to begin, which any one twin may owe it."""
+    facts, host = case.facts, case.facts.host(at.rank)
+    if host in unreachable or host in facts.silences:
+        return bool(at.pending) or at.state == "ready"
+    is_admitted = at.state == "ready" and not facts.heals(at.rank)
+    return is_admitted and not unreachable.isdisjoint(facts.hosts(case.controls.twins(at.rank)))
 
 
 def _control(case: Case, at: Position) -> Position | None:
