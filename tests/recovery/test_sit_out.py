@@ -370,3 +370,16 @@ def test_a_replica_that_drops_out_again_before_it_has_trained_is_counted_again(w
         site.record(record)
         laggards.apply(records.Entry(record=record, by="c0", wall_ns=1))
     assert len(laggards.upsets["h2"]) == counted
+
+
+@pytest.mark.parametrize(("result", "upset"), [("silent", "h2"), ("answered", "")])
+def test_whether_a_cut_counts_against_a_host_does_not_depend_on_who_tells_first(result, upset):
+    spares = ("s0", "s1", "s2")
+    site = Site(dp=2, spares=spares)
+    site.beats |= {spare: Heartbeat(1, 2, 1, 0, (), True) for spare in spares}
+    site.rank(3, HERE, "inside", for_s=3.0)
+    site.probes("h2", "silent", by=("h0", "h1", "h3"))
+    assert site.after(2.0) == ()
+    site.probes("h2", result, by=spares)
+    assert site.after() == (1,)
+    assert site.model.next_record().upset == upset

@@ -84,7 +84,10 @@ class _Poll(NamedTuple):
 
     @property
     def is_lost(self) -> bool:
-        return len(self.against) >= WITNESSES_NEEDED and self._outnumbers_the_rest(self.against)
+        """Not while the votes still to come could decide whether it is away."""
+        is_open = not self.is_away and 2 * len(self.side) < len(self.voters)
+        is_outvoted = self._outnumbers_the_rest(self.against)
+        return len(self.against) >= WITNESSES_NEEDED and is_outvoted and not is_open
 
     @property
     def is_won(self) -> bool:
