@@ -1,10 +1,15 @@
 """Slow hosts, as two coordinators see them. Both hold the same ledger."""
 
+import pytest
+
+from firstfault.coordinator.api.history import History
 from firstfault.effects import Now
 from firstfault.job.spec import Job, Policy
 from firstfault.recovery import records
 from firstfault.recovery.laggards import Laggards
 from firstfault.recovery.roster import Roster
+from firstfault.recovery.speeds import Speeds, Timed
+from firstfault.recovery.standing import Reason
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Duty, Heartbeat
 
@@ -12,20 +17,23 @@ HOSTS = ("h0", "h1", "h2", "h3")
 
 
 class Site:
-    def __init__(self, spares=()):
-        self.state, self.now_s, self.step = JobState(), 0.0, 0
+    def __init__(self, spares=(), per_host=1):
+        self.state, self.history, self.now_s, self.step = JobState(), History(), 0.0, 0
+        self.heavy, self.untimed = set(), set()  # replicas, wherever they run
         self.rosters = {name: Roster(name, 3, 0.0) for name in ("c0", "c1")}
         self.laggards = {name: Laggards(self.state, each) for name, each in self.rosters.items()}
         self.slow, self.deaf = set(), set()
-        job = Job(dp=4, ranks_per_host=1, hosts=HOSTS, spares=spares, policy=Policy(swap="root"))
+        dp, policy = 4 * per_host, Policy(swap="root")
+        job = Job(dp=dp, ranks_per_host=per_host, hosts=HOSTS, spares=spares, policy=policy)
         for roster in self.rosters.values():
             roster.set_timing(job.timing)
-        self.choose(records.Begin(job), records.Healed((0, 1, 2, 3)))
+        self.choose(records.Begin(job), records.Healed(tuple(range(dp))))
 
     def choose(self, *chosen):
         for record in chosen:
             entry = records.Entry(record=record, by="c1", wall_ns=int(self.now_s * 1e9))
             self.state.apply(entry)
+            self.history.apply(records.encode(entry))
             for each in self.laggards.values():
                 each.apply(entry)
 
@@ -43,14 +51,29 @@ class Site:
                 self.choose(records.Admit(healing), records.Healed(healing))
 
     def _beat(self, host):
-        view, duties = self.state.view, ()
-        if (place := self.state.places.get(host)) is not None:
-            duty = Duty(
-                place, view.generation(place), "training", view.number, self.step,
-                first_rank=place, computed_s=1.5 if host in self.slow else 0.5,
-            )  # fmt: skip
-            duties = (duty,)
+        view = self.state.view
+        duties = tuple(
+            Duty(
+                replica, view.generation(replica), "training", view.number, self.step,
+                first_rank=replica, computed_s=self._computed_s(host, replica),
+            )
+            for replica in sorted(self.state.replicas_on([host]))
+        )  # fmt: skip
         return Heartbeat(1, self.state.slot, 1, 0, duties, True)
+
+    def _computed_s(self, host, replica):
+        if replica in self.untimed:
+            return 0.0
+        return 1.5 if host in self.slow or replica in self.heavy else 0.5
+
+    def train_until_swapped(self):
+        while not self.state.plans:
+            assert self.step < 60
+            self.train(1)
+
+    @property
+    def drained(self):
+        return [each.host for each in self.history.quarantines]
 
     @property
     def incidents(self):
@@ -105,3 +128,70 @@ def test_a_successor_that_kept_up_is_named_when_it_turns_slow():
     site.train(15)
     assert [host for host, _ in site.incidents] == ["h1", "s0"]
     assert set(site.state.aside) == {"h1", "s0"}
+
+
+def swapped_h1(heavy=None, **options):
+    site = Site(spares=("s0", "s1"), **options)
+    site.train(10)
+    site.slow, site.heavy = ({"h1"}, set()) if heavy is None else (set(), {heavy})
+    site.train_until_swapped()
+    return site
+
+
+def test_a_slow_host_is_drained_once_its_successor_has_kept_up():
+    site = swapped_h1()
+    assert (set(site.state.aside), site.drained) == ({"h1"}, [])
+    site.train(15)
+    assert (site.incidents, site.drained) == ([("h1", "confirmed")], ["h1"])
+
+
+def test_a_slow_host_is_drained_when_the_job_ends_before_its_successor_is_timed():
+    site = swapped_h1()
+    site.choose(records.End("stopped"))
+    assert site.drained == ["h1"]
+
+
+def test_a_host_whose_work_was_slow_is_never_drained_nor_confirmed():
+    site = swapped_h1(heavy=1)
+    site.train(20)
+    site.heavy.clear()
+    site.train(20)
+    site.choose(records.End("stopped"))
+    assert (site.incidents, site.state.aside, site.drained) == ([("h1", "replaced")], {}, [])
+
+
+def test_a_host_whose_work_was_slow_keeps_only_its_other_reasons():
+    site = swapped_h1(heavy=1)
+    site.state.standings.add("h1", Reason("strike", "a rank crashed", int(site.now_s * 1e9)))
+    site.train(20)
+    assert (site.state.aside, site.state.strikes) == ({}, {"h1": 1})
+
+
+def test_a_place_is_still_watched_after_an_operator_released_its_slow_host():
+    site = swapped_h1()
+    site.slow.clear()
+    site.choose(records.Release(("h1",)))
+    site.train(15)
+    site.slow.add("s0")
+    site.train(15)
+    assert [host for host, _ in site.incidents] == ["h1", "s0"]
+    assert set(site.state.aside) == {"s0"}
+
+
+@pytest.mark.parametrize("heavy", [8, 11, 15])
+def test_a_successor_has_kept_up_only_once_each_of_its_replicas_has(heavy):
+    site = swapped_h1(heavy=heavy, per_host=8)
+    site.untimed.add(heavy)
+    site.train(15)
+    site.untimed.clear()
+    site.train(30)
+    assert (site.incidents, site.state.aside) == ([("h1", "replaced")], {})
+
+
+def test_a_host_stays_slow_while_a_block_of_its_quick_replicas_is_timed():
+    speeds = Speeds()
+    for _ in range(10):
+        for block in (range(0, 16, 2), range(1, 16, 2)):
+            times = (Timed(f"h{r // 2}", r, 0, 1.5 if r == 0 else 0.5) for r in block)
+            speeds.take_round(times, 2.0)
+    assert set(speeds.slow) == {"h0"}

@@ -94,7 +94,7 @@ class Laggards:
             for upset in (each[-1] for each in self.upsets.values() if not each[-1].out_ns):
                 if upset.record.replicas[0] in record.replicas:
                     upset.out_ns = entry.wall_ns - upset.wall_ns
-        elif isinstance(record, records.Release):
+        elif isinstance(record, records.Release) and record.incident is None:
             self.upsets = {h: each for h, each in self.upsets.items() if h not in record.hosts}
         elif isinstance(record, records.Begin):
             self._speeds, self._round, self._timed_from = Speeds(), (0, -inf), {}
@@ -163,8 +163,7 @@ class Laggards:
 
     def _confirmation(self, incident: Incident) -> Record | None:
         state, (host,) = self._state, incident.verdict.hosts
-        against = (reason.incident for reason in state.standings.reasons.get(host, ()))
-        if not _is_unconfirmed(incident) or incident.number not in against:
+        if not incident.is_unconfirmed or incident.cleared:
             return None
         successor = state.view.holder(state.job, state.topology.place(incident.verdict.ranks[0]))
         if successor in ("", host) or not self._is_up_to_speed(successor):
@@ -182,9 +181,9 @@ class Laggards:
             return None
         if (earlier := self._predecessor(seen.host)) is None:
             return self._rule(seen, now)
-        (host,) = earlier.verdict.hosts
-        against = {reason.incident for reason in self._state.standings.reasons.get(host, ())}
-        return records.Release((host,), automatic=True) if against == {earlier.number} else None
+        if earlier.cleared:
+            return None
+        return records.Release(earlier.verdict.hosts, automatic=True, incident=earlier.number)
 
     def _rule(self, seen: Slowness | Upsets, now: Now) -> Record | None:
         state = self._state
@@ -294,12 +293,16 @@ class Laggards:
         ranks = self._state.topology.ranks_at(place)
         swapped = (each for each in self._incidents("slow") if each.plan)
         latest = next((each for each in swapped if ranks[0] in each.verdict.ranks), None)
-        return latest if latest and _is_unconfirmed(latest) else None
+        return latest if latest and latest.is_unconfirmed else None
 
     def _is_up_to_speed(self, host: str) -> bool:
         """A coordinator that has just started has seen nothing against it yet."""
-        replica = min(self._state.replicas_on([host]))
-        return replica not in self._state.unproven and self._speeds.has_kept_up(host)
+        state = self._state
+        replicas = state.replicas_on([host]).difference(state.view.parked)
+        return bool(replicas) and all(
+            replica not in state.unproven and self._speeds.has_kept_up(host, replica)
+            for replica in replicas
+        )
 
 
 def _is_another(record: records.SitOut, last: _Upset) -> bool:
@@ -309,10 +312,6 @@ def _is_another(record: records.SitOut, last: _Upset) -> bool:
     """
     came_back = record.replicas == last.record.replicas and UNFORMED not in record.reason
     return bool(last.out_ns) or came_back
-
-
-def _is_unconfirmed(incident: Incident) -> bool:
-    return bool(incident.plan and incident.closing and incident.closing.how == "replaced")
 
 
 def _is_worth_naming(seen: Slowness) -> bool:

@@ -185,6 +185,7 @@ class RemoveSpares(_Record, frozen=True):
 class Release(_Record, frozen=True):
     hosts: tuple[str, ...]
     automatic: bool = False  # nobody has looked at them, so a record that comes late still counts
+    incident: int | None = None  # if given, only its verdict is withdrawn
 
 
 class Pause(_Record, frozen=True):

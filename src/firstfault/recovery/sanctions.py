@@ -60,20 +60,25 @@ def confirmation(state: JobState, host: str, reason: str) -> Closing | None:
 
 
 def may_be_cleared(state: JobState, host: str) -> bool:
-    """Whether it is quarantined only for failures that may yet turn out to be the job's."""
+    """Whether it is quarantined only for what may yet turn out to be the job's."""
     reasons = state.standings.reasons.get(host, ())
     return all(
-        each.rests_on and each.incident and _may_come_back(state, each.incident)
+        each.incident and _may_come_back(state, each.incident, bool(each.rests_on))
         for each in reasons
         if each.kind == "record" or (each.aside and each.aside.standing == "quarantined")
     )
 
 
-def _may_come_back(state: JobState, number: int) -> bool:
-    """Until the job has got past that point: in the same rank, and with the same batch."""
+def _may_come_back(state: JobState, number: int, is_a_failure: bool) -> bool:
+    """Until the job has got past that point: in the same rank, and with the same batch.
+
+    Slowness may, until another host has kept up in the same place.
+    """
     incident = state.incidents[number - 1]
     if not state.running or incident.slot < state.begun:
         return False
+    if not is_a_failure:
+        return incident.verdict.findings[0].trouble == "slow" and incident.is_unconfirmed
     later = (each for each in state.unsettled.values() if each.number > number)
     if number in state.unsettled or any(f.repeats for each in later for f in each.failures()):
         return True

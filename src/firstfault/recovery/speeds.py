@@ -30,13 +30,22 @@ class Timed(NamedTuple):
     computed_s: float
 
 
+_Part = tuple[str, int]  # a host, and one of the replicas that it runs
+
+
 class Speeds:
     def __init__(self) -> None:
         self._samples: dict[int, dict[str, deque[Sample]]] = {}  # by replica and host
         # By round: how much some hosts' logarithms changed, beside their twins and their peers.
         self._changes: deque[list[tuple[float, float]]] = deque(maxlen=max(WINDOWS))
-        self.slow: dict[str, Slowness] = {}  # the hosts that are slower beyond doubt
-        self._kept_up = Counter[str]()  # the rounds in a row, up to the latest
+        self._slow: dict[_Part, Slowness] = {}
+        self._kept_up: dict[str, Counter[int]] = {}  # by replica: the latest rounds in a row
+
+    @property
+    def slow(self) -> dict[str, Slowness]:
+        """The hosts that are slower beyond doubt, each in the replica that it delays most."""
+        worst_last = sorted(self._slow.values(), key=lambda seen: seen.delay_s)
+        return {seen.host: seen for seen in worst_last}
 
     def take_round(self, times: Iterable[Timed], step_s: float) -> None:
         twins_s = dict(_others_median(list(times), lambda t: t.shard, lambda t: t.computed_s))
@@ -55,48 +64,52 @@ class Speeds:
             histories.append(by_host[timed.host])
             histories[-1].append(Sample(timed.computed_s, twins_s[timed], peers.get(timed, 1.0)))
             keeps_up = histories[-1][-1].ratio < NAMED_RATIO
-            self._kept_up[timed.host] = self._kept_up[timed.host] + 1 if keeps_up else 0
+            if timed.host not in self._kept_up:
+                self._kept_up[timed.host] = Counter()
+            rounds = self._kept_up[timed.host]
+            rounds[timed.replica] = rounds[timed.replica] + 1 if keeps_up else 0
         spreads = self._spreads(histories[:: max(1, len(histories) // SPREAD_HOSTS)], replicas)
-        found: dict[str, Slowness] = {}
+        found: dict[Timed, Slowness] = {}
         for timed, samples in zip(fresh, histories, strict=True):
             lags = len(samples) > 1 and _lags(samples[-1]) and _lags(samples[-2])
-            if lags or timed.host in self.slow:
+            was_slow = self._slow.pop((timed.host, timed.replica), None)
+            if lags or was_slow:
                 seen = Slowness(timed.host, tuple(samples), *spreads, 0.0, step_s)
                 if slowdown(seen):
-                    found[timed.host] = seen
-        rest_s = max((timed.computed_s for timed in fresh if timed.host not in found), default=0.0)
-        for timed in fresh if self.slow else ():
-            self.slow.pop(timed.host, None)
-        for host, seen in found.items():
-            self.slow[host] = replace(seen, delay_s=max(0.0, seen.samples[-1].own_s - rest_s))
+                    found[timed] = seen
+        hosts = {timed.host for timed in found}
+        rest_s = max((timed.computed_s for timed in fresh if timed.host not in hosts), default=0.0)
+        for timed, seen in found.items():
+            delay_s = max(0.0, timed.computed_s - rest_s)
+            self._slow[timed.host, timed.replica] = replace(seen, delay_s=delay_s)
 
     def keep_only(self, hosts: Container[str], replicas: Iterable[int]) -> None:
         """Only these replicas can have lost a host."""
         for replica in self._samples.keys() & replicas:
             by_host = self._samples[replica]
             self._samples[replica] = {host: by_host[host] for host in by_host if host in hosts}
-        self.slow = {host: seen for host, seen in self.slow.items() if host in hosts}
+        self._slow = {part: seen for part, seen in self._slow.items() if seen.host in hosts}
         self.doubt([host for host in self._kept_up if host not in hosts])
 
     def forget(self, hosts: Iterable[str]) -> None:
         """Only later steps can overturn what the ledger has just said of these."""
         for host in hosts:
-            self.slow.pop(host, None)
+            self._slow = {part: seen for part, seen in self._slow.items() if seen.host != host}
             for by_host in self._samples.values():
                 by_host.pop(host, None)
 
     def forget_samples(self) -> None:
         """A rollback trains the same batches again, so a few long ones would be counted twice."""
-        self._samples, self.slow, self._kept_up = {}, {}, Counter()
+        self._samples, self._slow, self._kept_up = {}, {}, {}
 
-    def has_kept_up(self, host: str) -> bool:
+    def has_kept_up(self, host: str, replica: int) -> bool:
         """Whether it has been timed for a whole window, and was never slow enough to be named."""
-        return self._kept_up[host] >= min(WINDOWS)
+        return host in self._kept_up and self._kept_up[host][replica] >= min(WINDOWS)
 
     def doubt(self, hosts: Iterable[str]) -> None:
         """These have been named, perhaps for steps that were not timed here."""
         for host in hosts:
-            del self._kept_up[host]
+            self._kept_up.pop(host, None)
 
     def _spreads(self, histories: list[deque[Sample]], replicas: int) -> tuple[float, float]:
         """From the changes between steps, which a host that stays slow does not affect."""

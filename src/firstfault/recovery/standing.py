@@ -7,6 +7,7 @@ never disturbs another. A host's standing is that of the gravest reason that it 
 |---|---|
 | A strike | It ages, or its failure turns out to be the job's |
 | A verdict: a hang, a suspicion, or too many strikes | A failure that it rests on is the job's |
+| A verdict of slowness | The next host in its place is slow too |
 | An absence | The host returns |
 | A fatal record, a noted one, or an eviction | Never by itself |
 
@@ -87,6 +88,9 @@ class Standings:
 
     def clear(self, hosts: Iterable[str], failures: Collection[FailureKey]) -> None:
         self._remove(hosts, lambda reason: not reason.rests_on.isdisjoint(failures))
+
+    def withdraw(self, hosts: Iterable[str], incident: int) -> None:
+        self._remove(hosts, lambda reason: (reason.kind, reason.incident) == ("verdict", incident))
 
     def aside_without(self, failures: Collection[FailureKey]) -> set[str]:
         """The hosts that would still be set aside, were these failures cleared."""

@@ -50,6 +50,11 @@ class Incident(Struct):
     def has_recovered(self) -> bool:
         return self.recovered_wall_ns is not None
 
+    @property
+    def is_unconfirmed(self) -> bool:
+        """Whether its plan replaced hosts that nothing has since shown to be at fault."""
+        return bool(self.plan and self.closing and self.closing.how == "replaced")
+
     def failures(self) -> list[Failure]:
         return [finding.failure for finding in self.verdict.findings if finding.failure]
 
@@ -253,6 +258,9 @@ class JobState:
                     self.known.pop(host, None)
                     self.added.pop(host, None)
                 self.removed |= frozenset(record.hosts)
+            case records.Release(incident=int(number)):
+                self.standings.withdraw(record.hosts, number)
+                self.incidents[number - 1].cleared = frozenset(record.hosts)
             case records.Release():
                 self.standings.release(record.hosts)
                 if not record.automatic:
