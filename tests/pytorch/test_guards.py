@@ -304,3 +304,15 @@ def test_a_second_call_of_track_may_add_to_the_first_and_may_leave_nothing_out()
     check_none_dropped([model], [torch.nn.Sequential(model), counts])
     with pytest.raises(RefusalError, match="leaves out the Linear"):
         check_none_dropped([model], [counts])
+
+
+def test_scaling_some_rows_is_no_clipping_though_each_twin_has_read_only_one_kind():
+    def change(row):
+        table, probes = torch.nn.Embedding(4, 8), Probes(trusts_small_tensors=True)
+        probes.choose([table.weight])
+        table(torch.tensor(row)).square().sum().backward()
+        probes.note(table.weight)
+        table.weight.grad[:2] *= 0.1
+        return probes.change()
+
+    assert not shows_clipping([change(0), change(3)])

@@ -605,3 +605,45 @@ def test_a_pass_goes_on_though_a_setting_since_the_rewind_changes_its_items():
     own.restore(before)
     stream.length = 2
     assert [next(items), next(items)] == [(2, 2), (3, 2)]
+
+
+def rotary(cache, mask):
+    module = torch.nn.Linear(2, 2)
+    for name, value in [("cache", cache), ("cos", torch.ones(3)), ("sin", torch.zeros(3))]:
+        module.register_buffer(name, value, persistent=False)
+    module.register_buffer("mask", mask, persistent=False)
+    return module
+
+
+@pytest.mark.parametrize("caches", [(torch.rand(3), None), (None, torch.rand(3))])
+def test_a_twins_unsaved_buffers_are_matched_by_name(caches):
+    source, target = (rotary(each, None) for each in caches)
+    source.cos += 1
+    State([target], []).load(State([source], []).snapshot(Course()))
+    assert (target.cos.tolist(), target.sin.tolist()) == ([2, 2, 2], [0, 0, 0])
+
+
+@pytest.mark.parametrize("theirs", [torch.ones(1).expand(3), torch.arange(3.0)])
+def test_an_expanded_buffer_is_not_written_into(theirs):
+    source, target = rotary(None, theirs), rotary(None, torch.ones(1).expand(3))
+    State([target], []).load(State([source], []).snapshot(Course()))
+    assert target.mask.tolist() == theirs.tolist()
+
+
+def test_a_rewind_finds_each_buffer_though_the_passes_have_filled_an_empty_one():
+    module = torch.nn.Linear(2, 2)
+    for name, value in [("lazy", None), ("low", torch.zeros(3)), ("high", torch.ones(3))]:
+        module.register_buffer(name, value)
+    (state := State([module], [])).mark()
+    module.lazy = torch.full([3], 5.0)
+    module.high += 1
+    state.rewind()
+    assert (module.low.tolist(), module.high.tolist()) == ([0, 0, 0], [1, 1, 1])
+
+
+def test_a_joiner_takes_the_strides_that_its_twins_weights_have_come_to_have():
+    source, target = (State([torch.nn.Linear(3, 4)], []) for _ in range(2))
+    weight = source.modules[0].weight
+    weight.data = torch.linalg.qr(weight.data).Q
+    target.load(source.snapshot(Course()))
+    assert (target.digest(), layouts(target)) == (source.digest(), layouts(source))

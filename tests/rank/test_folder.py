@@ -321,7 +321,7 @@ def test_a_replaced_rank_that_wakes_in_a_steps_folder_replaces_and_revives_nothi
     job.prune(Checkpoint(0, 20), keep=1)
     for step in (10, 20):
         job.ranks[0].save_late(job.view, 7, step, b"the zombie's")
-    assert job.ranks[0].read_late(Checkpoint(0, 20), 7) == b"the replacement's"
+    assert job.ranks[0].read_late(job.view, Checkpoint(0, 20), 7) == b"the replacement's"
     job.prune(Checkpoint(0, 20), keep=2)
     assert kept(tmp_path) == ["lineage-0/step-20"]
 
@@ -342,3 +342,18 @@ def test_a_rank_that_wakes_cannot_void_a_lineage_that_its_peers_have_trained(tmp
     woken = Folder(Slow(tmp_path), TWO_STAGES, 0).origin(View(ledger=3))
     assert woken == peers[0].origin
     assert Lineage(tmp_path, 3, **restart(1, restore=Checkpoint(0, 30))).read() == b"3 30"
+
+
+@pytest.mark.parametrize("is_first_rank", [True, False])
+def test_what_came_late_to_a_checkpoint_outlasts_its_folder_as_its_shards_do(
+    tmp_path, is_first_rank
+):
+    first, shard = Lineage(tmp_path, 1).save(20), int(not is_first_rank)
+    first.ranks[shard].save_late(first.view, 7, 20, b"own")
+    first.ranks[shard].save_shared(first.view, 20, {"score": 5.0})
+    Folder(Disk(tmp_path), TWO_STAGES, 0).origin(View(ledger=2))
+    shutil.rmtree(tmp_path / "lineage-0/step-20")
+    again = Lineage(tmp_path, 2, **restart(1))
+    rank, place = again.ranks[shard], (again.view, again.origin)
+    assert (rank.late_replicas(*place), rank.read_late(*place, 7)) == ([7], b"own")
+    assert rank.read_shared(*place) == {"score": 5.0}

@@ -20,7 +20,7 @@ Any method may raise OSError. `tests/rank/folder_model.py` tries these acts in e
 import re
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import islice, product
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -93,10 +93,8 @@ class Folder:
         return own.origin
 
     def read(self, view: View, origin: Checkpoint, read: Stream) -> None:
-        found = self._look()
-        own = found.begun_in(view.lineage, view)
-        copies = found.copies(origin, own)
-        for copy in [*copies, own.parent] if own else copies:
+        copies = self._copies(view, origin)
+        for copy in copies:
             with suppress(Unreadable), self._disk.opened(f"{copy}/shard-{self._shard}") as file:
                 read(file)
                 return
@@ -169,8 +167,8 @@ class Folder:
             path = f"{folder_of(Checkpoint(own.number, step))}/shared-{self._shard}"
             self._disk.put(path, msgspec.msgpack.encode(means))
 
-    def read_shared(self, origin: Checkpoint) -> dict[str, float] | None:
-        data = self._disk.get(f"{folder_of(origin)}/shared-{self._shard}")
+    def read_shared(self, view: View, origin: Checkpoint) -> dict[str, float] | None:
+        data = self._get(view, origin, f"shared-{self._shard}")
         return None if data is None else msgspec.msgpack.decode(data, type=dict[str, float])
 
     def save_late(self, view: View, replica: int, step: int, data: bytes) -> None:
@@ -178,12 +176,13 @@ class Folder:
             path = f"{folder_of(Checkpoint(own.number, step))}/late-{replica}-{self._shard}"
             self._disk.put(path, data)
 
-    def late_replicas(self, origin: Checkpoint) -> list[int]:
-        names, end = self._disk.names(folder_of(origin)), f"-{self._shard}"
+    def late_replicas(self, view: View, origin: Checkpoint) -> list[int]:
+        names = {name for copy in self._copies(view, origin) for name in self._disk.names(copy)}
+        end = f"-{self._shard}"
         return numbered((name.removesuffix(end) for name in names if name.endswith(end)), "late-")
 
-    def read_late(self, origin: Checkpoint, replica: int) -> bytes | None:
-        return self._disk.get(f"{folder_of(origin)}/late-{replica}-{self._shard}")
+    def read_late(self, view: View, origin: Checkpoint, replica: int) -> bytes | None:
+        return self._get(view, origin, f"late-{replica}-{self._shard}")
 
     def post_late(self, view: View, replica: int, generation: int, since: int, data: bytes) -> None:
         """Each process has its own names, so one that wakes replaces or removes nothing later."""
@@ -238,6 +237,8 @@ class Folder:
         is_waiting = False
         for path, superseded_from in self._unwanted(found, view, keep):
             if recorded and recorded >= superseded_from:
+                for shard in range(self._shape.shards):
+                    self._disk.remove(f"{path}/shard-{shard}")
                 self._disk.remove(path)
             else:
                 is_waiting = True
@@ -268,6 +269,15 @@ class Folder:
 
     def _look(self) -> Lineages:
         return Lineages(self._disk, self._shape, self._intents)
+
+    def _copies(self, view: View, origin: Checkpoint) -> list[str]:
+        found = self._look()
+        own = found.begun_in(view.lineage, view)
+        return [*found.copies(origin, own), *([own.parent] if own else [])]
+
+    def _get(self, view: View, origin: Checkpoint, name: str) -> bytes | None:
+        found = (self._disk.get(f"{copy}/{name}") for copy in self._copies(view, origin))
+        return next((data for data in found if data is not None), None)
 
     def _posts_of(self, view: View, replica: int) -> str:
         if not self._own_folder and (own := self._look().begun_in(view.lineage, view)):
@@ -345,16 +355,24 @@ class Folder:
         return origin
 
     def _hold_parent(self, own: Lineage) -> bool:
-        """Links the shards of a lineage's parent. False if one of them is gone."""
+        """Links the files of a lineage's parent. False if one of its shards is gone."""
         if own.origin is None:
             return True
-        copies = self._look().copies(own.origin, own)
-        shards = {f"shard-{shard}" for shard in range(self._shape.shards)}
-        missing = shards - set(self._disk.names(own.parent))
-        for name, copy in product(sorted(missing), copies):
-            with suppress(FileNotFoundError):
-                self._disk.link(f"{copy}/{name}", f"{own.parent}/{name}")
-        return missing <= set(self._disk.names(own.parent))
+        copies, shards = self._look().copies(own.origin, own), range(self._shape.shards)
+        for wanted in ([self._shard], shards):  # so ranks that start together share the work
+            held = self._disk.names(own.parent)
+            if missing := [shard for shard in wanted if f"shard-{shard}" not in held]:
+                for copy in copies:
+                    self._link_shards(copy, own.parent, missing)
+        return set(shards) <= set(numbered(self._disk.names(own.parent), "shard-"))
+
+    def _link_shards(self, copy: str, parent: str, shards: list[int]) -> None:
+        """A shard is linked last and pruned first, so whoever holds it holds what came late."""
+        late = [name for name in self._disk.names(copy) if name.startswith(("late-", "shared-"))]
+        for shard in shards:
+            for name in (*(name for name in late if name.endswith(f"-{shard}")), f"shard-{shard}"):
+                with suppress(FileNotFoundError):
+                    self._disk.link(f"{copy}/{name}", f"{parent}/{name}")
 
     def _unseen(self) -> UnseenFolderError:
         return UnseenFolderError(

@@ -8,7 +8,7 @@
     lineage-2/step-20/shared-3 the means of the metrics that were shared just after that step
     lineage-2/step-20/late-7-3 what replica 7 had done by then, since its last batch that counted
     lineage-2/late/7-3/24-5    the same as of now, by generation 5; that batch was in step 24
-    lineage-2/parent/shard-3   a hard link to that checkpoint's shard, which its owner may prune
+    lineage-2/parent/shard-3   hard links to that checkpoint's files, which its owner may prune
     lineage-2/views/7          the latest views of the lineage, which fence replaced writers
     exports/9f3c/2-5-20-0      the latest `Turn` at one of the script's own files
 

@@ -113,11 +113,12 @@ class Checkpoints:
         """What this replica is to share again, if the folder knows. So many had saved."""
         if self._origin is None:
             return None
-        if (means := self._folder.read_shared(self._origin)) is not None:
+        view = self._runtime.driver.view
+        if (means := self._folder.read_shared(view, self._origin)) is not None:
             return means
-        sharers = self._folder.late_replicas(self._origin)
+        sharers = self._folder.late_replicas(view, self._origin)
         read = [self._replica] if replicas == self._runtime.job.dp else sharers
-        lates = (_late(self._folder.read_late(self._origin, each)) for each in read)
+        lates = (_late(self._folder.read_late(view, self._origin, each)) for each in read)
         return mean_metrics(late.metrics for late in lates) if sharers else None
 
     def note_late(self, view: View, since: int, late: Late, step: int | None) -> None:
@@ -135,7 +136,8 @@ class Checkpoints:
                 self._folder.save_late(view, self._replica, step, data)
 
     def late_at_origin(self) -> Late:
-        return _late(self._folder.read_late(self._origin, self._replica) if self._origin else None)
+        view, origin = self._runtime.driver.view, self._origin
+        return _late(self._folder.read_late(view, origin, self._replica) if origin else None)
 
     def late_now(self, view: View, replica: int, since: int) -> Late:
         with self.on_storage(), suppress(OSError, Unusable):

@@ -31,6 +31,7 @@ class Change(Struct, frozen=True, array_like=True):
 
     factors: dict[int, tuple[float, float]] = {}  # by parameter, each with its relative error
     clamped: bool = False
+    nonzero: dict[int, int] = {}  # by parameter, a bit for each element that its factor rests on
 
 
 class Probes:
@@ -51,7 +52,7 @@ class Probes:
 
     def change(self) -> Change:
         factors: dict[int, tuple[float, float]] | None = {}
-        changed = []
+        changed, nonzero = [], {}
         for parameter, before in self._noted.items():
             if (after := self._sample(parameter)) is None:
                 continue
@@ -70,7 +71,9 @@ class Probes:
             shows = self._trusts_small_tensors or len(before) >= FEWEST_TO_SHOW_SCALING
             if factors is not None and factor is not None and shows:
                 factors[self._indices[parameter]] = factor
-        return Change(factors or {}, bool(changed) and _is_clamped(changed))
+                places = pair[0].nonzero().flatten().tolist()
+                nonzero[self._indices[parameter]] = sum(1 << place for place in places)
+        return Change(factors or {}, bool(changed) and _is_clamped(changed), nonzero)
 
     def _sample(self, parameter: torch.Tensor) -> torch.Tensor | None:
         gradient = None if parameter.grad is None else skeleton.local(parameter.grad)
@@ -95,6 +98,7 @@ def shows_clipping(changes: Sequence[Change]) -> bool:
         for change in changes
         for index, (factor, error) in change.factors.items()
         if index in first and factor and first[index][0]  # a loop may zero a bad gradient
+        if change.nonzero[index] & changes[0].nonzero[index]  # or it may scale some rows alone
     )
 
 

@@ -40,6 +40,7 @@ class Course(Struct):
     replicas: int = 0  # of the job; 0 if that was not recorded
     shared: dict[str, float] = {}  # in a checkpoint, what its writer had yet to share
     shared_in: dict[str, int] = {}  # the latest step that had each metric
+    shared_last: dict[str, float] = {}  # and its mean in that step, for a warm-up
     tallies: bytes = b""  # as the lineage's first processes found them at `track`
     first_exports: frozenset[int] = frozenset()  # hashes of paths and lines, before any step
     calls: tuple[Call, ...] = ()  # of `steps`, in order
@@ -114,6 +115,8 @@ class Course(Struct):
     def enter(self, call: Call, phases: Phases, is_again: bool = False) -> None:
         if not is_again and self.ended and self.ending == "break" and self.step < self.total:
             self.save_at = self.step + 1
+        if self.ended and self.ending in ("break", "exit"):
+            self.shared_last = {}  # they might end this loop too
         self.loop += not is_again
         self.calls = (*self.calls, call if is_again else self.made_now(call))
         self.total, self.phase, self.phases = call.total, phases.edges, phases.counts

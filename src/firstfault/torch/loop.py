@@ -223,7 +223,8 @@ class Loop:
         ran_backward, self.guards.unaveraged = bool(self.guards.unaveraged), set()
         metrics = point.metrics | self._metrics
         if not point.holds_state:
-            step.shared, step.reduced = metrics, True
+            # The lines that follow may act on them, and its own are of untrained weights.
+            step.shared, step.reduced = metrics | point.course.shared_last, True
             self.guards.close_passes(counts=True)
             self._restore_own()
             return
@@ -288,6 +289,7 @@ class Loop:
         course.own_ahead = course.own_ahead | {r: each.place.ahead for r, each in own.items()}
         self._noted_since = self._since
         course.shared_in = course.shared_in | dict.fromkeys(step.shared, step.number)
+        course.shared_last = course.shared_last | step.shared
         waited = {name for report in average.reports for name in report.place.waited}
         means = {name: step.shared[name] for name in waited}
         self._checkpoints.note_shared(self._driver.view, step.number, means)

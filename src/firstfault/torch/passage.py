@@ -6,6 +6,7 @@ checkpoint is complete. A process that exits in any other state has failed, what
 
 import os
 import sys
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -30,6 +31,8 @@ from firstfault.torch.start import Start
 from firstfault.torch.state import State, Stateful
 from firstfault.torch.step import Step
 from firstfault.torch.world import World
+
+WIND_DOWN_S = 10.0  # after an operator's stop, for the rounds that the script has left
 
 T = TypeVar("T")
 
@@ -69,7 +72,7 @@ class Passage:
         checkpoints: Checkpoints,
         pause: Interlude,
     ) -> None:
-        self._runtime, self._point = runtime, point
+        self._runtime, self._world, self._point = runtime, world, point
         self._checkpoints, self._pause = checkpoints, pause
         self.start: Start | None = Start(runtime, point, checkpoints, world)
         self.is_tracking = False
@@ -85,6 +88,10 @@ class Passage:
         self.exports = files.Exports(checkpoints)
         self._refusal: RefusalError | None = None  # it stands, even if the script has caught it
         self.is_cut_short = False  # by an operator's stop, so that only a rerun may export
+        self._idle_lines: dict[
+            int, float
+        ] = {}  # that have called `steps` since then, and when first
+        self._idle_calls = 0
         self._unsaved = ""  # why the last loop ended with no checkpoint
 
     def track(self, shared: Sequence[Stateful], own: Iterable[Any]) -> None:
@@ -223,6 +230,8 @@ class Passage:
             return self._go_on_in(self.loop, call)
         self._leave()
         self._alone = None
+        if point.is_stopped and not self._unsaved:
+            self._end_endless_rounds(call)
         placed = None if point.is_stopped else start.place(call) if start else call
         if placed is None:
             if start:
@@ -247,6 +256,14 @@ class Passage:
         loop.ending, loop.is_over = ending, ending is not None
         point.is_stopped = ending == "stop"
         return self._open(loop)
+
+    def _end_endless_rounds(self, call: Call) -> None:
+        """Once the job is stopped, a `while job.step < total` would go round for ever."""
+        since_s = self._idle_lines.setdefault(call.line, now_s := time.monotonic())
+        self._idle_calls += 1
+        if self._world.all_say(f"idle {self._idle_calls}", now_s - since_s > WIND_DOWN_S):
+            self.is_cut_short = True
+            raise SystemExit(0)
 
     def _open(self, loop: Loop) -> Loop:
         self.loop = loop

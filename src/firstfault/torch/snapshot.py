@@ -37,7 +37,7 @@ class Slot(Struct, frozen=True, array_like=True):
     @classmethod
     def of(cls, path: str, tensor: torch.Tensor) -> "Slot":
         dtype = str(tensor.dtype).removeprefix("torch.")
-        return cls(path, dtype, tuple(tensor.shape), _order(tensor), tensor.device.type)
+        return cls(path, dtype, tuple(tensor.shape), order_of(tensor), tensor.device.type)
 
     def empty(self) -> torch.Tensor:
         dtype = vars(torch).get(self.dtype)
@@ -128,7 +128,7 @@ def pieces(tensors: Sequence[torch.Tensor]) -> Iterator[torch.Tensor]:
         if tensor.numel():
             flat = tensor.detach()
             if flat.is_conj() or not flat.is_contiguous():
-                flat = flat.resolve_conj().permute(_order(tensor)).contiguous()
+                flat = flat.resolve_conj().permute(order_of(tensor)).contiguous()
             whole = flat.as_strided([flat.numel()], [1]).view(torch.uint8)
             yield from whole.split(PIECE_BYTES) if whole.nbytes > PIECE_BYTES else [whole]
 
@@ -157,7 +157,7 @@ def _pinned_like(piece: torch.Tensor) -> torch.Tensor:
     return torch.empty_like(piece, device="cpu", pin_memory=True)
 
 
-def _order(tensor: torch.Tensor) -> tuple[int, ...]:
+def order_of(tensor: torch.Tensor) -> tuple[int, ...]:
     strides = tensor.stride()
     return tuple(sorted(range(tensor.dim()), key=lambda dimension: -strides[dimension]))
 

@@ -289,7 +289,7 @@ class Start:
         # Own state, and so what is known of it, differs from rank to rank.
         course = self._point.course = replace(agreed, own=own, own_loop=told.own_loop)
         course.own_step, course.own_first = told.own_step, told.own_first
-        course.own_ahead = told.own_ahead
+        course.own_ahead, course.shared_last = told.own_ahead, told.shared_last
         course.tallies, course.first_exports = told.tallies, told.first_exports
         if told.loop == agreed.loop:
             course.calls, course.own_movers = told.calls, told.own_movers

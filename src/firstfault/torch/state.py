@@ -66,7 +66,7 @@ class State:
         self._marked_versions: dict[torch.Tensor, int] = {}
         self._marked_digests: dict[torch.Tensor, bytes] = {}
         self._changed_early: set[torch.Tensor] = set()  # parameters, as `max_norm` changes one
-        self._marked_buffers: list[torch.Tensor] = []
+        self._marked_buffers: dict[str, torch.Tensor] = {}
         self._marked_unsaved: dict[str, tuple[torch.Tensor, int]] = {}  # with their versions
         self._changing: dict[str, None] = {}  # the names of such buffers, as they were found out
         self._marked_gradients: dict[int, torch.Tensor] = {}
@@ -77,15 +77,9 @@ class State:
         """In the same order on all twins."""
         return list(dict.fromkeys([*self._in_modules(), *self._in_optimizers()]))
 
-    def buffers(self, saved: bool = True) -> list[torch.Tensor]:
-        """This rank's part of each one that is in a `state_dict`, or of each that is not."""
-        found = (
-            buffer
-            for root in self.modules
-            for module in root.modules()
-            for name, buffer in module._buffers.items()
-            if buffer is not None and (name not in module._non_persistent_buffers_set) == saved
-        )
+    def buffers(self) -> list[torch.Tensor]:
+        """This rank's part of each one that is in a `state_dict`."""
+        found = (module._buffers[name] for module, name in self._holders_of_buffers(True).values())
         parts = map(skeleton.local, dict.fromkeys(found))
         return [part for part in parts if skeleton.is_dense(part)]
 
@@ -94,16 +88,22 @@ class State:
 
         Most are constants or caches. The rest are state, as they are under DDP.
         """
-        parts = {
-            f"{place}.{prefix}.{name}": skeleton.local(module._buffers.get(name))
+        parts = self._named_buffers(saved=False).items()
+        return {name: (part, name in self._changing) for name, part in parts if is_writable(part)}
+
+    def _named_buffers(self, saved: bool) -> dict[str, torch.Tensor]:
+        """Any of them may be None for a time, so their places in a list mean nothing."""
+        found = self._holders_of_buffers(saved).items()
+        parts = {path: skeleton.local(module._buffers[name]) for path, (module, name) in found}
+        return {path: part for path, part in parts.items() if skeleton.is_dense(part)}
+
+    def _holders_of_buffers(self, saved: bool) -> dict[str, tuple[torch.nn.Module, str]]:
+        return {
+            f"{place}.{prefix}.{name}": (module, name)
             for place, root in enumerate(self.modules)
             for prefix, module in root.named_modules()
-            for name in sorted(module._non_persistent_buffers_set)
-        }
-        return {
-            name: (part, name in self._changing)
-            for name, part in parts.items()
-            if skeleton.is_dense(part) and is_writable(part)
+            for name in sorted(module._buffers)
+            if (name not in module._non_persistent_buffers_set) == saved
         }
 
     def devices(self) -> set[torch.device]:
@@ -155,7 +155,8 @@ class State:
         """
         self._marked_digests = self.digests_of_weights() if by_content else {}
         self._marked_versions = {each: each._version for each in self.parameters()}
-        self._marked_buffers = [buffer.detach().clone() for buffer in self._changing_buffers()]
+        changing = self._changing_buffers().items()
+        self._marked_buffers = {name: buffer.detach().clone() for name, buffer in changing}
         unsaved = self.unsaved_buffers().items()
         self._marked_unsaved = {name: (each, each._version) for name, (each, _) in unsaved}
         self._marked_gradients = {index: each.clone() for index, each in self._carried().items()}
@@ -183,8 +184,10 @@ class State:
 
     def rewind(self) -> None:
         self.settle()
-        for buffer, marked in zip(self._changing_buffers(), self._marked_buffers, strict=False):
-            if buffer.shape == marked.shape:
+        for name, buffer in self._changing_buffers().items():
+            if (
+                marked := self._marked_buffers.get(name)
+            ) is not None and buffer.shape == marked.shape:
                 buffer.detach().copy_(marked)
         self._carry(self._marked_gradients)
 
@@ -192,7 +195,7 @@ class State:
     def as_marked(self) -> Iterator[None]:
         """Rewinds for a moment, and keeps what the passes have done."""
         gradients = [(each, each.grad) for each in self.parameters()]
-        buffers = [(each, each.detach().clone()) for each in self._changing_buffers()]
+        buffers = [(each, each.detach().clone()) for each in self._changing_buffers().values()]
         unapplied = self.unapplied
         for parameter, _ in gradients:
             parameter.grad = None
@@ -206,8 +209,8 @@ class State:
                 parameter.grad = gradient
             self.unapplied = unapplied
 
-    def _changing_buffers(self) -> list[torch.Tensor]:
-        return [*self.buffers(), *self._changing_unsaved().values()]
+    def _changing_buffers(self) -> dict[str, torch.Tensor]:
+        return self._named_buffers(saved=True) | self._changing_unsaved()
 
     def _changing_unsaved(self) -> dict[str, torch.Tensor]:
         unsaved = self.unsaved_buffers() if self._changing else {}
@@ -232,13 +235,13 @@ class State:
 
     def for_a_twin(self) -> dict[str, Any]:
         """With what a twin would build otherwise, or has missed the lines for."""
-        more = {_CARRIED: self._marked_gradients, _UNSAVED: self.buffers(saved=False)}
+        more = {_CARRIED: self._marked_gradients, _UNSAVED: self._named_buffers(saved=False)}
         return {**self.tree(), **more, _SETUP: self.setup.whole(), _HELD: self.given.held()}
 
     def snapshot(self, course: Course) -> Snapshot:
         """It stays as it is through the script's passes, unless those change what they have not."""
         manifest, tensors = Snapshot.of(self.for_a_twin(), course.encode())
-        changing = *self._changing_buffers(), *map(skeleton.local, self._changed_early)
+        changing = *self._changing_buffers().values(), *map(skeleton.local, self._changed_early)
         may_change = set(map(skeleton.identity, changing))
         kept = [
             each.clone()
@@ -285,10 +288,25 @@ class State:
         """A twin's. In the middle of a step, the rank keeps its own gradients."""
         tree = copy.tree(like=self.tree())
         self.setup.restore(tree.pop(_SETUP), may_shrink=True)
-        for buffer, value in zip(self.buffers(saved=False), tree.pop(_UNSAVED), strict=False):
-            if buffer.shape == value.shape:  # a cache grows with what its own replica has read
-                buffer.detach().copy_(value)
+        self._load_unsaved(tree.pop(_UNSAVED))
+        for each, state in zip(self.objects, tree.values(), strict=False):
+            if isinstance(each, torch.nn.Module):
+                _take_strides(each, state)
         self._load_tree(tree, is_at_top)
+
+    def _load_unsaved(self, theirs: dict[str, torch.Tensor]) -> list[str]:
+        """Returns the names that fit. A cache grows with what its own replica has read."""
+        ours, holders = self._named_buffers(saved=False), self._holders_of_buffers(saved=False)
+        fitting = [
+            path for path in theirs if path in ours and ours[path].shape == theirs[path].shape
+        ]
+        for path in fitting:
+            (module, name), own, value = holders[path], ours[path], theirs[path]
+            if is_writable(own):
+                own.detach().copy_(value)
+            elif own is module._buffers[name] and not own.equal(value := value.to(own, copy=True)):
+                module._buffers[name] = value
+        return fitting
 
     # For a checkpoint.
 
@@ -309,11 +327,7 @@ class State:
         snapshot.read_tensors(file, tensors := manifest.allocate(self.reusable()))
         tree = Snapshot(manifest, tensors).tree(like=self.tree())
         setup, carried = tree.pop(_SETUP), tree[_CARRIED]
-        unsaved = self.unsaved_buffers()
-        for name, value in tree.pop(_UNSAVED, {}).items():
-            if name in unsaved and unsaved[name][0].shape == value.shape:
-                unsaved[name][0].detach().copy_(value)
-                self._changing[name] = None
+        self._changing |= dict.fromkeys(self._load_unsaved(tree.pop(_UNSAVED, {})))
         if is_final:
             self.setup.restore(setup, may_shrink=False)
         self._load_tree(tree, is_at_top=True)
@@ -404,6 +418,16 @@ def _reshape_buffers(root: torch.nn.Module, saved: Any) -> None:
             value = saved.get(f"{prefix}.{name}" if prefix else name)
             if skeleton.is_dense(value) and (buffer is None or buffer.shape != value.shape):
                 module._buffers[name] = torch.empty_like(value)
+
+
+def _take_strides(root: torch.nn.Module, theirs: Any) -> None:
+    """`load_state_dict` keeps a tensor's own, and digests and rounding depend on them."""
+    for name, own in (*root.named_parameters(), *root.named_buffers()):
+        value = theirs.get(name)
+        is_plain = type(own) in (torch.nn.Parameter, torch.Tensor) and skeleton.is_dense(own)
+        fits = is_plain and skeleton.is_dense(value) and own.shape == value.shape
+        if fits and snapshot.order_of(own) != snapshot.order_of(value):
+            own.data = torch.empty_like(value, dtype=own.dtype, device=own.device)
 
 
 def _keep_groups(optimizer: Optimizer, held: list[dict[str, Any]]) -> None:
