@@ -1,5 +1,6 @@
 """An export never replaces a later one, wherever its writer was suspended."""
 
+import shutil
 import sys
 from functools import partial
 from types import SimpleNamespace
@@ -177,3 +178,12 @@ def test_a_deputy_never_places_the_half_written_draft_of_another_of_the_leads_ra
 
     second.write(path, 10, slowly)
     assert seen == [b"whole"]
+
+
+def test_a_deputy_has_nothing_to_do_once_the_script_has_deleted_the_exports_folder(tmp_path):
+    lead, deputy, path = writer(tmp_path, FIRST), writer(tmp_path, FIRST), tmp_path / "out/model"
+    deputy.stand_in(0, path, 10, lambda file: file.write(b"the deputy's"))
+    assert write(lead, path, 10, b"the lead's")
+    shutil.rmtree(path.parent)
+    deputy.settle(lambda _: False)
+    assert not path.parent.exists()

@@ -465,3 +465,29 @@ def test_a_rerun_passes_the_epochs_of_a_script_that_stopped_by_its_step(job):
                 break
     """
     assert [job(text, hosts=1).status for _ in range(2)] == [0, 0]
+
+
+def test_the_start_up_time_out_covers_building_the_model_and_a_warm_up(job):
+    done = job(
+        """
+        def allowed_s():
+            return max(job._runtime.tracker._section_ends_s, default=0) - time.monotonic()
+
+        note(at="start", allowed_s=allowed_s())
+        job.track(model, optimizer, counts)
+        for step in job.steps(math.inf):
+            with step:
+                if (step.number, job.replica) == (3, 1):
+                    die_once()
+                in_passes_s = allowed_s()
+                model(torch.ones(2)).sum().backward()
+            note(at="step" if step.committed else "warm-up", allowed_s=in_passes_s, new=job.generation)
+            if until_whole(step, after=2):
+                break
+        """,
+        flags=["--startup-timeout=7200"],
+    )
+    starts = [note["allowed_s"] for note in done.notes if note["at"] == "start"]
+    warm_up = next(note for note in done.notes if note.get("new"))
+    assert done.status == 0 and min(*starts, warm_up["allowed_s"]) > 3600
+    assert max(note["allowed_s"] for note in done.notes if note["at"] == "step") < 1000

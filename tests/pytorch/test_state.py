@@ -647,3 +647,31 @@ def test_a_joiner_takes_the_strides_that_its_twins_weights_have_come_to_have():
     weight.data = torch.linalg.qr(weight.data).Q
     target.load(source.snapshot(Course()))
     assert (target.digest(), layouts(target)) == (source.digest(), layouts(source))
+
+
+@pytest.mark.parametrize("is_flat", [True, False])
+@pytest.mark.parametrize("by", ["a warm-up", "a rewind", "a checkpoint"])
+def test_gradients_that_the_script_holds_stay_the_parameters(by, is_flat):
+    model, flat = torch.nn.Linear(2, 1), torch.zeros(3)
+    held = [flat[:2].view(1, 2), flat[2:]] if is_flat else [torch.zeros(1, 2), torch.zeros(1)]
+    model.weight.grad, model.bias.grad = held
+    state = State([model], [])
+    if by == "a checkpoint":
+        through_a_file(State([torch.nn.Linear(2, 1)], []), state)
+    else:
+        state.mark()
+        model(torch.ones(2)).backward()
+        state.rewind() if by == "a rewind" else state.keep_room_for_gradients()
+    assert model.weight.grad is held[0] and model.bias.grad is held[1]
+    assert by == "a warm-up" or not held[1].any()
+
+
+def test_an_optimizers_nested_state_keeps_its_types():
+    def make():
+        model = torch.nn.Linear(2, 2, bias=False).bfloat16()
+        optimizer = torch.optim.SGD(model.parameters())
+        optimizer.state[model.weight] = {"factors": [torch.rand(2), {"left": (torch.rand(2),)}]}
+        return State([model, optimizer], [])
+
+    through_a_file(source := make(), target := make())
+    assert (target.digest(), layouts(target)) == (source.digest(), layouts(source))

@@ -145,7 +145,10 @@ def _rename(draft: _Draft) -> bool:
 def _beside(place: Path) -> list[tuple[Path, Turn]]:
     """Its drafts and marks."""
     prefix = f".{place.name}."
-    files = [file for file in place.parent.iterdir() if file.name.startswith(prefix)]
+    try:
+        files = [file for file in place.parent.iterdir() if file.name.startswith(prefix)]
+    except FileNotFoundError:  # the script has moved the export away, with its folder
+        return []
     turns = (Turn.parse(file.name.removeprefix(prefix).rpartition(".")[0]) for file in files)
     return [(file, turn) for file, turn in zip(files, turns, strict=True) if turn]
 

@@ -11,6 +11,7 @@ from contextlib import ExitStack
 from firstfault.rank.driver.core import RESEND_S
 from firstfault.torch.runtime import Runtime
 
+START_UP_S = 300.0  # at least, for building the model, and again for compiling it
 AFTERWARDS_S = 86_400.0
 
 
@@ -19,6 +20,11 @@ class Interlude:
         self._runtime, self._lock, self._section = runtime, threading.Lock(), ExitStack()
         self._section.enter_context(runtime.tracker.long_section(seconds))
         self._is_over = False
+
+    @classmethod
+    def starting(cls, runtime: Runtime) -> "Interlude":
+        """From `join` to the first loop, or for a warm-up."""
+        return cls(runtime, max(START_UP_S, 2 * runtime.job.timing.resync_s))
 
     @classmethod
     def after(cls, loop: int, runtime: Runtime, is_saved: bool) -> "Interlude":

@@ -34,6 +34,7 @@ class Source:
         self._first_item: bytes | None = None  # and that item's
         self._load: Callable[[], None] | None = None  # that the iterator may not have followed
         self._as_loaded = b""  # its digest after that
+        self._unshown: tuple[bytes, Any] | None = None  # its digest after a load, and that state
         self.is_in_use = False
         plain = self._plain_iter = kind.__iter__
 
@@ -45,6 +46,15 @@ class Source:
             return self._items(made) if is_ours else made
 
         kind.__iter__ = iterate
+
+    def note_load(self, state: Any) -> None:
+        self._unshown = self._digest(), state
+
+    def state(self) -> Any:
+        """Many an iterable takes up a loaded place only at its next item, and hides that."""
+        if self._unshown and self._unshown[0] != self._digest():
+            self._unshown = None
+        return self._unshown[1] if self._unshown else self._iterable.state_dict()
 
     def counted(self) -> None:
         """All that has been read so far is used."""
@@ -60,7 +70,7 @@ class Source:
         while True:
             load, self._load = self._load, None
             if self._after_first is None:
-                self._before_first = snapshot.pack(self._iterable.state_dict())
+                self._before_first = snapshot.pack(self.state())
                 item = next(made, _END)
                 self._after_first, self._first_item = self._digest(), _digest_of(item)
             elif load and self._digest() == self._as_loaded:
@@ -69,6 +79,7 @@ class Source:
                 if load and not is_new and not self._follows(made):
                     made = self._plain_iter(self._iterable)
                 item = next(made, _END)
+            self._unshown = None
             if item is _END:
                 return
             is_new = False
@@ -89,7 +100,7 @@ class Source:
 
     def _follows(self, made: Iterator[Any]) -> bool:
         """The script has changed the object since the load, so the trial is on its old state."""
-        now = snapshot.pack(self._iterable.state_dict())
+        now = snapshot.pack(self.state())
         (load := partial(self._load_packed, self._before_first))()
         kept, _ = self._again(made, load)
         self._load_packed(now)

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.job.view import Checkpoint
 from firstfault.rank.driver import effects
-from firstfault.torch import memory, skeleton
+from firstfault.torch import skeleton
 from firstfault.torch.automatic import Automatic
 from firstfault.torch.averaging import Average, Offer, Place
 from firstfault.torch.checkpoints import Checkpoints
@@ -88,7 +88,7 @@ class Loop:
         if last:
             self.guards.loaders.after_attempt(last.batch_was_asked_for)
         if self._is_warm and not point.holds_state:
-            memory.keep_room_for_gradients(state.parameters())
+            state.keep_room_for_gradients()
         while self._is_warm and not (point.holds_state or self.is_over):
             self._runtime.position.end_passes()
             self._runtime.position.move(between_steps=False)

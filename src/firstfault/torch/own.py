@@ -8,6 +8,7 @@ lines do not run again for an attempt that is repeated, or in a new process. So 
 noted at the *top* of each attempt, and an object that the script does not bring there is put there.
 """
 
+import copy
 from collections.abc import Collection, Iterable, Sequence
 from functools import partial
 from typing import Any
@@ -42,7 +43,7 @@ class Own:
         self._as_left: list[bytes] | None = None  # digests, as the loop before it ended
         for each in objects:
             if isinstance(each, DataLoader):
-                dataloaders.keep_sampler_in_step(each)
+                dataloaders.mend_loads(each)
         self._sources = [iterators.source_of(each) for each in objects]
         self.has_one_loader = sum(isinstance(each, Iterable) for each in objects) == 1
         self._given = [Given([each]) for each in objects]
@@ -74,7 +75,8 @@ class Own:
         return data
 
     def states(self) -> list[Any]:
-        states = map(_state_of, self.objects)
+        pairs = zip(self.objects, self._sources, strict=True)
+        states = (source.state() if source else _state_of(each) for each, source in pairs)
         held = (given.present() for given in self._given)
         return [s | {_HELD: paths} if paths else s for s, paths in zip(states, held, strict=True)]
 
@@ -174,8 +176,11 @@ class Own:
             dataloaders.load_with_its_iterator(each, state)
         else:
             held = state.pop(_HELD, ()) if isinstance(state, dict) else ()
+            loaded = copy.deepcopy(state)  # the object may keep what it is given
             each.load_state_dict(state)
             self._given[index].put_back(held)
+            if source := self._sources[index]:
+                source.note_load(loaded)
 
 
 def _state_of(each: Any) -> Any:

@@ -299,6 +299,7 @@ class Passage:
 
     def _next_step(self, loop: Loop) -> Step | None:
         self._exits.is_exiting_well = False
+        self._pause.end()
         with self._refusing():
             if refusal := self._refusal or loop.refusal:
                 raise refusal
@@ -307,12 +308,14 @@ class Passage:
             self._replay.end()
         else:
             self._replay.begin(is_warming_up=True)
+            self._pause = Interlude.starting(self._runtime)
         return step
 
     def _leave(self) -> None:
         loop, self.loop = self.loop, None
         if loop is None:
             return
+        self._pause.end()
         self._exits.close_loop()
         with self._refusing():
             try:

@@ -13,7 +13,7 @@ from typing import Any, BinaryIO, Protocol
 import torch
 from torch.optim import Optimizer
 
-from firstfault.torch import digests, first_format, skeleton, snapshot
+from firstfault.torch import digests, first_format, memory, skeleton, snapshot
 from firstfault.torch.calls import Call
 from firstfault.torch.course import Course
 from firstfault.torch.given import Given, is_writable
@@ -70,6 +70,7 @@ class State:
         self._marked_unsaved: dict[str, tuple[torch.Tensor, int]] = {}  # with their versions
         self._changing: dict[str, None] = {}  # the names of such buffers, as they were found out
         self._marked_gradients: dict[int, torch.Tensor] = {}
+        self._held = self._held_gradients()
         # What could not be sent must fail now, and not in a recovery.
         self.check_plain()
 
@@ -159,6 +160,7 @@ class State:
         self._marked_buffers = {name: buffer.detach().clone() for name, buffer in changing}
         unsaved = self.unsaved_buffers().items()
         self._marked_unsaved = {name: (each, each._version) for name, (each, _) in unsaved}
+        self._held = self._held_gradients()
         self._marked_gradients = {index: each.clone() for index, each in self._carried().items()}
 
     def note_early_changes(self) -> None:
@@ -369,13 +371,32 @@ class State:
         parameters = self.parameters()
         for index, parameter in enumerate(parameters):
             held, wanted = parameter.grad, gradients.get(index)
-            if held is None or held._base is None:
+            if not self._is_the_scripts(parameter) or (wanted is not None and wanted.is_sparse):
                 parameter.grad = wanted
-            elif wanted is None:  # the script reaches it through the buffer that it is a view of
+            elif wanted is None:
                 held.zero_()
             else:
                 held.copy_(wanted)
         self.unapplied = {parameters[index] for index in gradients}
+
+    def keep_room_for_gradients(self) -> None:
+        ours = [each for each in self.parameters() if not self._is_the_scripts(each)]
+        memory.keep_room_for_gradients(ours)
+
+    def _is_the_scripts(self, parameter: torch.Tensor) -> bool:
+        """Whether it may reach that gradient by another name, or a buffer that it is a view of."""
+        if parameter.grad is None or parameter.grad._base is not None:
+            return parameter.grad is not None
+        return self._held.get(parameter) == id(parameter.grad)
+
+    def _held_gradients(self) -> dict[torch.Tensor, int]:
+        """Between steps: those that something else than their parameters refers to."""
+        found = [each for each in self.parameters() if type(each.grad) is torch.Tensor]
+        if not found:
+            return {}
+        (plain := torch.zeros(1)).grad = torch.zeros(1)
+        held = (p for p in found if sys.getrefcount(p.grad) > sys.getrefcount(plain.grad))
+        return {each: id(each.grad) for each in held if not each.grad.is_sparse}
 
     def _in_modules(self) -> Iterator[torch.Tensor]:
         return (parameter for module in self.modules for parameter in module.parameters())
@@ -446,10 +467,15 @@ def _undo_casts(optimizer: Optimizer, saved: Any) -> None:
     indices = (index for group in saved["param_groups"] for index in group["params"])
     for parameter, index in zip(parameters_of(optimizer), indices, strict=False):
         for name, value in saved["state"].get(index, {}).items():
-            loaded = optimizer.state[parameter].get(name)
-            if (
-                isinstance(value, torch.Tensor)
-                and loaded is not None
-                and loaded.dtype != value.dtype
-            ):
-                optimizer.state[parameter][name] = value.to(loaded.device)
+            if name in (loaded := optimizer.state[parameter]):
+                loaded[name] = _as_saved(loaded[name], value)
+
+
+def _as_saved(loaded: Any, saved: Any) -> Any:
+    if isinstance(loaded, torch.Tensor) and isinstance(saved, torch.Tensor):
+        return loaded if loaded.dtype == saved.dtype else saved.to(loaded.device)
+    if type(loaded) is type(saved) is dict:
+        return {key: _as_saved(each, saved.get(key)) for key, each in loaded.items()}
+    if type(loaded) is type(saved) in (list, tuple) and len(loaded) == len(saved):
+        return type(loaded)(map(_as_saved, loaded, saved))
+    return loaded

@@ -28,7 +28,6 @@ from firstfault.torch.state import Stateful
 from firstfault.torch.world import World
 
 MAX_STEPS = 1 << 62
-START_UP_S = 300.0  # for building the model
 
 T = TypeVar("T")
 
@@ -44,7 +43,7 @@ def join(
 ) -> "Training":
     """Takes the place of `init_process_group`. Every host must be able to reach `checkpoints`."""
     runtime = Runtime(publisher(), load_config(Path(os.environ[CONFIG_VARIABLE])), checkpoint_steps)
-    pause = Interlude(runtime, START_UP_S)
+    pause = Interlude.starting(runtime)
     try:
         _check(runtime.job, checkpoint_steps, keep_checkpoints, reduce_over)
         folder = Checkpoints(Path(checkpoints).absolute(), keep_checkpoints, runtime)

@@ -1,0 +1,15 @@
+# A sampler in `own=` started again after a kill
+
+**Found by** an independent model tester (clients-e16).
+
+**How it showed.** With `own=[StatefulDistributedSampler]`, a replacement read its shard from the
+start.
+
+**Cause.** That sampler takes up a load at its next item. Its `state_dict` until then was noted as
+the top of the attempt, and loaded after the warm-up.
+
+**Fix.** For any iterable in `own=`, the state that was loaded stands for it until it gives an item
+or changes. This needs no knowledge of its class.
+
+**Test.** `test_a_sampler_that_shows_a_load_only_at_its_next_item_is_noted_as_loaded`, which fails
+without the fix.

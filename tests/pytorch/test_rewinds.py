@@ -1,0 +1,93 @@
+"""Loaders and samplers whose own `load_state_dict` would lose their place."""
+
+from itertools import chain, islice, repeat
+
+import pytest
+
+pytest.importorskip("torchdata")
+
+import torch
+from torch.utils import data
+from torchdata.stateful_dataloader import StatefulDataLoader
+from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
+
+from firstfault.torch.own import Own
+
+
+class Stream(data.IterableDataset):
+    def __iter__(self):
+        return iter(range(12))
+
+
+def with_a_sampler(kind, *arguments, **options):
+    return lambda **more: StatefulDataLoader(range(12), sampler=kind(*arguments, **options), **more)
+
+
+LOADERS = {
+    "stream": lambda **more: StatefulDataLoader(Stream(), **more),
+    "subset": with_a_sampler(data.SubsetRandomSampler, range(12)),
+    "random": with_a_sampler(data.RandomSampler, range(12)),
+    "weighted": with_a_sampler(data.WeightedRandomSampler, [1.0] * 12, 12, replacement=False),
+    "seeded": lambda **more: with_a_sampler(
+        data.SubsetRandomSampler, range(12), torch.Generator().manual_seed(1)
+    )(**more),
+}
+WORKERS = [{}, {"num_workers": 1}, {"num_workers": 1, "persistent_workers": True}]
+
+
+def for_ever(loader):
+    return (int(batch) for batch in chain.from_iterable(repeat(loader)))
+
+
+@pytest.mark.parametrize("workers", WORKERS[:2])
+@pytest.mark.parametrize("kind", LOADERS)
+def test_each_pass_is_whole_though_attempts_are_dropped(kind, workers):
+    loader = LOADERS[kind](**workers)
+    own, batches, used = Own([loader]), for_ever(loader), []
+    for number in range(24):
+        if number in (2, 5, 9, 17):
+            state = own.dump()
+            next(batches)
+            own.restore(state)
+        used.append(next(batches))
+    assert sorted(used[:12]) == sorted(used[12:]) == list(range(12))
+
+
+@pytest.mark.parametrize("workers", WORKERS)
+@pytest.mark.parametrize("kind", LOADERS)
+def test_each_pass_is_whole_though_new_processes_take_it_up(kind, workers):
+    used, state = [], b""
+    for count in (3, 4, 17):
+        own = Own([loader := LOADERS[kind](**workers)])
+        own.restore(state)
+        used += islice(for_ever(loader), count)
+        state = own.dump()
+    assert sorted(used[:12]) == sorted(used[12:]) == list(range(12))
+    assert (used[:12] == used[12:]) == (kind == "stream")
+
+
+@pytest.mark.parametrize("kind", LOADERS)
+def test_a_tracked_loader_draws_what_a_plain_one_does(kind):
+    def read(is_tracked):
+        torch.manual_seed(0)
+        loader = LOADERS[kind]()
+        Own([loader] * is_tracked)
+        return list(islice(for_ever(loader), 30)), torch.rand(1).item()
+
+    assert read(is_tracked=True) == read(is_tracked=False)
+
+
+def test_a_sampler_that_shows_a_load_only_at_its_next_item_is_noted_as_loaded():
+    def make():
+        sampler = StatefulDistributedSampler(range(40), 1, 0, shuffle=False)
+        return sampler, Own([sampler])
+
+    (sampler, own), (later, later_own) = make(), make()
+    list(islice(sampler, 5))
+    later_own.restore(state := own.dump())
+    later_own.begin()
+    assert later_own.top == state
+    items = iter(later)
+    for _ in range(2):
+        later_own.rewind(state)
+        assert next(items) == 5 and later_own.states() == [{"yielded": 6}]
