@@ -13,7 +13,7 @@ The agent weighs again any line that was written later. A line that it read as i
 
 **What was rejected.** Wall clocks, since a host whose clock is ahead could then never be released. A release's age at sending alone, since orders wait in TCP's queue during a cut.
 
-**The rest of it.** The first fix kept those lines and the release's time only in memory, so a restart of the agent, or of the coordinator whose orders came first, lost them.
+**The rest of it.** The first fix kept those lines and the release's time only in memory, so a restart of the agent, or of the coordinator whose orders came first, lost them. An independent model tester showed the second, as core-e4.
 The lines are now in the agent's stored memory. One from an earlier boot is dated by the host's own wall clock, and never within this boot, so a second release always clears it.
 A coordinator that replays a release dates it by its entry's stamp. The last four tests of that file cover these, and each was seen to fail without the fix.
 

@@ -23,6 +23,6 @@ The script for clients-7 now restarts its lone coordinator before it adds a thir
 | The ledger's model, with an excused member that is retired | It never finished | Narrower, and now in the suite. The wide world is kept as a manual run |
 | Six cases of `analyze`, with a missing dump or a worker that Ray lost | That evidence could convict a sound host | Still exact, but they ask only for an ambiguous verdict |
 | `run`'s output to a pipe | Control characters are escaped again, as released | Looser for the pipe. The rank's log is now checked for every byte |
-| Two tests of sit-outs | A panel now judges a cut, where two probes did | Their workload changed. The case of two probes is back, with its new outcome |
+| Two tests of sit-outs | A panel now judges a cut, where two probes did | Their workload had changed, and both are back as they were. The dead path now passes, since two hosts that reach both ends rule out a cut. The other is an expected failure: its two probers may be the ones that are cut off |
 | The script for tools-10 | Its restarts reused a store's port | Its timing changed. The clash itself is the open case tools-port |
 | The fixture of real disks | A disk that was never repaired now bars `recover` | Faults begin later, so the first moments after a start are not covered |

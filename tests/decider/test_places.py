@@ -255,6 +255,16 @@ def test_an_operators_spares_outlast_a_jobs_file_until_they_are_removed_or_made_
     assert site.state.with_added_spares(site.job).spares == ("spare0", "c")
 
 
+@pytest.mark.parametrize("observe_only", [False, True])
+def test_a_record_before_the_first_job_begins_is_taken_under_that_jobs_policy(observe_only):
+    site = Site(unheard=["h1"], observe_only=observe_only)
+    site.wait(4)
+    site.post("spare0")
+    site.wait(1)
+    assert not site.state.begun and site.state.standings.has("spare0", "record")
+    assert ("spare0" in site.state.aside) != observe_only
+
+
 def test_the_record_of_a_host_that_was_replaced_unseen_refines_that_verdict():
     site = Site.training()
     unseen = verdict_of(finding("h2", "stuck"))

@@ -179,6 +179,17 @@ def test_probes_that_failed_while_an_agent_stalled_count_only_if_they_outlast_th
     assert site.after(for_s) == out
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="those two may be the ones cut off")
+def test_two_probes_that_outlast_an_agents_stall_are_enough():
+    site = Site()
+    beat = site.beats.pop("h2")
+    site.probes("h2", "silent")
+    assert site.after(2.0) == ()
+    site.beats["h2"] = beat
+    site.rank(3, HERE, "inside", for_s=1.0)
+    assert site.after(2.0) == (1,)
+
+
 def test_two_failed_probes_drop_no_host_that_is_heard_until_the_rest_of_its_panel_has_told():
     site = Site()
     beat = site.beats.pop("h2")
@@ -246,10 +257,17 @@ def test_one_end_of_a_dead_path_sits_out_once_all_wait():
     assert site.after() == ()  # either end may be cut off from everyone
     site.probes("h0", "answered")
     site.probes("h2", "answered")
-    assert site.after() == ()  # so may either, with the two that reach it
-    site.probes("h0", "answered", by=["h5", "h7"])
-    site.probes("h2", "answered", by=["h5", "h7"])
     assert site.after() == (1,)
+
+
+def test_a_path_whose_ends_only_different_hosts_reach_may_be_a_cut():
+    site = Site()
+    for rank in range(8):
+        site.rank(rank, FURTHER, "across", for_s=3.0)
+    site.probes("h2", "silent", by=["h0"])
+    site.probes("h0", "answered", by=["h4", "h5"])
+    site.probes("h2", "answered", by=["h6", "h7"])
+    assert site.after(2.0) == ()
 
 
 def all_wait_for_the_path(site, prober, target):

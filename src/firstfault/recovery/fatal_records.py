@@ -18,6 +18,7 @@ from firstfault.attribution.records import LINK_MOMENT_S
 from firstfault.effects import Now
 from firstfault.evidence.events import LINK_ERROR, Event
 from firstfault.evidence.positions import NotedRecord
+from firstfault.job.spec import Job
 from firstfault.recovery import records
 from firstfault.recovery.sanctions import Sanctions, confirmation
 from firstfault.recovery.state import JobState
@@ -30,8 +31,8 @@ _OF_A_DEAD_GPU = ("gpu_off_bus", "gsp_", "ecc_uncorrectable", "ecc_uncontained")
 
 
 class FatalRecords:
-    def __init__(self, state: JobState) -> None:
-        self._state = state
+    def __init__(self, state: JobState, first_job: Job | None = None) -> None:
+        self._state, self._first_job = state, first_job
         # Each host's latest event of either kind, until the ledger has it or a release voids it.
         self._convicting: dict[str, Event] = {}
         self._noting: dict[str, Event] = {}
@@ -80,7 +81,8 @@ class FatalRecords:
             for host, event in (of_links | self._convicting).items()
             if event.slot <= state.slot and self._gets_no_verdict(host)
         }
-        if state.job.policy.observe_only:
+        job = state.job if state.begun else self._first_job
+        if job and job.policy.observe_only:
             return records.SetAside(observed=fatal) if fatal else None
         if not state.running:
             notes = standings.noted.items()

@@ -45,7 +45,7 @@ class Drafter:
     ) -> None:
         self._state, self._roster = state, roster
         self._incidents, self._investigation = incidents, investigation
-        self.fatal_records = FatalRecords(state)
+        self.fatal_records = FatalRecords(state, first_job)
         self.ending = JobEnd(state, roster)
         self.sit_outs = SitOuts(state, roster)
         self.laggards = Laggards(state, roster)

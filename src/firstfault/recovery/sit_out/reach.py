@@ -9,7 +9,8 @@ coordinator may be behind. It only makes other hosts probe that one. A host is *
 - it is the chosen end of a dead path between two hosts that exchange data.
 
 Probes fail from both sides of a cut, and whoever happened to probe a host may all be on the other
-one. So a host that is heard is judged only by its panel, and a path only once both ends' have told.
+one. So a host that is heard is judged only by its panel, and a path only once both ends' have told,
+or the same two hosts reach both.
 
 A stalled agent is silent on both networks too, and a port may be one that the job does not use. So
 none of these shows that the ranks are cut off, until some are late for want of them. And an unheard
@@ -228,7 +229,7 @@ class Reach:
         polls |= self._polls([host for host in open_ends if host not in polls], failed, passed)
         self.away = [host for host in cut if host not in polls or polls[host].is_away]
         self.weak -= cut.keys() - self.away
-        self.cut_off = cut | self._ends_of(paths, polls)
+        self.cut_off = cut | self._ends_of(paths, polls, passed)
         is_polling = not all(poll.is_over or poll.is_lost for poll in polls.values())
         self.in_doubt = bool(paths or is_polling or set(unheard) - reached - served)
         first = self._one_of_each_replica(unheard, reached)
@@ -304,10 +305,17 @@ class Reach:
         alone = len(self._state.known) <= WITNESSES_NEEDED
         # If a host has just died, other probes of it take this long to fail as well.
         settled_s = 2 * self._roster.timing.probe_timeout_s
+        # One that wakes may answer some before it is heard, and before the rest have tried again.
+        waking = {
+            probe.host
+            for probes in self._probes.values()
+            for probe in probes
+            if probe.recovering and probe.for_s < self._roster.timing.probe_timeout_s
+        }
         for host, probers in failed.items():
             if host in cut or not self._trains(host):
                 continue
-            if host not in reached and not self.is_heard(host):
+            if (host not in reached or host in waking) and not self.is_heard(host):
                 continue
             for prober, for_s in probers.items():
                 if prober not in cut and self._trains(prober) and self._talk(host, prober):
@@ -323,18 +331,30 @@ class Reach:
         )
 
     def _ends_of(
-        self, paths: list[tuple[tuple[str, str], bool]], polls: dict[str, _Poll]
+        self,
+        paths: list[tuple[tuple[str, str], bool]],
+        polls: dict[str, _Poll],
+        passed: dict[str, set[str]],
     ) -> dict[str, str]:
         """One end of each is enough: a joiner, on the weaker side, unheard, or on more paths."""
         told = {host: poll.weakness for host, poll in polls.items() if poll.is_over}
-        settled = (ends for ends, is_known in paths if is_known and told.keys() >= set(ends))
+
+        def is_no_cut(one: str, other: str) -> bool:
+            return len(passed.get(one, set()) & passed.get(other, set())) >= WITNESSES_NEEDED
+
+        settled = (
+            ends
+            for ends, is_known in paths
+            if is_known and (told.keys() >= set(ends) or is_no_cut(*ends))
+        )
         known = sorted({(min(ends), max(ends)) for ends in settled})
         count = Counter(host for ends in known for host in ends)
         holders = self._state.holders_of_state() if known else set()
 
         def dispensable(host: str) -> tuple[bool, tuple[bool, str], bool, bool, int]:
             joins = holders.isdisjoint(self._state.replicas_on([host]))
-            return joins, told[host], host in self.weak, not self.is_heard(host), count[host]
+            side = told.get(host, (False, ""))
+            return joins, side, host in self.weak, not self.is_heard(host), count[host]
 
         chosen: dict[str, str] = {}
         for one, other in known:
