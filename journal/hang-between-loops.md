@@ -14,7 +14,8 @@ section altogether would have ended sound jobs that evaluate after their last lo
 nobody waits for, in a lone replica or after the last loop, is still not named. The cost: a long
 evaluation by one replica between loops now needs `job.long_section`.
 
-**Test.** The case training-5 in `tests/bugs/`.
+**Test.** The case training-5 in `tests/bugs/`. The open case site-end shows the hang after the last loop.
+It cannot be named: a lead that uploads its model there gives the same reports for as long.
 
 That asking caused a bug of its own, which a generated loop found. The mesh sends its recent messages
 again to a new process at the same address, which took an old answer for the job's place. The check
