@@ -45,7 +45,11 @@ spec:
     metadata: {labels: {app: firstfault-coordinator}}
     spec:
       serviceAccountName: firstfault
-      securityContext: {runAsNonRoot: true, runAsUser: 1000, fsGroup: 1000}
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 1000
+        fsGroup: 1000
+        fsGroupChangePolicy: OnRootMismatch # a chown at each start would make the data look copied
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:

@@ -65,9 +65,9 @@ class Site:
             )
             self.call(name, "tick")
 
-    def call(self, name: str, method: str, *args: object) -> None:
+    def call(self, name: str, method: str, *args: object, **options: object) -> None:
         if core := self.cores.get(name):
-            for effect in getattr(core, method)(*args, self.now):
+            for effect in getattr(core, method)(*args, self.now, **options):
                 self._later(lambda e=effect: self._carry_out(name, core, e))
 
     def run(self, for_s: float) -> None:
@@ -370,6 +370,60 @@ def test_but_not_over_an_empty_disk_unless_the_absent_one_is_given_up():
         core.recover("ana", "r", site.now)
     core.recover("ana", "r", site.now, absent_lost=True)
     assert core.ledger.member.waived == ("c2",)
+
+
+def rolled_back_beside_an_absent_coordinator(is_rolled_back: bool = True) -> Site:
+    """Only c0 and c1 decided the last record. c0 is away, and the agents are yet to be heard."""
+    site = Site()
+    snapshot = list(site.logs["c1"])
+    del site.cores["c2"]
+    site.call("c0", "request", records.FullRestart("test"), "restart", "ana")
+    site.run(1)
+    del site.cores["c0"]
+    site.logs["c1"], site.hosts = snapshot if is_rolled_back else site.logs["c1"][:-1], ()
+    site.start("c1", "c2")
+    site.run(3)
+    return site
+
+
+@pytest.mark.parametrize("asked", ["c1", "c2"])
+def test_recover_is_refused_if_a_host_has_seen_what_only_the_absent_can_hold(asked):
+    site = rolled_back_beside_an_absent_coordinator()
+    site.hosts = ("h0",)
+    site.run(1)
+    with pytest.raises(CannotRecover, match="A host has seen records that only the absent"):
+        site.call(asked, "recover", "ana", "r")
+    site.start("c0")
+    site.run(3)
+    assert site.records(asked) == ["Begin", "Replan"]
+
+
+@pytest.mark.parametrize("asked", ["c1", "c2"])
+def test_but_not_if_one_that_is_up_has_accepted_it(asked):
+    site = rolled_back_beside_an_absent_coordinator(is_rolled_back=False)
+    site.hosts = JOB.hosts
+    site.run(1)
+    assert site.records("c1") == ["Begin"] and site.orders.slot == 2
+    site.call(asked, "recover", "ana", "r")
+    site.run(3)
+    assert site.records(asked) == ["Begin", "Replan", "Note"]
+
+
+@pytest.mark.parametrize("absent_lost", [False, True])
+def test_a_recover_that_hears_such_hosts_late_gives_nothing_up_unasked(absent_lost):
+    site = rolled_back_beside_an_absent_coordinator()
+    site.call("c1", "recover", "ana", "r")
+    site.hosts = JOB.hosts
+    site.run(3)
+    assert site.records("c1") == ["Begin"]
+    with pytest.raises(CannotRecover, match="--absent-lost"):
+        site.call("c1", "recover", "ana", "again")
+    if absent_lost:
+        site.call("c1", "recover", "ana", "again", absent_lost=True)
+    else:
+        site.start("c0")
+    site.run(3)
+    assert site.records("c1")[:2] == ["Begin", "End" if absent_lost else "Replan"]
 
 
 def test_a_backup_from_before_an_earlier_recover_is_noticed_too():

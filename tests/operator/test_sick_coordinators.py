@@ -116,6 +116,21 @@ def test_a_lone_coordinator_does_not_take_a_log_with_no_start_for_a_new_one(
     assert asyncio.run(start()) == 0
 
 
+def test_a_lone_coordinator_does_not_decide_the_slots_of_a_lost_end_again(tmp_path, ledger):
+    async def start():
+        return len(Server(load_config(tmp_path / "one.toml"), "c0", Machine(), print)._core.entries)
+
+    (tmp_path / "one.toml").write_text('[[coordinator]]\nname = "c0"\ndata = "data"\n')
+    with closing((files := LedgerFiles(tmp_path / "data")).log):
+        files.write(Write((encode(Whole()), *map(encode, map(Learned, (0, 1), ledger.values)))))
+    files.log.path.write_bytes(files.log.path.read_bytes()[:-2])
+    for _ in range(2):
+        with pytest.raises(ValueError, match=r"after its first 1 records.*delete .*extent"):
+            asyncio.run(start())
+    (tmp_path / "data" / "extent").unlink()
+    assert asyncio.run(start()) == 1
+
+
 def test_a_member_that_the_file_lacks_may_call():
     endpoint, refused = Endpoint(None, ("c1", "c3")), []
     endpoint.link_to({}, ("c0", "c1", "c3"))

@@ -32,7 +32,7 @@ from firstfault.ledger.core import CannotRecover, Ledger
 from firstfault.ledger.member import Member
 from firstfault.ledger.messages import Envelope, PeerPing, Recall, StateReport, Write
 from firstfault.ledger.snapshot import StateSnapshot
-from firstfault.ledger.status import Quorum, describe_loss
+from firstfault.ledger.status import HOSTS_ARE_AHEAD, Quorum, describe_loss
 from firstfault.recovery import records
 from firstfault.store.core import EvidenceStore, LoadPage, Store
 from firstfault.store.holdings import Holdings, Inventory
@@ -50,7 +50,7 @@ LOST_RECORDS_RISK = (
     " ended, and `firstfault start` then resumes it from the latest checkpoint in its folder."
 )
 LOST_EVENTS_RISK = (
-    "If this disk is old, empty or damaged, log lines that only the absent ones still hold are"
+    "If this disk was rolled back to a snapshot, log lines that only the absent ones still hold are"
     " lost. With an intact disk nothing is lost."
 )
 
@@ -130,8 +130,10 @@ class CoordinatorCore:
         self.decider = Decider(name, coordinators, job, now)
         self.repair_lacks: dict[str, tuple[str, ...]] = {}  # each gateway's `StoreStatus.lacks`
         self._rollback = RollbackCheck()
+        self.ledger.seen_by_hosts = lambda: self._rollback.furthest(self.decider.state.ledger)
         self._check: tuple[int, int] | None = None  # a read's ticket, and the slot that it tests
         self._recovery: records.Entry | None = None  # an operator's `recover`, until recorded
+        self._may_give_up = False  # whether that may leave lost records behind
         self.replay = LedgerReplay(self.entries, self.decider)
         self.replay.resume(snapshot, archived, now)
         self._follow_members()
@@ -263,6 +265,9 @@ class CoordinatorCore:
             return []
         quorum = self.quorum(now)
         effects: list[Effect] = []
+        may_give_up = absent_lost or all(each.state != "unreachable" for each in quorum.members)
+        if quorum.risk == LOST_RECORDS_RISK and not may_give_up:
+            raise CannotRecover(HOSTS_ARE_AHEAD)
         if quorum.risk == LOST_EVENTS_RISK:
             if not (self.ledger.member.is_whole or absent_lost):
                 raise CannotRecover(describe_loss([self.name]))
@@ -270,6 +275,7 @@ class CoordinatorCore:
         elif quorum.risk != LOST_RECORDS_RISK:
             effects += self.ledger.recover(now, absent_lost)
         note = f"An operator ran `recover`. {quorum.waiting_for or quorum.warning}"
+        self._may_give_up = may_give_up
         self._recovery = records.Entry(
             record=records.Note("recover", note),
             by=self.name,
@@ -382,7 +388,7 @@ class CoordinatorCore:
         state = self.decider.state
         if self._recovery and self._recovery.request_id in state.requests:
             self._recovery = None
-        if (entry := self._recovery) and (lost := self._rollback.lost):
+        if (entry := self._recovery) and self._may_give_up and (lost := self._rollback.lost):
             end = records.End("failed", failure="the coordinators lost some of its records")
             record = end if state.running or not state.begun else entry.record
             # On empty disks this entry's time names the ledger, which agents must know for theirs.

@@ -24,6 +24,7 @@ from firstfault.ledger.chosen import SlotMark, Volume
 from firstfault.ledger.messages import Write
 from firstfault.ledger.snapshot import StateSnapshot
 from firstfault.store.disk import REAL_DISK, Disk, make_folder
+from firstfault.store.extent import Extent
 from firstfault.store.logfile import LogFile, flaw_of, read_records, write_records
 from firstfault.store.wholeness import Wholeness
 
@@ -107,9 +108,12 @@ class LedgerFiles:
 
     def __init__(self, data: Path, disk: Disk = REAL_DISK) -> None:
         self.volumes, self._disk = Volumes(data), disk
-        self.wholeness, path = Wholeness(data), data / LEDGER_FILE
+        self.wholeness, path = Wholeness(data, disk=disk), data / LEDGER_FILE
         self.wholeness.note(path, flaw_of(path, LEDGER_KIND))
+        self._had_log = path.exists()
         self.log = LogFile(path, LEDGER_KIND, disk)
+        self._archived = 0  # the slot at which the volumes end
+        self.has_lost_its_end = False  # and not by an operator's restoring or removing it
         if self.log.damage != "none":
             self.wholeness.note(path, flaw_of(path, LEDGER_KIND))
             _log.warning("the ledger's log is damaged", damage=self.log.damage)
@@ -120,11 +124,19 @@ class LedgerFiles:
         if self.volumes.is_damaged_at(archived):
             _log.warning("a volume of the ledger is damaged", slot=archived.slot)
             self.wholeness.spoil()
+        self._archived, extent = archived.slot, self.wholeness.extent
+        # A further volume may have come with a shorter log, just before a crash.
+        reached = Extent(last=archived.slot, open_bytes=self.log.size_bytes)
+        if extent.found and reached < extent.found:
+            _log.warning("the end of the ledger is missing")
+            self.wholeness.spoil()
+            is_moved_aside = not (self._had_log or archived.slot)
+            self.has_lost_its_end = not (extent.is_suspect or is_moved_aside)
         return facts, archived
 
     def write(self, write: Write) -> None:
         if not write.volumes:
-            self.log.append(write.records)
+            self.log.append(write.records, then=self._save_extent)
             return
         for volume in write.volumes:
             self.volumes.write(volume, self._disk)
@@ -132,6 +144,11 @@ class LedgerFiles:
         old, self.log = self.log, LogFile(self.log.path, LEDGER_KIND, self._disk)
         self.log.take_recovered()
         old.close()
+        self._archived = write.volumes[-1].end.slot
+        self._save_extent(self.log.size_bytes)
+
+    def _save_extent(self, log_bytes: int) -> None:
+        self.wholeness.reach(Extent(last=self._archived, open_bytes=log_bytes))
 
 
 _decode_marks = msgspec.msgpack.Decoder(tuple[SlotMark, SlotMark]).decode

@@ -42,6 +42,12 @@ class RollbackCheck:
         if known is None or _claim(known) != _claim(beat):
             self._beats[host], self._compared = beat, None
 
+    def furthest(self, ledger: int) -> int:
+        """The most records of this ledger that an agent which was ahead has seen."""
+        beats = self._beats.values()
+        ours = (b for b in beats if b.ledger == ledger or supersedes(b.ledger, ledger))
+        return max((beat.slot for beat in ours), default=0)
+
     def compare(self, state: JobState, now_s: float) -> None:
         slot, ledger = state.slot, state.ledger
         self._slot, self._known_hosts = slot, len(state.known)

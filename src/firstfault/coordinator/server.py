@@ -33,6 +33,7 @@ from firstfault.evidence.batch import Batch
 from firstfault.ledger.chosen import Trimming
 from firstfault.ledger.core import HEARS_HOSTS_S
 from firstfault.ledger.messages import Recall, Write
+from firstfault.store import extent
 from firstfault.store.messages import Confirm, Enquiry, LoadPage, Store
 from firstfault.store.segments import URGENT_FOLDER, URGENT_SEGMENT_BYTES, Segments, bulk_folder
 from firstfault.wire.frames import frame
@@ -77,7 +78,7 @@ class Server:
             snapshot=files.volumes.snapshot(DECIDER),
         )
         self._core.ledger.member.files_are_whole = None
-        _refuse_a_lone_gap(self._core, me.data, files.log.was_rewritten)
+        _refuse_a_lone_gap(self._core, me.data, files)
         self._ledger_disk = LedgerDisk(files, self._core, machine, self._carry_out)
         self._store_disk = StoreDisk(segments, self._core.store, self._on_stored, self._on_loaded)
         network = Network(Peer("coordinator", name), config.credentials, machine.gate)
@@ -258,13 +259,17 @@ class Server:
             self._fronts.tell(to, message, can_wait=can_wait)
 
 
-def _refuse_a_lone_gap(core: CoordinatorCore, data: Path, was_rewritten: bool) -> None:
+def _refuse_a_lone_gap(core: CoordinatorCore, data: Path, files: LedgerFiles) -> None:
     """No peer can fill it, so its slots would be decided a second time. Raises ValueError."""
     memory = core.ledger.member.memory
     is_unfinished = memory.vote(len(memory.chosen)).value is not None
-    has_no_start = was_rewritten and not core.ledger.began_whole  # so nothing else could be found
-    if len(core.members.names) == 1 and (has_no_start or (memory.has_gap and not is_unfinished)):
+    # Without its start, nothing else could be found.
+    has_no_start = files.log.was_rewritten and not core.ledger.began_whole
+    has_hole = memory.has_gap and not is_unfinished
+    if len(core.members.names) == 1 and (has_no_start or has_hole or files.has_lost_its_end):
+        onward = f". To go on without any later records, delete {data / extent.FILE}"
         raise ValueError(
             f"the ledger in {data} is damaged after its first {len(memory.chosen):,} records, and"
             " there is no other coordinator. Restore it, or move that folder aside to start afresh"
+            + ("" if has_no_start or has_hole else onward)
         )

@@ -6,7 +6,7 @@ If it falls silent, the next in line finishes whatever value it left accepted.
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from itertools import takewhile
 
 from msgspec import Struct
@@ -19,6 +19,7 @@ from firstfault.ledger.member import EvidenceToCopy, Member
 from firstfault.ledger.memory import MemberMemory, MembersIn
 from firstfault.ledger.messages import Envelope, Write
 from firstfault.ledger.status import (
+    HOSTS_ARE_AHEAD,
     STRANGER,
     Quorum,
     Standing,
@@ -109,6 +110,7 @@ class Ledger:
         self._reads: set[int] = set()
         self._disk_error = self.store_trouble = ""  # its shell sets the latter, for peers to show
         self.hosts_unheard_s = HEARS_HOSTS_S  # and this
+        self.seen_by_hosts: Callable[[], int] = lambda: 0  # the most records that one was told of
         self._strangers: Lives = {}  # these lives have another history
         self._write_began_s = self._rewrite_at_s = math.inf
 
@@ -168,11 +170,17 @@ class Ledger:
         return self.waive_absent(now)
 
     def _known_loss(self, standings: Iterable[Standing]) -> str:
-        """Why `recover` is unsafe, unless the whole disks that are up meet every majority."""
+        """Why `recover` is unsafe, unless the whole disks that are up meet every majority.
+
+        If they do, one of them has accepted each record. A host that has seen more shows that a
+        disk only looks whole.
+        """
         whole, present = self.member.whole_members(), _present(standings)
-        if len(whole.intersection(present)) + self._members.majority > len(self._members.names):
-            return ""
-        return describe_loss(name for name in present if name not in whole)
+        if len(whole.intersection(present)) + self._members.majority <= len(self._members.names):
+            return describe_loss(name for name in present if name not in whole)
+        peers = (seen for peer, seen in self._seen.items() if peer in present)
+        held = [self.member.memory.frontier, *(max(p.count, p.ping.frontier) for p in peers)]
+        return HOSTS_ARE_AHEAD if self.seen_by_hosts() > max(held) else ""
 
     def waive_absent(self, now: Now) -> list[Effect]:
         """Raises CannotRecover."""
@@ -379,6 +387,7 @@ class Ledger:
             member.covers, self._misses(now_s), member.name in member.settled, self._release,
             self._strangers, self.store_trouble, self._names_in_file,
             self.hosts_unheard_s < HEARS_HOSTS_S, member.is_whole,
+            0 if self.has_quorum(now_s) else member.memory.frontier,
         )  # fmt: skip
 
     def _hold_back(self, now: Now, wait_s: float) -> None:

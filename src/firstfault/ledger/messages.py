@@ -116,6 +116,7 @@ class PeerPing(_Body, frozen=True, tag="Ping"):
     in_file: tuple[str, ...] = ()  # the members, as its file had them at its start
     hears_hosts: bool = False
     is_whole: bool | None = False  # see `Member.is_whole`
+    frontier: int = 0  # as in `ReadAnswer`, but only while it has no quorum
 
 
 Body = (

@@ -8,9 +8,16 @@ from msgspec import Struct
 from firstfault.wire.members import Location, Members
 
 RECOVER_RISK = (
-    "If a disk among the coordinators that are up is an old copy, a verdict, a plan or"
-    " acknowledged evidence that only the absent ones still hold is lost, and a contradicting plan"
-    " may follow. With intact disks nothing is lost."
+    "If a disk among the coordinators that are up was rolled back to a snapshot, a verdict, a plan"
+    " or acknowledged evidence that only the absent ones still hold is lost, and a contradicting"
+    " plan may follow. With intact disks nothing is lost."
+)
+_BRING_BACK = (
+    "Bring those back. Only if their disks are lost for good, run"
+    " `firstfault recover --absent-lost`."
+)
+HOSTS_ARE_AHEAD = (
+    f"A host has seen records that only the absent coordinators may hold. {_BRING_BACK}"
 )
 STRANGER = "has another history or member list: check its config, or empty its data directory"
 
@@ -100,9 +107,8 @@ def describe(
 
 def describe_loss(names: Iterable[str]) -> str:
     return (
-        f"{', '.join(names)} started on a new or damaged disk, so records or acknowledged events"
-        " may be held only by the absent coordinators. Bring those back. Only if their disks are"
-        " lost for good, run `firstfault recover --absent-lost`."
+        f"{', '.join(names)} started on a new or damaged disk, or on a copy, so records or"
+        f" acknowledged events may be held only by the absent coordinators. {_BRING_BACK}"
     )
 
 

@@ -3,6 +3,7 @@
 core, messages, holdings   one lane, as a pure core
 gaps, repair               fetching from peers what is missing
 segments, logfile, disk    the files
+extent, wholeness          whether they hold all that they should
 reader                     queries, with or without a coordinator
 wording, indexer           the index for searches for text
 """

@@ -11,7 +11,7 @@ body can pass for one. Damage with a good record after it is *corruption*; damag
 import os
 import struct
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -177,8 +177,16 @@ class LogFile:
         recovered, self.recovered = self.recovered, []
         return recovered
 
-    def append(self, records: Sequence[bytes], sync: bool = True) -> None:
-        """If it raises OSError, the records are not stored, and the file is good for a retry."""
+    def append(
+        self,
+        records: Sequence[bytes],
+        sync: bool = True,
+        then: Callable[[int], None] = lambda size_bytes: None,
+    ) -> None:
+        """If it raises OSError, the records are not stored, and the file is good for a retry.
+
+        `then` is given the file's new size, and is the last step of the write.
+        """
         data = self._encode(records, with_header=self.size_bytes == 0)
         is_whole = False
         try:
@@ -186,6 +194,7 @@ class LogFile:
             is_whole = True
             if sync:
                 self._sync()
+            then(self.size_bytes + len(data))
         except OSError:
             self.was_cut_back |= is_whole
             # After a failed sync Linux may call the pages clean, and a second sync would then

@@ -25,6 +25,7 @@ import structlog
 
 from firstfault.evidence.batch import Batch
 from firstfault.store.disk import REAL_DISK, Disk, make_folder
+from firstfault.store.extent import Extent
 from firstfault.store.holdings import Holdings
 from firstfault.store.logfile import (
     LogFile,
@@ -70,10 +71,15 @@ def read_segment(folder: Path, number: int) -> list[Batch]:
     return [batch for record in records for batch in decode_group(record.body)]
 
 
+class LostEvidence(ValueError):
+    """A file no longer holds what its store believes. Only a new start can tell what is missing."""
+
+
 @dataclass
 class _Segment:
     size_bytes: int
     written_s: float  # on the monotonic clock, so that a step of the wall clock deletes nothing
+    groups: int = 0  # good records, once it has been recovered
 
 
 class Segments:
@@ -99,11 +105,33 @@ class Segments:
             self._segments[number] = _Segment(size_bytes, self._saved_s - age_s)
         self.size_bytes = sum(segment.size_bytes for segment in self._segments.values())
         self._by_host, self._by_all = Counter[str](), 0  # bytes, once it has been recovered
-        self.wholeness = Wholeness(folder, is_new=not self._segments)
+        self.wholeness = Wholeness(folder, not self._segments, disk)
         newest = segment_path(folder, last := max(self._segments, default=0))
         self.wholeness.note(newest, flaw_of(newest, KIND))
         self._open(last)
         self._is_spent = bool(self._file.size_bytes)
+        self._note_size()
+        if (extent := self.wholeness.extent.found) and not self._reaches(extent):
+            _log.warning("evidence is missing", folder=str(folder))
+            self.wholeness.spoil()
+        with suppress(OSError):  # a write that a crash left unacknowledged now counts as held
+            self._save_extent(self._file.size_bytes)
+
+    def _reaches(self, extent: Extent) -> bool:
+        sizes = {number: segment.size_bytes for number, segment in self._segments.items()}
+        sealed_bytes = sum(sizes[each] for each in sizes if extent.first <= each < extent.last)
+        is_short = sizes.get(extent.last, 0) < extent.open_bytes
+        return sealed_bytes >= extent.sealed_bytes and not is_short
+
+    def _save_extent(self, open_bytes: int) -> None:
+        first, last = next(iter(self._segments)), self._number
+        sealed_bytes = self.size_bytes - self._segments[last].size_bytes
+        self.wholeness.reach(Extent(first, last, sealed_bytes, open_bytes))
+
+    def _note_size(self) -> None:
+        segment = self._segments[self._number]
+        self.size_bytes += self._file.size_bytes - segment.size_bytes
+        segment.size_bytes = self._file.size_bytes
 
     @property
     def full(self) -> bool:
@@ -129,6 +157,7 @@ class Segments:
         for number in list(self._segments):
             found = scan(path := segment_path(self.folder, number), KIND)
             self.wholeness.note(path, found.flaw)
+            self._segments[number].groups = len(found.records)
             if found.damage != "none":
                 _log.warning("damaged evidence", file=str(path))
             for record in found.records:
@@ -140,23 +169,31 @@ class Segments:
         if self._is_spent or self._file.size_bytes >= self._segment_bytes:
             self._open(self._number + 1)
         try:
-            self._file.append([msgspec.msgpack.encode(batches)])
+            self._file.append([msgspec.msgpack.encode(batches)], then=self._save_extent)
         except OSError:
             self._is_spent = self._file.was_cut_back
             raise
         self._count(batches)
+        self._note_size()
         segment = self._segments[self._number]
-        self.size_bytes += self._file.size_bytes - segment.size_bytes
-        segment.size_bytes, segment.written_s = self._file.size_bytes, time.monotonic()
+        segment.groups, segment.written_s = segment.groups + 1, time.monotonic()
 
     def page(self, number: int | None) -> tuple[list[Batch], int | None]:
-        """The batches of one segment (None for the newest), and the next older one's number."""
+        """The batches of one segment (None for the newest), and the next older one's number.
+
+        A peer takes what it is not given for expired. So this raises LostEvidence rather than
+        give less than was stored.
+        """
         number = self._number if number is None else number
         older = max((each for each in self._segments if each < number), default=None)
-        try:
-            return read_segment(self.folder, number) if number in self._segments else [], older
-        except FileNotFoundError:
+        if not (segment := self._segments.get(number)):
             return [], older
+        path = segment_path(self.folder, number)
+        groups = read_records(path, KIND) if path.exists() else []
+        if len(groups) < segment.groups:
+            self.wholeness.spoil()
+            raise LostEvidence(f"{path} was damaged or removed. A restart repairs it from peers")
+        return [batch for group in groups for batch in decode_group(group)], older
 
     def expire(self, now_s: float) -> Holdings | None:
         """Deletes the oldest segment if its time has come, and returns what it held."""
@@ -174,11 +211,13 @@ class Segments:
             held = Holdings.of(self._count(read_segment(self.folder, number), -1))
         except (OSError, WrongFormat) as error:
             _log.warning("an expired file cannot be read", file=str(path), error=str(error))
+        self.size_bytes -= self._segments.pop(number).size_bytes
+        with suppress(OSError):
+            self._save_extent(self._file.size_bytes)
         try:
             path.unlink(missing_ok=True)
         except OSError as error:  # it is tried again after the next start
             _log.warning("an expired file cannot be deleted", file=str(path), error=str(error))
-        self.size_bytes -= self._segments.pop(number).size_bytes
         return held
 
     def _read_ages(self) -> _Ages:

@@ -3,6 +3,8 @@
 A start may cut damage off, and damage that was made good may stay in its file. So the files alone
 cannot say. A small file, `whole`, lists the flaws that were there at the last repair, and is empty
 from when another is found until the next. A folder from an earlier release has none.
+
+What is missing from a folder, and whether it is a copy, shows in its `firstfault.store.extent`.
 """
 
 import os
@@ -12,7 +14,8 @@ from pathlib import Path
 import msgspec
 
 from firstfault.files import sync_folder
-from firstfault.store.disk import open_private
+from firstfault.store.disk import REAL_DISK, Disk, open_private
+from firstfault.store.extent import Extent, ExtentFile
 from firstfault.store.logfile import read_records, write_records
 
 FILE = KIND = "whole"
@@ -23,11 +26,13 @@ _Flaws = dict[str, int]  # file's name -> `Scan.flaw`
 class Wholeness:
     """For one thread at a time, but any may read `is_whole`. Methods block."""
 
-    def __init__(self, folder: Path, is_new: bool = False) -> None:
+    def __init__(self, folder: Path, is_new: bool = False, disk: Disk = REAL_DISK) -> None:
         self._path = folder / FILE
         self._flaws: _Flaws = {}
         self._repaired_flaws: _Flaws = {}
         self.is_whole = True
+        self.extent = ExtentFile(folder, disk)
+        self._must_empty = False
         try:
             (body,) = read_records(self._path, KIND)
             self._repaired_flaws = msgspec.msgpack.decode(body, type=_Flaws)
@@ -35,7 +40,7 @@ class Wholeness:
             pass
         except (OSError, ValueError, msgspec.DecodeError):
             self.is_whole = False
-        if is_new:
+        if is_new or self.extent.is_suspect:
             self.spoil()
 
     def note(self, file: Path, flaw: int) -> None:
@@ -47,13 +52,24 @@ class Wholeness:
                 self.spoil()
 
     def spoil(self) -> None:
-        self.is_whole = False
-        with suppress(OSError), open_private(self._path, "wb") as file:  # a full disk allows this
+        self.is_whole, self._must_empty = False, True
+        with suppress(OSError):
+            self._empty()
+
+    def _empty(self) -> None:
+        with open_private(self._path, "wb") as file:  # a full disk allows this
             os.fsync(file.fileno())
-            sync_folder(self._path.parent)
+        sync_folder(self._path.parent)
+        self._must_empty = False
+
+    def reach(self, extent: Extent) -> None:
+        """Call it between a sync and whatever vouches for that. Raises OSError."""
+        if self._must_empty:  # the old extent may be the only sign of a loss
+            self._empty()
+        self.extent.save(extent)
 
     def repaired(self) -> None:
         """All that the folder may have lost is synced in it again. Raises OSError."""
         if not self.is_whole:
             write_records(self._path, KIND, [msgspec.msgpack.encode(self._flaws)])
-            self.is_whole = True
+            self.is_whole, self._must_empty = True, False
