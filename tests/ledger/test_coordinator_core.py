@@ -530,6 +530,18 @@ def test_a_restore_that_loses_only_a_quarantine_is_noticed():
     assert site.cores["c1"].quorum(site.now).needs_recover
 
 
+@pytest.mark.parametrize("request_", [records.Pause("test"), records.Note("", "")])
+def test_so_is_one_that_loses_only_a_record_that_changes_nothing_for_agents(request_):
+    site = Site()
+    backup = {name: list(log) for name, log in site.logs.items()}
+    site.call("c0", "request", request_, "r", "ana")
+    site.run(0.5)
+    site.logs = backup
+    site.start(*NAMES)
+    site.run(3)
+    assert site.cores["c1"].quorum(site.now).needs_recover
+
+
 def test_a_record_that_bears_a_lost_slot_neither_hides_its_repeat_nor_outlives_a_release():
     site = restored_without_two_restarts()
     site.orders = msgspec.structs.replace(site.orders, slot=6)

@@ -108,6 +108,8 @@ class Agent:
             self._ports, now.mono_s,
         )  # fmt: skip
         self._pulse.ledger, self._pulse.mark = memory.ledger, memory.mark
+        self._pulse.checkpoint = memory.checkpoint
+        self._pulse.checkpoint_folder = memory.checkpoint_folder
         self._said = self._last_words()  # as they were last remembered
         self._sync_at_s = inf
         self.wake_at = now.mono_s
@@ -375,9 +377,9 @@ class Agent:
         if any(p.generation < orders.view.generation(p.replica) for p in self._supervisor.current):
             self._reporter.record_last_positions(self._view.epoch, now)
         self._pulse.ledger, self._pulse.mark = orders.ledger, orders.mark
-        self._supervisor.changed |= (
-            orders.view.regroup != self._view.regroup
-        )  # a successor needs it
+        self._supervisor.changed = True  # only a slot that is remembered can show a restore
+        if orders.view.lineage != self._view.lineage:
+            self._pulse.checkpoint, self._pulse.checkpoint_folder = None, 0
         self._orders, self._view, self._recorder.slot = orders, orders.view, orders.slot
         if self._job and (not held or held.view != orders.view or held.begun != orders.begun):
             self._out.append(Announce(self._job, orders.view))
@@ -387,7 +389,6 @@ class Agent:
             later = self._releases.lines_after(coordinator, orders, host)
             self._triage.release(orders.released[host], later, self.idle, now)
         if is_first:
-            self._supervisor.changed = True  # so that even a spare's successor knows a slot
             # A new agent reads no backlog, so its records came after any release. Coordinators
             # would take their slot of 0 to say otherwise.
             for event in list(self._recorder.faults) if released else ():
@@ -477,6 +478,8 @@ class Agent:
             ports_down_at_s=self._ports.down_at_s,
             ledger=self.ledger,
             mark=self._pulse.mark,
+            checkpoint=self._pulse.checkpoint,
+            checkpoint_folder=self._pulse.checkpoint_folder,
             from_first_release=self._from_first_release,
             lines=self._releases.lines,
             boot=self._settings.boot,

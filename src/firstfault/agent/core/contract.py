@@ -11,7 +11,7 @@ from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Event
 from firstfault.evidence.positions import RankState
 from firstfault.job.spec import Job, Timing
-from firstfault.job.view import View
+from firstfault.job.view import Checkpoint, View
 from firstfault.rank.progress import Progress
 from firstfault.wire.messages import Duty
 
@@ -110,6 +110,9 @@ class Memory(Struct, frozen=True, kw_only=True):
     mark: int = 0  # `Orders.mark` at `slot`
     lines: tuple[Line, ...] = ()  # that a release of which it has yet to hear may not cover
     boot: str = ""  # whose steady clock dates those
+    # The latest that its ranks knew to be complete. The ledger may not have heard of it.
+    checkpoint: Checkpoint | None = None
+    checkpoint_folder: int = 0
 
 
 class Ping(Struct, frozen=True, array_like=True, gc=False, tag="ping"):

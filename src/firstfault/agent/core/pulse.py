@@ -12,6 +12,7 @@ from firstfault.agent.core.recorder import Recorder
 from firstfault.agent.core.supervisor import Supervisor
 from firstfault.agent.core.vitals import Vitals
 from firstfault.effects import Broadcast, Now
+from firstfault.job.view import Checkpoint
 from firstfault.wire.messages import Duty, Heartbeat, Orders, Overheard, Untold
 
 
@@ -38,6 +39,8 @@ class Pulse:
         self.period_s = settings.timing.heartbeat_s
         self.due_at_s = now_s
         self.ledger = self.mark = 0
+        self.checkpoint: Checkpoint | None = None  # outlasts the ranks that published it
+        self.checkpoint_folder = 0
         self.broken = self.leaving = False
         self.untold: Untold = ""
 
@@ -71,6 +74,14 @@ class Pulse:
         overheard, self._overheard = self._overheard, {}
         self._standing, self.due_at_s = standing, now_s + self.period_s
         published = [process.progress for process in supervisor.processes.values()]
+        folder = (
+            max([at.checkpoint_folder for at in published], default=0) or self.checkpoint_folder
+        )
+        for process in supervisor.current:  # any other may be of another ledger
+            found = process.progress.checkpoint
+            if found and (self.checkpoint is None or found > self.checkpoint):
+                self.checkpoint, self.checkpoint_folder, supervisor.changed = found, folder, True
+        checkpoints = filter(None, (self.checkpoint, *(at.checkpoint for at in published)))
         latest = self._recorder.latest
         heartbeat = Heartbeat(
             incarnation=self._recorder.incarnation,
@@ -81,7 +92,7 @@ class Pulse:
             healthy=healthy,
             spare=settings.spare,
             code=settings.code,
-            checkpoint=max([at.checkpoint for at in published if at.checkpoint], default=None),
+            checkpoint=max(checkpoints, default=None),
             refused=supervisor.refused_by_gone + sum([at.refused for at in published]),
             errors=errors,
             ledger=self.ledger,
@@ -89,7 +100,7 @@ class Pulse:
             leaving=self.leaving,
             checkpoint_trouble=max([at.checkpoint_trouble for at in published], default=""),
             refusal=refusal,
-            checkpoint_folder=max([at.checkpoint_folder for at in published], default=0),
+            checkpoint_folder=folder,
             untold=self.untold,
             unplugged=bool(self._ports.down_at_s),
             probes=self._prober.results(now_s, with_checks=True),

@@ -8,9 +8,11 @@ first orders let it start only ranks that have not trained, by the ledger, and t
 been heard to run. A coordinator that was not there to hear that lets the others answer first.
 
 An agent that has seen records which this ledger lacks gets no orders, or it would forget them, and
-nothing else can show a restore.
+nothing else can show a restore. For that reason a few agents are told even of a record that changes
+nothing for them.
 """
 
+import heapq
 from collections import deque
 from collections.abc import Iterable, Mapping
 from typing import Any, TypeVar
@@ -28,6 +30,7 @@ from firstfault.wire.messages import GROWING, Heartbeat, Orders, PackedJob
 # A heartbeat this soon after an announcement may have crossed it, or the fan-out may be under way.
 IN_FLIGHT_S, IN_FLIGHT_S_PER_HOST = 0.1, 2e-5
 AMENDED_RECORDS = 3  # so an agent that missed two in a row can still use the next
+WITNESSES = 3  # two must object to a restore, and one may be away
 
 _V = TypeVar("_V")
 _NOT_FOR_AGENTS = (
@@ -87,13 +90,13 @@ class Dispatcher:
             self._ran[host] = {(duty.replica, duty.generation) for duty in beat.duties}
 
     def announce(self, record: Record, hosts: list[str], now_s: float) -> list[Send | Broadcast]:
-        if isinstance(record, _NOT_FOR_AGENTS):
-            return []
         state, self._now_s = self._state, now_s
         if astray := {host for host, beat in self._doubted.items() if state.contradicts(beat)}:
             hosts = [host for host in hosts if host not in astray]
-        if isinstance(record, records.Checkpointed):
-            return self._tell_the_writer(hosts)
+        if isinstance(record, _NOT_FOR_AGENTS | records.Checkpointed):
+            writer = self._writer(hosts) if isinstance(record, records.Checkpointed) else ()
+            few = tuple(dict.fromkeys((*writer, *heapq.nsmallest(WITNESSES, hosts))))
+            return [Broadcast(few, self._orders(with_job=False))] if few and state.begun else []
         if isinstance(record, records.SetAside):
             self._echoed_at.update(dict.fromkeys(record.echoes, state.slot))
         self.changed_at_slot = state.slot
@@ -168,16 +171,16 @@ class Dispatcher:
             self._amendment = amendment if len(self._recent) > 1 else whole
         return replace(self._amendment, hlc=self.hlc, sent_s=self._now_s)
 
-    def _tell_the_writer(self, hosts: list[str]) -> list[Send | Broadcast]:
+    def _writer(self, hosts: list[str]) -> tuple[str, ...]:
         """One rank prunes checkpoints. If it misses this, it prunes after the next."""
         state = self._state
         members = state.view.members(state.job)
         if not members or not state.job.elastic:
-            return []
+            return ()
         host = state.view.holder(
             state.job, state.topology.place(state.topology.rank(members[0], 0))
         )
-        return [Send(host, self._orders(with_job=False))] if host in hosts else []
+        return (host,) if host in hosts else ()
 
     def _packed_job(self) -> PackedJob:
         state = self._state
