@@ -69,7 +69,7 @@ def site(tmp_path):
         cluster.start()
         site = Site(cluster)
         for name in site.clients:
-            until(partial(_is_healthy, site.clients[name]))
+            site.await_quorum(name)
         yield site
 
 
@@ -106,7 +106,11 @@ def test_all_restart_together_while_one_disk_after_another_is_damaged(site, tmp_
         assert site.history("c0") == expected
 
 
-def test_a_majority_that_was_down_together_waits_for_a_recorded_recover(site):
+@pytest.mark.parametrize("are_repaired", [True, False])
+def test_a_majority_that_was_down_together_waits_for_a_recorded_recover(site, are_repaired):
+    """Just after the first quorum a disk may still be new, and then `recover` needs its flag."""
+    for client in site.clients.values() if are_repaired else ():
+        until(partial(_is_healthy, client))
     assert "nothing to recover" in site.cli("recover", "--yes").output
     site.clients["c0"].act("pause", reason="before")
     site.cluster.kill("c0")
@@ -117,6 +121,9 @@ def test_a_majority_that_was_down_together_waits_for_a_recorded_recover(site):
     status = " ".join(site.cli("status").output.split())
     assert "c0 cannot be reached" in status and "firstfault recover" in status
     done = site.cli("recover", "--yes")
+    if not are_repaired and done.exit_code:
+        assert "started on a new or damaged disk" in " ".join(done.output.split())
+        done = site.cli("recover", "--yes", "--absent-lost")
     assert done.exit_code == 0, done.output
     site.clients["c1"].act("resume")
     site.cluster.start("c0")

@@ -7,7 +7,7 @@ import json
 import random
 import time
 
-from kit import CONTROL, XID, SetupFailed, incidents, main
+from kit import CONTROL, XID, SetupFailed, incidents, main, need
 
 
 def old(lines):
@@ -23,10 +23,11 @@ def scenario(rig):
     rig.configure(("c0", "c1", "c2"), extra="[retention]\nurgent_gib = 0.001")
     rig.busy_cluster()
     for number in range(2000):
-        if rig.post("c0", f"fill{number}", old(1), "h0", timeout=2)[0] != 200 and is_full():
+        if rig.post("c0", f"fill{number}", old(1), "h0", timeout=2)[0] != 200:
             break
     else:
         raise SetupFailed("the lane never filled")
+    need(is_full, 30, "every lane is full")
     # Enough to use up both the reserve and h3's allowance, if old lines could have that.
     for number in range(200):
         if rig.post("c0", f"old{number}", old(20), "h2" if CONTROL else "h3", timeout=2)[0] != 200:
