@@ -6,12 +6,13 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from firstfault.coordinator import poster
 from firstfault.coordinator.poster import Poster
 from firstfault.effects import Send
-from firstfault.evidence.batch import Batch
+from firstfault.evidence.batch import Batch, unseal
 from firstfault.store.core import EvidenceStore
 from firstfault.store.holdings import Holdings
-from firstfault.store.messages import Enquiry
+from firstfault.store.messages import Copies, Enquiry, WantCopies
 from firstfault.wire.frames import LENGTH
 from firstfault.wire.members import Location
 from tests.store.batches import batch
@@ -58,3 +59,28 @@ def test_a_repeated_post_is_given_to_no_coordinator_that_lacks_the_first(holders
     asyncio.run(post())
     assert network.given == (set() if holders else set(NAMES))
     assert sum(store.held.covers(POSTED) for store in network.stores.values()) >= 2
+
+
+@pytest.mark.parametrize("c1", ["silent", "not repaired"])
+def test_a_search_for_copies_waits_for_a_majority_of_repaired_stores(c1, monkeypatch):
+    """c0 and c1 stored the line, and c1 has lost it or is away. c0's gateway answers last."""
+    (stored,) = unseal(batch())
+    locations = {name: Location(name, 1, 2, (3,), (4,)) for name in NAMES}
+    monkeypatch.setattr(poster, "SEARCH_S", 600)
+
+    def link(address, peer, types, on_answer, **options):
+        def send(data):
+            ask = msgspec.msgpack.decode(data[LENGTH.size :], type=WantCopies)
+            lane = "urgent" if address.port == locations["c0"].port else "bulk"
+            found = ((ask.lines[0], stored),) * (peer.name == "c0" and lane == "bulk")
+            if peer.name != "c1" or c1 != "silent":
+                answer = Copies(ask.ticket, lane, found, peer.name != "c1")
+                asyncio.get_running_loop().call_later(0.25 * len(found), on_answer, answer)
+
+        return SimpleNamespace(send=send)
+
+    async def search():
+        config = SimpleNamespace(names=NAMES, locations=locations)
+        return await Poster(config, SimpleNamespace(link=link)).copies("h0", 1, [stored.text])
+
+    assert asyncio.run(search()) == [stored]

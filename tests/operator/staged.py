@@ -95,6 +95,9 @@ class Ledger:
         self.add(request, request_id=request_id, actor=actor)
         return len(self.values) - 1
 
+    async def copies(self, host, incarnation, lines):
+        return []
+
     async def post(self, batch, timeout_s):
         self.posted.append(batch)
 

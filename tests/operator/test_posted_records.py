@@ -4,12 +4,14 @@ from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from firstfault.coordinator.api import posting
 from firstfault.coordinator.api.models import Posted
 from firstfault.recovery import records
 from firstfault.recovery.state import JobState
-from firstfault.store.reader import EvidenceReader
+from firstfault.store import copies
+from firstfault.store.messages import WantCopies
 from firstfault.store.segments import Segments
 
 XID = "kernel: NVRM: Xid (PCI:0000:3b:00): 79, pid=0, GPU has fallen off the bus."
@@ -41,26 +43,40 @@ LINK = "NVRM: Xid (PCI:0000:3b:00): 74, pid=0, NVLink: fatal error detected on l
 @pytest.fixture
 def site(tmp_path):
     """Its `post` stores the lines as a coordinator would, and gives those that convict."""
-    state, reader = JobState(), EvidenceReader(tmp_path)
+    state = JobState()
     folders = {"urgent": "urgent", "bulk": "bulk-0"}
     lanes = {
         lane: Segments(tmp_path / name, 1 << 20, 1 << 30, 60) for lane, name in folders.items()
     }
 
     def post(name, *lines):
-        voided = posting.voided(reader, state, "h0")
-        made = posting.events(
-            Posted(id=name, host="h0", lines=lines), 0, state.slot, NOW_NS, voided
-        )
+        made = events(Posted(id=name, host="h0", lines=lines))
         assert [event.text for event in made[: len(lines)]] == list(lines)
+        # Each line is stored once, and a second time only to convict where the first cannot.
+        again = [e.text for e in made[: len(lines)] if e.lane == "bulk" and e.text in fatal(made)]
+        assert sum(batch.count for batch in posting.batches(made)) == len(lines) + len(again)
+        store(made)
+        return fatal(made)
+
+    def fatal(made):
+        return [event.text for event in made if event.is_fatal_record]
+
+    def events(posted):
+        texts = {copies.digest(line): line for line in posting.sought(posted, state, NOW_NS)}
+        ask = WantCopies(1, "h0", posting.stream(posted), tuple(texts))
+        files = [path for lane in lanes.values() for path in lane.with_hardware_of("h0")]
+        stored = [replace(copy, text=texts[line]) for line, copy in copies.find(ask, files)]
+        voided = posting.voided(stored, state)
+        return posting.events(posted, 0, state.slot, NOW_NS, voided, stored)
+
+    def store(made):
         for batch in posting.batches(made):
             lanes[batch.lane].append([batch])
-        return [event.text for event in made if event.is_fatal_record]
 
     def record(made):
         state.apply(records.Entry(record=made, by="c0", wall_ns=1))
 
-    return SimpleNamespace(post=post, record=record)
+    return SimpleNamespace(post=post, record=record, events=events, store=store)
 
 
 @pytest.mark.parametrize("stamp", ["[ 4211.000{:03}]", "Jan  1 00:04:{:02} h0"])
@@ -91,6 +107,19 @@ def test_a_stamped_record_has_the_id_that_the_last_release_gave_it():
     assert [event.id for event in posting.events(posted, 0, 1, NOW_NS)] == [
         "h0/3d5745c4bba7af80/u1"
     ]
+
+
+@pytest.mark.parametrize(("days", "urgent"), [(["29"], None), (["28", "29"], 0)])
+def test_a_retry_keeps_the_lanes_that_the_last_release_chose_by_age(site, days, urgent):
+    lines = ("hello", *(f"2026-12-{day}T00:04:{day}+00:00 h0 {XID}" for day in days), "bye")
+    posted, first, seqs = Posted(id="a", host="h0", lines=lines), [], {"urgent": 0, "bulk": 0}
+    for at, today in enumerate(site.events(posted)):
+        lane = "urgent" if at - 1 == urgent else "bulk"
+        seqs[lane] += 1
+        first.append(replace(today, lane=lane, seq=seqs[lane]))
+    assert [event.id for event in first] != [event.id for event in site.events(posted)]
+    site.store(first)
+    assert [event.id for event in site.events(posted)] == [event.id for event in first]
 
 
 @pytest.mark.parametrize("newest_first", [False, True])

@@ -12,7 +12,7 @@ from typing import Any
 import structlog
 
 from firstfault.evidence.batch import Batch
-from firstfault.store.messages import Confirm, Enquiry
+from firstfault.store.messages import Confirm, Enquiry, WantCopies
 from firstfault.wire.limits import COORDINATOR_LIMITS
 from firstfault.wire.network import Allowed, Connection, Listener, Network, PeerLink
 from firstfault.wire.peers import Address, Peer, PeerRole
@@ -118,7 +118,7 @@ class Endpoint:
         role, name = connection.peer
         if role == "host":
             reason = refusal(self._on_host, name, message)
-        elif isinstance(message, Batch | Enquiry | Confirm):
+        elif isinstance(message, Batch | Enquiry | Confirm | WantCopies):
             caller = f"{name}/{'reads' if isinstance(message, Confirm) else 'api'}"
             self._callers[caller] = connection
             reason = refusal(self._on_post, caller, message)

@@ -23,7 +23,7 @@ from firstfault.effects import Send
 from firstfault.evidence.batch import Batch
 from firstfault.store.core import Effect, EvidenceStore
 from firstfault.store.holdings import Holdings
-from firstfault.store.messages import Alive, Confirm, LoadPage, Store, StoreMessage
+from firstfault.store.messages import Alive, Confirm, LoadPage, Store, StoreMessage, WantCopies
 from firstfault.store.repair import Repair, RepairMessage
 from firstfault.store.segments import BULK_SEGMENT_BYTES, Segments, bulk_folder
 from firstfault.wire.frames import frame
@@ -69,7 +69,10 @@ class Gateway:
         endpoint = self._endpoint
         endpoint.serve_hosts(Batch, self._on_host)
         endpoint.serve_peers(
-            StoreMessage | RepairMessage | Alive, self._on_peer, Batch | Confirm, self._on_api
+            StoreMessage | RepairMessage | Alive,
+            self._on_peer,
+            Batch | Confirm | WantCopies,
+            self._on_api,
         )
         await endpoint.open(sock)
         await self._parent.open(parent)
@@ -124,8 +127,10 @@ class Gateway:
             raise ValueError(f"{host} may not send events for {batch.host}")
         self._on_post(host, batch)
 
-    def _on_api(self, sender: str, message: Batch | Confirm) -> None:
-        if isinstance(message, Confirm):
+    def _on_api(self, sender: str, message: Batch | Confirm | WantCopies) -> None:
+        if isinstance(message, WantCopies):
+            self._store_disk.search(message, lambda found: self._carry_out([Send(sender, found)]))
+        elif isinstance(message, Confirm):
             self._carry_out(self._store.on_confirm(sender, message, self._machine.now()))
         else:
             self._on_post(sender, message)

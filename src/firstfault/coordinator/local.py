@@ -2,7 +2,7 @@
 
 import asyncio
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import count
 from typing import Any
 
@@ -14,6 +14,7 @@ from firstfault.coordinator.decider.core import Refused
 from firstfault.coordinator.ledger_files import Volumes
 from firstfault.coordinator.poster import Poster
 from firstfault.evidence.batch import Batch
+from firstfault.evidence.events import Event
 from firstfault.recovery.records import Request
 from firstfault.wire.frames import decoder, frame
 from firstfault.wire.network import Network
@@ -70,6 +71,9 @@ class LocalClient:
 
     async def recover(self, actor: str, request_id: str, absent_lost: bool) -> None:
         await self._ask(calls.Recover(actor, request_id, absent_lost), 0.0, None)
+
+    async def copies(self, host: str, incarnation: int, lines: Iterable[str]) -> list[Event]:
+        return await self._poster.copies(host, incarnation, lines)
 
     async def post(self, batch: Batch, timeout_s: float) -> None:
         """Returns once a majority has synced it. Raises NoQuorum."""

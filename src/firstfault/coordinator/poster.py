@@ -1,8 +1,10 @@
 """Sends an outside monitor's batch to every coordinator, on the same terms as an agent would."""
 
 import asyncio
+import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -12,7 +14,9 @@ from firstfault.agent.core.outbox import Outbox
 from firstfault.config.cluster import Config
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch
-from firstfault.store.messages import Enquiry
+from firstfault.evidence.events import Event, Lane
+from firstfault.store.copies import digest
+from firstfault.store.messages import Copies, Enquiry, WantCopies
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import MAX_HOST_FRAME_BYTES
 from firstfault.wire.members import Location, Members
@@ -21,6 +25,8 @@ from firstfault.wire.network import Network, PeerLink
 from firstfault.wire.peers import Address, Peer
 
 RESEND_S = 0.1
+SEARCH_S = 5.0  # a verdict may be waiting, so a fatal record waits no longer for sick stores
+LANES: tuple[Lane, ...] = ("urgent", "bulk")
 
 
 class Poster:
@@ -29,6 +35,33 @@ class Poster:
         self.members = Members(config.names)
         self._links: dict[tuple[str, Address], PeerLink] = {}  # made when first needed
         self._listeners: list[Callable[[str, Ack], None]] = []  # one for each post under way
+        self._searches: dict[int, Callable[[str, Copies], None]] = {}  # by ticket
+
+    async def copies(self, host: str, incarnation: int, lines: Iterable[str]) -> list[Event]:
+        """What a majority has stored of these hardware lines, and so all that was acknowledged."""
+        texts = {digest(line): line for line in lines}
+        ask = WantCopies(secrets.randbits(62), host, incarnation, tuple(texts))
+        found: dict[Event, None] = {}
+        answered: dict[Lane, set[str]] = {lane: set() for lane in LANES}
+        done = asyncio.Event()
+
+        def on_copies(name: str, answer: Copies) -> None:
+            found.update((replace(e, text=texts[line]), None) for line, e in answer.found)
+            answered[answer.lane].update([name] * answer.is_repaired)
+            if min(map(len, answered.values())) >= self.members.majority:
+                done.set()
+
+        self._searches[ask.ticket], until_s = on_copies, time.monotonic() + SEARCH_S
+        try:
+            while not done.is_set() and time.monotonic() < until_s:
+                for name, location in self.members.locate(self._in_file).items():
+                    for lane in (each for each in LANES if name not in answered[each]):
+                        self._link(name, location, lane, host).send(frame(ask))
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(done.wait(), RESEND_S)
+        finally:
+            del self._searches[ask.ticket]
+        return list(found)
 
     async def post(self, batch: Batch) -> None:
         """Waits for a majority, however long that takes.
@@ -73,7 +106,7 @@ class Poster:
     def _send(self, to: tuple[str, ...], batch: Batch, message: Batch | Enquiry) -> None:
         for name, location in self.members.locate(self._in_file).items():
             if name in to:
-                self._link(name, location, batch).send(frame(message))
+                self._link(name, location, batch.lane, batch.host).send(frame(message))
 
     def set_members(self, members: Members) -> None:
         if members.number > self.members.number:
@@ -81,18 +114,21 @@ class Poster:
             while self._links:
                 self._links.popitem()[1].close()
 
-    def _link(self, name: str, at: Location, batch: Batch) -> PeerLink:
-        address = at.peer_address if batch.lane == "urgent" else at.bulk_address(batch.host)
+    def _link(self, name: str, at: Location, lane: Lane, host: str) -> PeerLink:
+        address = at.peer_address if lane == "urgent" else at.bulk_address(host)
         if (name, address) not in self._links:
             self._links[name, address] = self._network.link(
                 address,
                 Peer("coordinator", name),
-                Ack,
-                partial(self._on_ack, name),
+                Ack | Copies,
+                partial(self._on_answer, name),
                 backlog_bytes=MAX_HOST_FRAME_BYTES,
             )
         return self._links[name, address]
 
-    def _on_ack(self, name: str, ack: Ack) -> None:
-        for listener in self._listeners:
-            listener(name, ack)
+    def _on_answer(self, name: str, answer: Ack | Copies) -> None:
+        if isinstance(answer, Ack):
+            for listener in self._listeners:
+                listener(name, answer)
+        elif search := self._searches.get(answer.ticket):
+            search(name, answer)

@@ -34,7 +34,7 @@ from firstfault.ledger.chosen import Trimming
 from firstfault.ledger.core import HEARS_HOSTS_S
 from firstfault.ledger.messages import Recall, Write
 from firstfault.store import extent
-from firstfault.store.messages import Confirm, Enquiry, LoadPage, Store
+from firstfault.store.messages import Confirm, Enquiry, LoadPage, Store, WantCopies
 from firstfault.store.segments import URGENT_FOLDER, URGENT_SEGMENT_BYTES, Segments, bulk_folder
 from firstfault.wire.frames import frame
 from firstfault.wire.messages import Ack
@@ -107,7 +107,7 @@ class Server:
         api: socket.socket,
     ) -> None:
         self._endpoint.serve_peers(
-            FromPeer, self._on_peer, Batch | Enquiry | Confirm, self._on_post
+            FromPeer, self._on_peer, Batch | Enquiry | Confirm | WantCopies, self._on_post
         )
         self._link_to_peers()
         await self._endpoint.open(sock)
@@ -143,8 +143,10 @@ class Server:
         self._core.decider.has_read_to(self._fronts.read_to_s)
         self._settle()
 
-    def _on_post(self, sender: str, message: Batch | Enquiry | Confirm) -> None:
-        if isinstance(message, Confirm):
+    def _on_post(self, sender: str, message: Batch | Enquiry | Confirm | WantCopies) -> None:
+        if isinstance(message, WantCopies):
+            self._store_disk.search(message, partial(self._send, (sender,)))
+        elif isinstance(message, Confirm):
             self._perform(self._core.store.on_confirm(sender, message, self._machine.now()))
         elif isinstance(message, Enquiry):
             self._perform(self._core.store.on_enquiry(sender, message))

@@ -10,13 +10,16 @@ import structlog
 from firstfault.coordinator.calls import StoreStatus
 from firstfault.coordinator.machine import DiskThread
 from firstfault.evidence.batch import Batch
+from firstfault.evidence.events import Event
+from firstfault.store import copies
 from firstfault.store.core import EvidenceStore
 from firstfault.store.holdings import Holdings
-from firstfault.store.messages import LoadPage, Store
+from firstfault.store.messages import Copies, LoadPage, Store, WantCopies
 from firstfault.store.segments import Segments
 
 EXPIRY_GAP_S = 1.0
 SLOW_WRITE_S = 2.0
+MAX_SEARCHES = 64  # queued; whoever is not answered asks again
 
 _log = structlog.get_logger()
 
@@ -31,7 +34,8 @@ class StoreDisk:
     ) -> None:
         self._segments, self._store = segments, store
         self._on_stored, self._on_loaded = on_stored, on_loaded
-        self._thread = DiskThread()
+        self._thread, self._searcher = DiskThread(), DiskThread()  # no write waits for a search
+        self._searches: set[int] = set()  # their tickets
         self._loading: set[str] = set()  # peers; each has at most one read queued
         self._writing_since_s: float | None = None
         self._trouble = ""
@@ -50,6 +54,20 @@ class StoreDisk:
             self._loading.add(effect.peer)
             read = partial(self._segments.page, effect.fetch.page)
             self._thread.run(read, partial(self._loaded, effect))
+
+    def search(self, ask: WantCopies, reply: Callable[[Copies], None]) -> None:
+        def searched(found: tuple[tuple[int, Event], ...] | OSError) -> None:
+            self._searches.remove(ask.ticket)
+            if isinstance(found, OSError):
+                _log.warning("cannot search the evidence for a post", error=str(found))
+            else:
+                reply(Copies(ask.ticket, self._store.lane, found, is_repaired))
+
+        is_repaired = self._store.serving and self._store.is_repaired()
+        if ask.ticket not in self._searches and len(self._searches) < MAX_SEARCHES:
+            self._searches.add(ask.ticket)
+            segments = self._segments.with_hardware_of(ask.host)
+            self._searcher.run(partial(copies.find, ask, segments), searched)
 
     def review(self, then: Callable[[], None] = lambda: None) -> None:
         """Records on disk that the store is repaired, once it is, and calls `then`."""

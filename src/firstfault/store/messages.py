@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from firstfault.evidence.batch import Batch
-from firstfault.evidence.events import Lane
+from firstfault.evidence.events import Event, Lane
 from firstfault.store.holdings import Inventory
 
 
@@ -40,6 +40,22 @@ class Enquiry(Struct, frozen=True, array_like=True, gc=False, tag="enquiry"):
     """
 
     header: Batch  # with no payload
+
+
+class WantCopies(Struct, frozen=True, array_like=True, gc=False, tag="copies?"):
+    """From an API process: which of a post's hardware lines are stored already?"""
+
+    ticket: int
+    host: str
+    incarnation: int  # of the post's own stream
+    lines: tuple[int, ...]  # their digests
+
+
+class Copies(Struct, frozen=True, array_like=True, gc=False, tag="copies"):
+    ticket: int
+    lane: Lane
+    found: tuple[tuple[int, Event], ...]  # a line's digest, and a copy with no text
+    is_repaired: bool  # so the answer counts toward a majority
 
 
 class Alive(Struct, frozen=True, array_like=True, gc=False, tag="alive"):

@@ -209,7 +209,7 @@ class EvidenceReader:
         for kinds in found.values():
             for kind in unwanted & kinds.keys():
                 del kinds[kind]
-        events = _events(first) if first else []
+        events = events_of(first) if first else []
         return dict(found), next((e for e in events if query.wants(e.role, e.kind)), None)
 
     def _spell(self, places: dict[str, _Place]) -> str:
@@ -248,7 +248,7 @@ class EvidenceReader:
         return [URGENT_FOLDER] * (lane != "bulk") + bulk * (lane != "urgent")
 
     def _records(self, folder: str, number: int, offset: int) -> list[LogRecord]:
-        return _records(segment_path(self._data / folder, number), offset)
+        return records_of(segment_path(self._data / folder, number), offset)
 
     def _count_all(self) -> None:
         expired = set(self._summaries)
@@ -332,28 +332,28 @@ class _Search:
                 self._budget -= len(raw) // BYTES_PER_COST
                 if self._text not in raw.decode(errors="ignore").casefold():
                     return []
-        self._budget -= len(events := _events(batch))
+        self._budget -= len(events := events_of(batch))
         return events
 
 
 def read_wording(segment: Path) -> bytes:
     draft = wording.WordingDraft()
-    for record in _records(segment, 0):
+    for record in records_of(segment, 0):
         for batch in decode_group(record.body):
-            draft.add("\n".join([event.text for event in _events(batch)]))
+            draft.add("\n".join([event.text for event in events_of(batch)]))
             if draft.too_varied:
                 return draft.finish()
     return draft.finish()
 
 
-def _records(segment: Path, offset: int) -> list[LogRecord]:
+def records_of(segment: Path, offset: int) -> list[LogRecord]:
     try:
         return scan(segment, KIND, offset).records
     except FileNotFoundError:
         return []  # it has just expired
 
 
-def _events(batch: Batch) -> list[Event]:
+def events_of(batch: Batch) -> list[Event]:
     try:
         return unseal(batch)
     except ValueError:

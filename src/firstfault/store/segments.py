@@ -17,7 +17,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -71,6 +71,10 @@ def read_segment(folder: Path, number: int) -> list[Batch]:
     return [batch for record in records for batch in decode_group(record.body)]
 
 
+def has_hardware(batch: Batch) -> bool:
+    return any(kind.startswith("hardware/") for kind in batch.kinds)
+
+
 class LostEvidence(ValueError):
     """A file no longer holds what its store believes. Only a new start can tell what is missing."""
 
@@ -80,6 +84,11 @@ class _Segment:
     size_bytes: int
     written_s: float  # on the monotonic clock, so that a step of the wall clock deletes nothing
     groups: int = 0  # good records, once it has been recovered
+    hardware: set[str] = field(default_factory=set)  # likewise, the hosts with such lines in it
+
+    def add(self, group: Sequence[Batch]) -> None:
+        self.groups += 1
+        self.hardware.update(batch.host for batch in group if has_hardware(batch))
 
 
 class Segments:
@@ -143,6 +152,11 @@ class Segments:
         is_left = self.size_bytes < self.limit_bytes * (1 + RESERVE)
         return is_left and self._by_host[host] < large_bytes
 
+    def with_hardware_of(self, host: str) -> list[Path]:
+        """Any thread may ask."""
+        segments = self._segments.copy().items()
+        return [segment_path(self.folder, n) for n, each in segments if host in each.hardware]
+
     def _count(self, batches: Sequence[Batch], sign: int = 1) -> Sequence[Batch]:
         for batch in batches:
             size_bytes = sign * len(batch.payload)
@@ -157,11 +171,13 @@ class Segments:
         for number in list(self._segments):
             found = scan(path := segment_path(self.folder, number), KIND)
             self.wholeness.note(path, found.flaw)
-            self._segments[number].groups = len(found.records)
+            segment = self._segments[number]
+            segment.groups = 0
             if found.damage != "none":
                 _log.warning("damaged evidence", file=str(path))
             for record in found.records:
-                yield from self._count(decode_group(record.body))
+                segment.add(group := decode_group(record.body))
+                yield from self._count(group)
 
     def append(self, batches: Sequence[Batch]) -> None:
         if self.size_bytes >= self.limit_bytes * (1 + HEADROOM):
@@ -176,7 +192,8 @@ class Segments:
         self._count(batches)
         self._note_size()
         segment = self._segments[self._number]
-        segment.groups, segment.written_s = segment.groups + 1, time.monotonic()
+        segment.add(batches)
+        segment.written_s = time.monotonic()
 
     def page(self, number: int | None) -> tuple[list[Batch], int | None]:
         """The batches of one segment (None for the newest), and the next older one's number.

@@ -11,9 +11,8 @@ itself. A line convicts nobody if a release or an echo has voided a stored copy 
 
 import hashlib
 import re
-import time
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from datetime import UTC, datetime
 
 import msgspec
@@ -27,27 +26,31 @@ from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.classify import Reading, classify
 from firstfault.evidence.subject import is_about
 from firstfault.recovery.state import JobState
-from firstfault.store.reader import EvidenceReader, Query
 
-SEARCH_S = 5.0  # it takes longer only before the files are indexed, and a verdict may be waiting
 _NOT_FATAL = ("port_down", "ecc_contained")
 _YEAR = re.compile(r"\b([12]\d{3})[-/]?\d\d[-/]?\d\d[T _]\d\d:|:\d\d:\d\d ([12]\d{3})\]")
 
 
 def events(
-    posted: Posted, epoch: int, slot: int, wall_ns: int, voided: Iterable[Event] = ()
+    posted: Posted,
+    epoch: int,
+    slot: int,
+    wall_ns: int,
+    voided: Iterable[Event] = (),
+    stored: Iterable[Event] = (),
 ) -> list[Event]:
-    """One for each line, and then any further records. `voided` are the host's stored ones."""
-    incarnation, lines = _stream(posted), posted.lines
+    """One for each line, and then any further records.
+
+    `stored` are the copies of the lines that `sought` gave, and `voided` are some of those.
+    """
+    incarnation, lines = stream(posted), posted.lines
     clock, seqs, made = HybridClock(), Counter[str](), []
     readings = list(map(classify, lines))
     records = [at for at, reading in enumerate(readings) if _is_fatal(reading, posted.host)]
-    # A log that is sent again may have those of earlier days too.
-    recent = [at for at in records if _are_close(lines[at], lines[records[-1]])]
-    urgent = recent[0] if recent else None
+    own = [event for event in stored if event.incarnation == incarnation]
+    urgent = _as_stored(_first_urgent(posted, readings), own)
     # With no date or uptime, nothing tells a line in another post from a second fault.
-    copies = voided if recent else ()
-    spent = {e.text.strip() for e in copies if e.incarnation == incarnation or _is_stamped(e.text)}
+    spent = {e.text.strip() for e in voided if e.incarnation == incarnation or _is_stamped(e.text)}
     unspent = [at for at in records if lines[at].strip() not in spent]
     news = [at for at in unspent if not _is_old(lines[at], wall_ns)]
     if (
@@ -80,7 +83,7 @@ def events(
     firsts = {readings[at].kind: at for at in reversed(news)}
     return made + [
         replace(
-            made[at], incarnation=_stream((incarnation, at)), lane="urgent", seq=1, order=1,
+            made[at], incarnation=stream((incarnation, at)), lane="urgent", seq=1, order=1,
             fault=Fault("device"),
         )
         for at in sorted(firsts.values())
@@ -88,29 +91,54 @@ def events(
     ]  # fmt: skip
 
 
-def voided(reader: EvidenceReader, state: JobState, host: str) -> Iterator[Event]:
-    """The host's stored hardware lines that would not count as records. Reads the disk."""
-    query, cursor = Query(hosts=(host,), roles=("hardware",)), ""
-    more, until_s = host in state.released or host in state.echoed, time.monotonic() + SEARCH_S
-    while more and time.monotonic() < until_s:
-        page = reader.page(query, cursor)
-        yield from (e for e in page.events if state.is_void(replace(e, fault=Fault("device"))))
-        cursor, more = page.cursor, page.more
+def sought(posted: Posted, state: JobState, wall_ns: int) -> list[str]:
+    """The lines whose stored copies `events` needs. For most posts there are none."""
+    readings = list(map(classify, lines := posted.lines))
+    hardware = [at for at, reading in enumerate(readings) if _may_be_fatal(reading)]
+    if not hardware:
+        return []
+    has_voided = posted.host in state.released or posted.host in state.echoed
+    first = hardware[0]
+    is_plain = first == _first_urgent(posted, readings) and not _is_old(lines[first], wall_ns)
+    return [lines[at] for at in hardware] if has_voided or not is_plain else []
+
+
+def voided(stored: Iterable[Event], state: JobState) -> list[Event]:
+    """Those that would not count as records."""
+    return [each for each in stored if state.is_void(replace(each, fault=Fault("device")))]
+
+
+def _first_urgent(posted: Posted, readings: list[Reading]) -> int | None:
+    """A log that is sent again may have the records of earlier days too."""
+    lines = posted.lines
+    records = [at for at, reading in enumerate(readings) if _is_fatal(reading, posted.host)]
+    return next((at for at in records if _are_close(lines[at], lines[records[-1]])), None)
+
+
+def _as_stored(urgent: int | None, own: list[Event]) -> int | None:
+    """Release 0.2.0.dev1 chose the urgent line by its age on arrival, and a retry keeps its ids."""
+    lanes = {event.order - 1: event.lane for event in own}
+    chosen = next((at for at, lane in lanes.items() if lane == "urgent"), urgent)
+    return None if chosen is not None and lanes.get(chosen) == "bulk" else chosen
 
 
 def _is_stamped(line: str) -> bool:
     return bool(stamps.wall(line) or stamps.uptime_s(line))
 
 
-def _stream(name: object) -> int:
+def stream(name: object) -> int:
     return int.from_bytes(hashlib.sha256(msgspec.msgpack.encode(name)).digest()[:8]) >> 1
 
 
 def _is_fatal(reading: Reading, host: str) -> bool:
+    own = is_about(reading, host, "host" if "host" in reading.fields else "printed_by")
+    return own and _may_be_fatal(reading)
+
+
+def _may_be_fatal(reading: Reading) -> bool:
     """A port's state is for the host's agent to time. A contained error harms only the process
     that it names, and a rank's exit is seen anyway."""
-    own = is_about(reading, host, "host" if "host" in reading.fields else "printed_by")
-    return own and reading.role == "hardware" and reading.kind not in _NOT_FATAL
+    return reading.role == "hardware" and reading.kind not in _NOT_FATAL
 
 
 def _are_close(line: str, other: str) -> bool:

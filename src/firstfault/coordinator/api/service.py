@@ -266,9 +266,14 @@ class Service:
         # A record that is stamped with an old slot is taken for one from before a release.
         await self._be_current()
         self.reports.known([posted.host])
-        voided = posting.voided(self.reports.reader, self.state, posted.host)
+        epoch, slot, wall_ns = self.state.view.epoch, self.state.slot, time.time_ns()
+        lines = await asyncio.to_thread(posting.sought, posted, self.state, wall_ns)
+        stored = (
+            await self.local.copies(posted.host, posting.stream(posted), lines) if lines else []
+        )
+        voided = posting.voided(stored, self.state)
         events = await asyncio.to_thread(
-            posting.events, posted, self.state.view.epoch, self.state.slot, time.time_ns(), voided
+            posting.events, posted, epoch, slot, wall_ns, voided, stored
         )
         batches = posting.batches(events)
         if batches[0].lane == "bulk" and any(s.streams >= MAX_POSTS for s in self.reports.stores):
