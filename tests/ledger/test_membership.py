@@ -84,6 +84,21 @@ def test_the_walks_catch(bug):
             Walk(3, seed, bug, more=2).run()
 
 
+def test_one_that_alone_knows_of_its_retirement_tells_the_rest_from_its_volumes():
+    cluster = settled(4, volume=2)
+    assert cluster.commit("c3", b"a")
+    cluster.run(1)
+    cluster.delay_s = lambda sender, to, body: 99 if len(cluster.decided) > 1 else 0.001
+    cluster.change("c3", "c3")
+    assert cluster.run(5, lambda: cluster.nodes["c3"].chosen.first == 2)
+    cluster.crash("c0", "c1", "c2")
+    cluster.drop_in_flight()
+    cluster.delay_s = lambda sender, to, body: 0.001
+    for name in ("c0", "c1", "c2"):
+        cluster.start(name)
+    assert cluster.commit("c0", b"b", within_s=30)
+
+
 def test_random_faults_during_changes_give_no_contradiction_and_the_ledger_recovers():
     clusters = [Chaos(3, seed, more=2).run() for seed in range(30)]
     assert sum(cluster.members.names != cluster.first for cluster in clusters) > 10

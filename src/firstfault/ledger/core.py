@@ -247,8 +247,8 @@ class Ledger:
         return self.tick(now)
 
     def on_recalled(self, peer: str, volume: Volume, now: Now) -> list[Effect]:
-        if self.member.is_member:
-            self.member.send((peer,), m.Values(volume.start, volume.values))
+        """One that is retired answers too, since it may be alone in knowing that."""
+        self.member.send((peer,), m.Values(volume.start, volume.values))
         return self.tick(now)
 
     def tick(self, now: Now) -> list[Effect]:
