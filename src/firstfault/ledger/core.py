@@ -37,6 +37,7 @@ UNREACHABLE_S = 2.0
 EXCUSE_AFTER_S = 4.0  # longer than a coordinator takes to restart
 BUSY_PING_S = 0.025  # while proposing
 PATIENCE_S = 0.08  # with a proposer that has gone quiet
+MAX_PATIENCE_S = 4.0  # after a defeat that was slow to come, as when every process is starved
 STAGGER_S = 0.02  # more for each place in line, so that successors do not collide
 RESEND_S = 0.04  # doubles at each resend
 MAX_WAIT_S = 1.0  # caps every doubling
@@ -106,6 +107,7 @@ class Ledger:
         self._want_reports, self._ask, self._query = _Retry(), _Retry(), _Retry()
         self._asked: tuple[m.Ballot, bool] | None = None  # the phase that `_ask` times
         self._slot, self._defeats, self._fetches = len(self.chosen), 0, 0
+        self._patience_s, self._phase_began_s = PATIENCE_S, now.mono_s
         self._ticket = 0
         self._reads: set[int] = set()
         self._disk_error = self.store_trouble = ""  # its shell sets the latter, for peers to show
@@ -229,7 +231,7 @@ class Ledger:
             else isinstance(body, m.Prepare | m.Accept)
         )
         if proposing and envelope.count == self._slot == len(self.chosen):
-            self._hold_back(now, PATIENCE_S)
+            self._hold_back(now, self._patience_s)
         effects = member.take_effects()  # its own acceptor may refuse it too
         self._follow_members(now.mono_s)
         if attempt and not member.attempt and attempt.slot == len(self.chosen):
@@ -257,7 +259,7 @@ class Ledger:
         effects = member.take_effects()
         self._follow_members(now_s)
         if self._slot != len(self.chosen):
-            self._slot, self._defeats = len(self.chosen), 0
+            self._slot, self._defeats, self._patience_s = len(self.chosen), 0, PATIENCE_S
             self._quiet_until_s = self._fetch_at_s = -math.inf
             self._query = _Retry()
         if now_s >= self._rewrite_at_s and member.write_ahead.writing:
@@ -358,6 +360,7 @@ class Ledger:
         transfer_s = len(attempt.value) / SLOWEST_BYTES_PER_S if attempt.accepting else 0.0
         if self._asked != (attempt.ballot, attempt.accepting):
             self._asked, self._ask = (attempt.ballot, attempt.accepting), _Retry()
+            self._phase_began_s = now_s
             self._ask.fire(now_s, transfer_s)  # the member has just sent it
         elif self._ask.fire(now_s, transfer_s):
             member.ask(tuple(name for name in self._members.names if self._is_up(name, now_s)))
@@ -395,8 +398,13 @@ class Ledger:
         self._quiet_until_s = max(self._quiet_until_s, until_s)
 
     def _back_off(self, now: Now) -> None:
-        """Rivals that cannot hear each other's pings still stop outbidding each other."""
-        self._hold_back(now, min(PATIENCE_S * 2 ** min(self._defeats, 16), 4 * MAX_WAIT_S))
+        """Rivals that cannot hear each other's pings still stop outbidding each other.
+
+        The winner's pings may come as seldom as answers did, so it gets longer than those took.
+        """
+        took_s = now.mono_s - self._phase_began_s
+        self._patience_s = min(max(self._patience_s, 2 * took_s), MAX_PATIENCE_S)
+        self._hold_back(now, min(self._patience_s * 2 ** min(self._defeats, 16), MAX_PATIENCE_S))
         self._defeats += 1
 
     def _stamp(self, effects: list[Effect], now: Now) -> list[Effect]:
