@@ -1,13 +1,20 @@
-# A repost convicts at a coordinator that lacks the first copy
+# A repost convicted at a coordinator that lacked the first copy
 
-**Found by.** An independent model tester (again-d9). It stays open.
+**Found by.** An independent model tester (again-d9).
 
-**How it shows.** One gateway is paused while two dated fatal lines are posted and their host is released. The second
-line, posted again at that coordinator, quarantines the host.
+**How it showed.** One gateway was paused while two dated fatal lines were posted and their host was released. The second
+line, posted again at that coordinator, quarantined the host.
 
-**Cause.** [The search for a voided copy](a-log-posted-in-other-pieces.md) reads only that coordinator's disk.
+**Cause.** [The search for a voided copy](a-log-posted-in-other-pieces.md) read only that coordinator's disk.
 
-**Why it stays.** No fix has been tried. Refusing the post until the store is confirmed complete would let a sick bulk
-lane keep a new fatal record out, which is worse. The search would have to ask the peers.
+**Fix.** The post asks every coordinator's stores, and waits for a majority of repaired ones in each lane. Each store knows which
+of its files have a host's hardware lines, so it reads only those. After 5 s the post goes on with what it has, since sick
+stores must not keep a new fatal record out.
 
-**Test.** `tests/bugs/again-d/repost_where_the_copy_is_missing.py`.
+**Test.** `test_a_search_for_copies_waits_for_a_majority_of_repaired_stores` in `tests/coordinator/test_poster.py`, and the case,
+which failed before.
+
+**Cost.** One more round trip for a fatal post about a host that was once released.
+
+**What stays.** A line with no date or uptime, posted under a new id, is byte for byte what a second fault would post. It
+convicts, since the other choice would ignore a GPU that has died again.

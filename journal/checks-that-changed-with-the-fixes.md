@@ -25,4 +25,6 @@ The script for clients-7 now restarts its lone coordinator before it adds a thir
 | `run`'s output to a pipe | Control characters are escaped again, as released | Looser for the pipe. The rank's log is now checked for every byte |
 | Two tests of sit-outs | A panel now judges a cut, where two probes did | Their workload had changed, and both are back as they were. The dead path now passes, since two hosts that reach both ends rule out a cut. The other is an expected failure: its two probers may be the ones that are cut off |
 | The script for tools-10 | Its restarts reused a store's port | Its timing changed. The clash itself is the open case tools-port |
-| The fixture of real disks | A disk that was never repaired now bars `recover` | Faults begin later, so the first moments after a start are not covered |
+| The fixture of real disks | A disk that was never repaired now bars `recover` | Faults began later, so the first moments after a start were not covered. Its timing is back, and the test of `recover` runs both before and after the repair |
+| The script for ledger-r7 | It went on filling the lane after a refusal | Its workload changed. It is back as its tester wrote it, and passes |
+| The count of a post's events | A line that must convict may be stored twice | The count was dropped. It is back, with exactly those lines added |

@@ -17,8 +17,13 @@ record is lost already. Starting those on empty disks does the same, but their m
 
 ## What cannot be fixed
 
-An old copy of a disk is a disk that was once intact. Let b restart beside a, with c away. In one world b's disk is intact, and
-c is gone for good. In another, b and c then decided a record that nobody else heard of, and b was put back. Both a and b see
-the same bytes in both, so either `recover` never works, or it loses that record. A log that has lost only its end is the same
-case, since a power loss leaves one too. If an agent was told of the record, the loss [is noticed](a-ledger-outgrew-its-agents.md).
-`test_recover_over_an_old_copy_of_a_disk_loses_nothing` is marked as expected to fail.
+A lost file, a lost end and a copy of the files [are now noticed](a-disk-that-did-not-know-what-it-had-lost.md). A file system that is
+rolled back to a snapshot is not, for it is a disk that was once intact. Let b restart beside a, with c away. In one world b's disk is
+intact, and c is gone for good. In another, b and c then decided a record that nobody else heard of, and b was rolled back. Both a and b
+see the same bytes in both, so either `recover` never works, or it loses that record. If an agent that is heard was told of the record,
+`recover` is refused. `test_recover_over_an_old_copy_of_a_disk_loses_nothing` is marked as expected to fail.
+
+We weighed two more things. Peers could record how far they have seen each other's disks go, but a was away or cut off in the case that
+loses anything, so that only narrows it. And `recover` could always ask for `--absent-lost`. It already is the operator's word that
+the absent cannot return, so that would save no record. It would break the released runbook's step, and teach operators to pass the
+one flag that overrides a loss which is known.

@@ -12,6 +12,9 @@ the batch is lost all the same, and verdicts would wait for up to 100 GB. Acknow
 ingest whenever one is down. Agents could keep batches until all have them, but the third lacks them for long only when it is
 down, and a spool then fills. No rule can act between two wipes that an operator may make at any moment.
 
+We checked this again. With the third coordinator up, it fetches the batch within seconds. With it down or cut off, the two disks hold
+the only copies, and the first cannot be repaired from anywhere but the second. Promise 1 covers a minority, and this is two of three.
+
 What can be done is to never call the first disk sound too soon. `/healthz` and `status` wait for its repair, and
 [so does `recover`](a-disk-called-whole-too-soon.md).
 

@@ -95,6 +95,13 @@ def test_a_line_with_no_stamp_is_new_in_each_post_but_not_in_a_retry(site):
     assert site.post("a", LINK, XID) == [] and site.post("b", XID) == [XID]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a second fault posts the same")
+def test_a_line_with_no_stamp_that_is_sent_again_under_a_new_id_convicts_nobody(site):
+    site.post("a", XID)
+    site.record(records.Release(("h0",)))
+    assert site.post("b", XID) == []
+
+
 def test_a_links_error_hides_no_dead_gpu_and_an_echo_does_not_convict_later(site):
     link, dead = f"[ 4211.000001] {LINK}", f"[ 4211.000002] {XID}"
     assert site.post("a", link, dead) == [link, dead]
