@@ -26,5 +26,6 @@ The script for clients-7 now restarts its lone coordinator before it adds a thir
 | Two tests of sit-outs | A panel now judges a cut, where two probes did | Their workload had changed, and both are back as they were. The dead path now passes, since two hosts that reach both ends rule out a cut. The other is an expected failure: its two probers may be the ones that are cut off |
 | The script for tools-10 | Its restarts reused a store's port | Its timing changed. The clash itself is the open case tools-port |
 | The fixture of real disks | A disk that was never repaired now bars `recover` | Faults began later, so the first moments after a start were not covered. Its timing is back, and the test of `recover` runs both before and after the repair |
+| The script for ledger-18 | It forks the ledger on purpose, by a `recover` over two copies, which is now refused | It passes `absent_lost`, and checks what it did before |
 | The script for ledger-r7 | It went on filling the lane after a refusal | Its workload changed. It is back as its tester wrote it, and passes |
 | The count of a post's events | A line that must convict may be stored twice | The count was dropped. It is back, with exactly those lines added |

@@ -124,7 +124,8 @@ class Segments:
             _log.warning("evidence is missing", folder=str(folder))
             self.wholeness.spoil()
         with suppress(OSError):  # a write that a crash left unacknowledged now counts as held
-            self._save_extent(self._file.size_bytes)
+            if self.size_bytes:
+                self._save_extent(self._file.size_bytes)
 
     def _reaches(self, extent: Extent) -> bool:
         sizes = {number: segment.size_bytes for number, segment in self._segments.items()}

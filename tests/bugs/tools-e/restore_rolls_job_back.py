@@ -50,8 +50,8 @@ def show(site):
     latest = before[-1][1]
     if not steps:
         return True, f"step {latest} was saved, and the job failed: {status(site)['failure']}"
-    gone = sorted(step for lineage, step in set(before) - set(after) if step >= min(steps))
-    return min(steps) <= latest, f"saved: {latest}; went on with: {min(steps)}; deleted: {gone}"
+    gone = sorted(step for lineage, step in set(before) - set(after) if step > min(steps))
+    return min(steps) < latest, f"saved: {latest}; went on with: {min(steps)}; deleted: {gone}"
 
 
 run(lambda: Lab(3, ["h0", "h1"], job=ELASTIC, timing={"step_s": 0.2}), show)
