@@ -32,4 +32,5 @@ misses a copy that was made at once after a write and later moved into place. Th
 look copied, which matters only to `recover` and to an edit of the list, and only until the next repair. So the Kubernetes
 manifest no longer has the volume's owner set at each start.
 
-[A snapshot of the whole file system](recover-over-an-empty-disk.md#what-cannot-be-fixed) still looks intact.
+[A snapshot of the whole file system](recover-over-an-empty-disk.md#what-cannot-be-fixed) still looks intact. So does a directory that was only renamed,
+and a copy that was made under an earlier release, which has no `extent`.

@@ -67,3 +67,13 @@ def test_orders_stay_small_after_100_swaps_and_go_first_to_those_that_act():
     sent = ledger.swap(150, "a")
     assert len(msgspec.msgpack.encode(sent.message)) < 400
     assert sent.to[:17] == ("a0", *HOSTS[2400:2416])
+
+
+def test_a_record_that_changes_nothing_for_agents_goes_to_three_that_are_heard():
+    state, roster = JobState(), Roster("c0", 1, 0.0)
+    state.apply(records.Entry(record=records.Begin(Job(hosts=HOSTS[:1])), by="c0", wall_ns=1))
+    for tenth in range(100):
+        for host in HOSTS[3 if tenth else 0 : 9]:
+            roster.hear(host, Heartbeat(1, 1, 1, 0, (), True), 0, tenth / 10)
+    (sent,) = Dispatcher(state, roster, 0.5).announce(records.Resume(), list(roster.beats), 10.0)
+    assert sent.to == HOSTS[3:6]

@@ -135,6 +135,15 @@ def test_a_copy_that_is_put_back_is_not_whole(tmp_path, start, way):
     assert [start(data), start(data, repair=True), start(data)] == [False, False, True]
 
 
+def test_nor_is_a_copy_of_a_lane_that_was_empty(tmp_path):
+    segments = Segments(tmp_path / "data", 1 << 20, 1 << 30, 3600)
+    segments.expire(time.monotonic())
+    segments.wholeness.repaired()
+    segments.close()
+    shutil.copytree(tmp_path / "data", tmp_path / "copy")
+    assert start_lane(tmp_path / "data") and not start_lane(tmp_path / "copy")
+
+
 @pytest.mark.parametrize("trouble", ["a pause", "a clock that is behind"])
 def test_a_late_write_of_the_extent_is_not_taken_for_a_copy(tmp_path, monkeypatch, trouble):
     class Pausing(Disk):

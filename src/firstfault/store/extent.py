@@ -41,7 +41,7 @@ class ExtentFile:
 
     def __init__(self, folder: Path, disk: Disk = REAL_DISK) -> None:
         self._path, self._disk = folder / FILE, disk
-        self._is_named = False  # durably
+        self.is_saved = False  # since this start, and so its name is durable
         self.found: Extent | None = None  # a new folder has none, nor has an earlier release's
         self.is_suspect = False  # it is damaged, or a copy
         try:
@@ -74,9 +74,9 @@ class ExtentFile:
             self._disk.sync(fd, self._path)
         finally:
             os.close(fd)
-        if not self._is_named:
+        if not self.is_saved:
             sync_folder(self._path.parent)
-            self._is_named = True
+            self.is_saved = True
 
 
 def _checksum(fields: bytes) -> bytes:

@@ -215,6 +215,11 @@ class Segments:
 
     def expire(self, now_s: float) -> Holdings | None:
         """Deletes the oldest segment if its time has come, and returns what it held."""
+        with suppress(
+            OSError
+        ):  # an empty folder's is left until now, so that no start waits for it
+            if not self.wholeness.extent.is_saved:
+                self._save_extent(self._file.size_bytes)
         often_s = self.keep_s / SEGMENTS_PER_RETENTION
         with suppress(OSError):  # a full disk is freed only by what follows
             if self._file.size_bytes and now_s - self._opened_s > often_s:

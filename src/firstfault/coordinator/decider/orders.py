@@ -12,9 +12,9 @@ nothing else can show a restore. For that reason a few agents are told even of a
 nothing for them.
 """
 
-import heapq
 from collections import deque
 from collections.abc import Iterable, Mapping
+from itertools import islice
 from typing import Any, TypeVar
 
 from msgspec.structs import replace
@@ -95,7 +95,8 @@ class Dispatcher:
             hosts = [host for host in hosts if host not in astray]
         if isinstance(record, _NOT_FOR_AGENTS | records.Checkpointed):
             writer = self._writer(hosts) if isinstance(record, records.Checkpointed) else ()
-            few = tuple(dict.fromkeys((*writer, *heapq.nsmallest(WITNESSES, hosts))))
+            heard = (h for h in hosts if self._roster.silent_s(h, now_s) <= self._roster.patience_s)
+            few = tuple(dict.fromkeys((*writer, *islice(heard, WITNESSES))))
             return [Broadcast(few, self._orders(with_job=False))] if few and state.begun else []
         if isinstance(record, records.SetAside):
             self._echoed_at.update(dict.fromkeys(record.echoes, state.slot))
