@@ -32,6 +32,8 @@ from firstfault.coordinator.local import LocalClient
 from firstfault.coordinator.machine import DiskThread, Machine
 from firstfault.coordinator.server import Server
 from firstfault.store.disk import make_folder, open_private
+from firstfault.store.segments import URGENT_FOLDER, bulk_folder
+from firstfault.store.wholeness import Wholeness, was_put_back
 from firstfault.wire.network import Network, bind
 from firstfault.wire.peers import Address, Peer
 
@@ -58,7 +60,11 @@ def run_coordinator(config: Config, name: str, machine: Callable[[], Machine] = 
     Network(Peer("coordinator", name), config.credentials)  # fails now if they are unusable
     allow_many_files()
     with ExitStack() as stack:
+        may_be_old = was_put_back(me.data)  # before a file is made in it
         lock = stack.enter_context(_lock(me.data))
+        if may_be_old:
+            for folder in (URGENT_FOLDER, *map(bulk_folder, range(len(me.bulk_ports))), ""):
+                Wholeness(me.data / folder).spoil()
         _check_gateways(me)
         _bind(me.api_address).close()
         ports = (me.port, *me.urgent_ports, *me.bulk_ports)

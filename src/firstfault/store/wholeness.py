@@ -23,6 +23,12 @@ FILE = KIND = "whole"
 _Flaws = dict[str, int]  # file's name -> `Scan.flaw`
 
 
+def was_put_back(data: Path) -> bool:
+    """Whether a directory was renamed, or given an old time, since a file last came or went."""
+    stat = data.stat() if data.is_dir() else None
+    return bool(stat and stat.st_ctime_ns > stat.st_mtime_ns)
+
+
 class Wholeness:
     """For one thread at a time, but any may read `is_whole`. Methods block."""
 

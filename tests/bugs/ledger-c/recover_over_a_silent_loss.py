@@ -1,7 +1,8 @@
 """K13. Promise: a decided record and an acknowledged event survive one bad disk.
 
 Only c0 and c1 hold a pause and a line. c0 is absent, c1's disk has lost one of them and shows no
-bad checksum, and a plain `recover` is taken. The argument says how: file, end, length or copy.
+bad checksum, and a plain `recover` is taken. The argument says how: file, end, length, copy
+or rename.
 --control: nothing is lost.
 """
 
@@ -18,9 +19,15 @@ def scenario(rig):
     rig.kill("c1")
     rig.start("c1")
     rig.await_health()
-    rig.kill("c2")
     data, backup = rig.dir / "c1", rig.dir / "backup"
-    shutil.copytree(data, backup)
+    if "rename" in sys.argv:
+        rig.kill("c1")
+        data.rename(backup)
+        rig.start("c1")
+        rig.await_health()
+    else:
+        shutil.copytree(data, backup)
+    rig.kill("c2")
     log_bytes = (data / "ledger.log").stat().st_size
     must(rig, "pause", reason="marked pause")
     post(rig, "p", "marked line")
