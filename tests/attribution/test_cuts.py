@@ -160,6 +160,24 @@ def test_an_unused_port_does_not_convict_a_host_whose_twins_pause_with_it(state)
     assert not any(hosts for hosts, _ in examine(scene.bundle()).open_ends())
 
 
+@pytest.mark.parametrize(
+    ("down_s", "suspended", "found"),
+    [
+        (LONG + 1, False, ("port_down", "absent")),
+        (LONG - 0.5, False, ("port_down", "absent")),  # the kernel logged it a moment later
+        (1.0, False, ("hang", "stuck")),
+        (LONG + 1, True, ("hang", "stuck")),
+    ],
+)
+def test_a_dead_port_explains_a_rank_that_stopped_with_it_and_sits_out(down_s, suspended, found):
+    scene = Scene()
+    scene.view = View(number=1, regroup=1, healing=(1,), under_way=True)
+    scene.report(2, port_down_s=down_s, suspended=suspended)
+    scene.report(0, view=1, step=20, still_s=0.0, probes={"h2": ANSWERED})
+    (finding,) = scene.verdict(moving=True).findings
+    assert (finding.hosts, (finding.rule, finding.trouble)) == (("h2",), found)
+
+
 def test_a_host_whose_kernel_answers_may_be_waiting_for_a_hung_rank_of_its_replica():
     scene = Scene()
     scene.silence(3, kernel_answers=True)

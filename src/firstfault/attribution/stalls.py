@@ -21,6 +21,7 @@ from firstfault.attribution.case import (
 from firstfault.attribution.controls import LATEST_S, MIN_CROWD_HOSTS, UNEVEN_FACTOR
 from firstfault.attribution.facts import STOPPED, TRAINING
 from firstfault.attribution.recurrence import unless_recurring
+from firstfault.attribution.unreachable import with_dead_port
 from firstfault.attribution.verdict import Link, Proof, Trouble
 from firstfault.evidence.positions import Position
 from firstfault.job.spec import MAX_STALL_LIMIT_S
@@ -155,8 +156,10 @@ def _judge(case: Case, at: Position, idle: list[Position], control: Position) ->
         return
     hung = [at, *(each for each in idle if each is not at and facts.overdue(each))]
     claim = _hung(case, hung, control, window_s, limit_s)
-    noted = facts.snapshots[host].noted and not at.between_steps
-    case.claim(with_noted_record(case, claim) if noted else unless_recurring(facts, claim, at))
+    if facts.snapshots[host].noted and not at.between_steps:
+        case.claim(with_noted_record(case, claim))
+    else:
+        case.claim(with_dead_port(case, claim, at) or unless_recurring(facts, claim, at))
 
 
 def with_noted_record(case: Case, claim: Claim) -> Claim:

@@ -7,6 +7,7 @@ A cut between groups of hosts is judged as a whole, by its sides.
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 from itertools import islice
 from math import inf
 from statistics import median
@@ -18,7 +19,7 @@ from firstfault.attribution.graph import Node
 from firstfault.attribution.reach import WITNESSES_NEEDED
 from firstfault.attribution.sides import Side, Sides
 from firstfault.attribution.verdict import Link, Proof, Shape
-from firstfault.evidence.positions import REFUSAL_GAP_S, Probe
+from firstfault.evidence.positions import REFUSAL_GAP_S, Position, Probe
 from firstfault.job.spec import MAX_SETTLING_S
 
 MAX_ALL_PAIRS_HOSTS = 256  # a larger group is probed only where its ranks say they wait
@@ -28,6 +29,8 @@ MAX_HOSTS_SHOWN = 2  # in a chain, which stays within ten lines. The bundle has 
 APART_BEATS = 3  # hosts whose last heartbeats were this close fell silent together
 AGENTLESS_S = 1.0  # more, since an agent may have died just before, with no stand-in yet
 TOGETHER_BEATS = 5  # and wait this long to share one verdict
+
+_PORT_DIED = "'s training port went down and stayed down"
 
 
 def ports(case: Case) -> None:
@@ -56,20 +59,43 @@ def ports(case: Case) -> None:
             case.want_ages.update(islice(older, WITNESSES_NEEDED))
             case.suspect([host], "its training port is down", is_timed=True)
             continue
-        logged = [e for e in facts.events if e.host == host and e.kind == "port_down"][-1:]
-        links = [Link("record", host, event.text, (event.id,)) for event in logged]
-        text = f"the port is still down {snapshot.port_down_s:.1f} s later"
-        links.append(Link("absence", host, text, facts.cite(host)))
-        summary = f"{host}'s training port went down and stayed down"
-        events = facts.cite(host, *(failed if older else ()))
-        case.claim(_absent(case, "port_down", summary, [host], window_s, events, links))
+        events, links = facts.cite(host, *(failed if older else ())), _port_links(case, host)
+        case.claim(_absent(case, "port_down", host + _PORT_DIED, [host], window_s, events, links))
+
+
+def with_dead_port(case: Case, hung: Claim, at: Position) -> Claim | None:
+    """A port can stop a rank in a call that shows no operation, unless the rank stopped first."""
+    host, timing = hung.hosts[0], case.facts.timing
+    down_s = case.facts.snapshots[host].port_down_s
+    if down_s is None or hung.trouble != "stuck" or at.suspended:
+        return None
+    if down_s < at.still_s - at.usual_s - timing.settle_s:
+        return None
+    return replace(
+        hung,
+        rule="port_down",
+        trouble="absent",
+        summary=f"{host}{_PORT_DIED}, and {hung.summary}",
+        may_resume=False,
+        links=[*_port_links(case, host), *hung.links],
+    )
+
+
+def _port_links(case: Case, host: str) -> list[Link]:
+    facts = case.facts
+    logged = [e for e in facts.events if e.host == host and e.kind == "port_down"][-1:]
+    text = f"the port is still down {facts.snapshots[host].port_down_s:.1f} s later"
+    return [
+        *(Link("record", host, event.text, (event.id,)) for event in logged),
+        Link("absence", host, text, facts.cite(host)),
+    ]
 
 
 def _own_stop_s(case: Case, host: str) -> float:
     """The longest wait that its port would explain: in an operation that no rank holds up.
 
     A rank that waits on one that is seen to be behind does not wait for a port. One that waits on
-    nobody may, inside a library, but only if others have entered the collective that it owes.
+    nobody may, inside a library, which `with_dead_port` says once its stall is proved.
     """
     facts, waits_s = case.facts, [0.0]
     for node in _stuck_between(case, host):
@@ -78,11 +104,6 @@ def _own_stop_s(case: Case, host: str) -> float:
             longest = max(node.waiters, key=lambda each: each.still_s - each.allowed_s)
             waits_s.append(longest.still_s - longest.allowed_s)
             case.want_ages.add(facts.host(longest.rank))
-    ours = (p for p in case.graph.idle if p.rank in facts.ranks_on(host) and p.state == "running")
-    for idle in (p for p in ours if not (p.between_steps or case.controls.is_crowded(p))):
-        control = case.controls.waiter(idle.rank, as_control=True, alike=True)
-        if control and case.controls.hosts_stopped_with(idle) <= 1:
-            waits_s.append(case.controls.own_stall_s(idle, control))
     for asker in (p for p in facts.positions_on(host) if p.awaits and not p.pending):
         twins = case.controls.twins(asker.rank)
         case.controls.ask(twins)
