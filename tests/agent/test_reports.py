@@ -2,7 +2,7 @@
 
 import pytest
 
-from firstfault.agent.core.contract import Datagram, Ping, Pong, Spool
+from firstfault.agent.core.contract import Datagram, NoInventory, Ping, Pong, Spool
 from firstfault.job.view import View
 from firstfault.wire.messages import Ask
 from tests.agent.driver import ALL_REDUCE, PORT_DOWN, PORT_UP, XID_79, Driver, orders
@@ -81,6 +81,18 @@ def test_a_failed_rank_is_reported_at_once_and_again_when_overdue():
     assert stillness(driver) == [0.0]
     driver.wait(55)
     assert stillness(driver) == [0.0, 50.0]
+
+
+def test_a_pause_that_the_rest_of_the_host_ran_through_is_no_outage():
+    class RanOn(NoInventory):
+        def ran_without_agent_s(self, since_s):
+            return 54.5
+
+    driver = Driver.training(inventory=RanOn())
+    driver.block(0)
+    driver.now_s += 55
+    driver.wait(3)
+    assert {snapshot.outage for snapshot in driver.snapshots()} == {None}
 
 
 def test_the_agents_own_pause_is_not_stillness_but_a_long_one_is_an_outage():

@@ -28,6 +28,19 @@ def test_stalled_agents_are_not_blamed_for_trouble_elsewhere(start, trouble):
         assert (site.named(), site.aside(), site.restarted()) == ([], {}, [])
 
 
+def test_a_stalled_agent_is_not_blamed_when_its_replica_sits_out(start):
+    site = start(pp=1)
+    site.request("h1", "time.sleep(5)")
+    site.until("h1 pauses", lambda: site.has_obeyed("h1"))
+    site.agents["h1"].send_signal(signal.SIGSTOP)
+    site.trains([0, 2], steps=TWENTY_SECONDS)
+    site.agents["h1"].send_signal(signal.SIGCONT)
+    site.is_well()
+
+    assert "replica 1 sitting out" in site.report()
+    assert (site.named(), site.aside(), site.restarted()) == ([], {}, [])
+
+
 @pytest.mark.parametrize(
     ("fault", "stand_in", "said"),
     [
@@ -54,7 +67,8 @@ def test_a_fault_on_a_host_with_no_agent_restarts_one_replica(start, fault, stan
     assert list(site.aside()) == ["h3"]
     assert said in site.incidents()[0]["summary"]
     site.start_agent("h3")  # which needs the stand-in's port
-    site.until("h3's old rank is stopped", lambda: len(site.processes("h3")) == 2)
+    # That leaves the agent, its shell and its sentry.
+    site.until("h3's old rank is stopped", lambda: len(site.processes("h3")) == 3)
 
 
 def test_a_job_whose_agents_are_all_gone_does_not_read_as_healthy(start):

@@ -69,7 +69,7 @@ class Agent:
     ) -> None:
         """After a restart, `alive` lists the (rank, generation) of processes that still run."""
         memory, inventory = memory or Memory(), inventory or NoInventory()
-        self._settings = settings
+        self._settings, self._inventory = settings, inventory
         self._out: list[Effect] = []
         self._pauses = Pauses()
         self._supervisor = Supervisor(settings.host, board)
@@ -312,7 +312,8 @@ class Agent:
         late_s = now.mono_s - self.wake_at
         if late_s > self._pulse.period_s:
             self._pauses.add(self.wake_at, now.mono_s)
-            self._reporter.ended(Outage("paused", late_s), now.mono_s)
+            frozen_s = late_s - self._inventory.ran_without_agent_s(self.wake_at)
+            self._reporter.ended(Outage("paused", frozen_s), now.mono_s)
 
     def _leave(self, now: Now, look: bool = False) -> list[Effect]:
         now_s, reporter = now.mono_s, self._reporter

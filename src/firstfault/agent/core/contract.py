@@ -45,6 +45,9 @@ class Inventory(Protocol):
     def stack(self, rank: int, generation: int, moved_at_s: float) -> tuple[str, ...]:
         """Empty until it has been read, which the first call for a stillness begins."""
 
+    def ran_without_agent_s(self, since_s: float) -> float:
+        """For how much of the agent's pause since then another process is known to have run."""
+
 
 class NoInventory:
     def process(self, pid: int, name: str) -> Use:
@@ -52,6 +55,9 @@ class NoInventory:
 
     def stack(self, rank: int, generation: int, moved_at_s: float) -> tuple[str, ...]:
         return ()
+
+    def ran_without_agent_s(self, since_s: float) -> float:
+        return 0.0
 
 
 class Record(Struct, frozen=True, array_like=True):

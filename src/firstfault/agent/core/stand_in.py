@@ -1,4 +1,4 @@
-"""The core of a host's stand-in, which speaks for the ranks while their agent is down.
+"""The core of a host's stand-in, which speaks for the ranks while their agent is down or stalled.
 
 A hung rank and a rank that waits on a hung peer look alike from outside their host. Only the host
 can tell them apart, and its ranks' boards and logs outlive the agent. So a stand-in reads those as

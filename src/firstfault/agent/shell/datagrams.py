@@ -91,7 +91,9 @@ class ProbeSocket:
         on_refused: Callable[[str], None],
         on_answer: Callable[[str], None],
         on_unsent: Callable[[str], None],
+        bound: int | None = None,
     ) -> None:
+        """`bound` is the `descriptor` of another process's, to be shared."""
         self._config, self._host, self._gate = config, host, gate
         self._on_datagram, self._on_refused, self._on_answer = on_datagram, on_refused, on_answer
         self._on_unsent = on_unsent
@@ -103,11 +105,18 @@ class ProbeSocket:
         self._tokens: dict[str, float] = {}  # of each host's latest ping
         self._tasks: set[asyncio.Task[None]] = set()
         self._timer: asyncio.TimerHandle | None = None
-        self._inbound = _bind(listening_address(self._address(host)))
+        if bound is None:
+            self._inbound = _bind(listening_address(self._address(host)))
+        else:
+            self._inbound = socket.socket(fileno=bound)
         # Errors queue on a socket that the event loop does not watch: it treats them as fatal.
         self._outbound = _bind(Address(self._inbound.getsockname()[0], 0))
         self._outbound.setsockopt(*_RECVERR[self._outbound.family], 1)
         self._loop.add_reader(self._inbound.fileno(), self._receive)
+
+    @property
+    def descriptor(self) -> int:
+        return self._inbound.fileno()
 
     def send(self, host: str, message: Ping | Pong) -> None:
         if self._gate and not self._gate(Peer("host", host), True):

@@ -89,7 +89,7 @@ class HostAgent:
             host, paths.run, paths.logs, launcher, self._on_lines, self._on_exit, self._seams.screen
         )
         real = isinstance(launcher, SeesProcesses)
-        self._inventory = HostInventory(self._rank_processes.pids) if real else None
+        self._inventory = HostInventory(self._rank_processes.pids, paths.run) if real else None
         self._health = HealthCheck(config.agent, self._on_health)
         self._logs: dict[str, Follower] = {}
         self._cursors: dict[str, Cursor] = {}
@@ -106,7 +106,6 @@ class HostAgent:
     async def start(self) -> None:
         """Raises OSError, StateError, PatternError or CredentialsError, with the cause."""
         self._loop = asyncio.get_running_loop()
-        stand_in.relieve(self._paths)
         try:
             self._start()
         except BaseException:
@@ -142,6 +141,10 @@ class HostAgent:
         return self._core.idle
 
     @property
+    def probe_descriptor(self) -> int:
+        return self._probes.descriptor
+
+    @property
     def unacknowledged(self) -> int:
         """How many sealed batches still wait for a majority."""
         return len(self._spool.waiting)
@@ -168,6 +171,7 @@ class HostAgent:
         self._paths.create()
         self._spool = Spool(self._paths.state)
         later(self._spool.close)
+        stand_in.relieve(self._paths)  # only now is it certain that its agent has gone
         if self._inventory:  # its ranks are real
             self._cleanup.enter_context(rendezvous.reserving(self._config.agent.master_port))
         self._probes = ProbeSocket(

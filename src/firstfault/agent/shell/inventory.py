@@ -2,19 +2,26 @@
 
 import os
 from collections.abc import Callable, Mapping
+from pathlib import Path
 
 import psutil
 
 from firstfault.agent.core.contract import Use
+from firstfault.agent.shell import sentry
 from firstfault.agent.shell.stacks import StackReader
 
 COMM_CHARS = 15  # the kernel keeps this much of a process's name
 
 
 class HostInventory:
-    def __init__(self, ranks: Callable[[], Mapping[tuple[int, int], int]]) -> None:
-        """`ranks` gives their process ids, by rank and generation."""
-        self._ranks, self._stacks = ranks, StackReader()
+    def __init__(
+        self, ranks: Callable[[], Mapping[tuple[int, int], int]], run: Path | None = None
+    ) -> None:
+        """`ranks` gives their process ids, by rank and generation. `run` is the run folder."""
+        self._ranks, self._stacks, self._run = ranks, StackReader(), run
+
+    def ran_without_agent_s(self, since_s: float) -> float:
+        return sentry.missed_s(self._run, since_s) if self._run else 0.0
 
     def stack(self, rank: int, generation: int, moved_at_s: float) -> tuple[str, ...]:
         pid = self._ranks().get((rank, generation))

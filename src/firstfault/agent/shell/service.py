@@ -40,7 +40,7 @@ def serve(config_path: Path, host: str | None, spare: bool, command: Sequence[st
     uvloop.run(_run(agent, partial(stand_in.post, config_path, name, paths)))
 
 
-async def _run(agent: HostAgent, post_stand_in: Callable[[], Popen[bytes]]) -> None:
+async def _run(agent: HostAgent, post_stand_in: Callable[[int], Popen[bytes]]) -> None:
     loop, stop, errors = asyncio.get_running_loop(), asyncio.Event(), []
 
     def on_error(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -56,7 +56,7 @@ async def _run(agent: HostAgent, post_stand_in: Callable[[], Popen[bytes]]) -> N
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)
     await agent.start()
-    waiting = post_stand_in()
+    waiting = post_stand_in(agent.probe_descriptor)
     _log.info("agent started", host=agent.host, stand_in=waiting.pid)
     try:
         await stop.wait()

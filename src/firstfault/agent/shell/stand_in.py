@@ -1,9 +1,9 @@
-"""The process that answers probes while a host's agent is down. See `agent.core.stand_in`.
+"""The process that answers probes while a host's agent is down or stalled.
 
-While the agent runs, its stand-in is only a shell that waits on a pipe. When the agent ends, for
-whatever reason, the shell writes its number in the run folder and becomes this module. The next
-agent ends it, since both need the probe port. An agent that leaves no rank removes the run folder,
-and so has no stand-in.
+See `agent.core.stand_in`. While the agent runs, there is only a shell, which waits for a `sentry`.
+That runs this module during a stall, on the agent's own socket. When the agent ends, for whatever
+reason, the shell becomes this module. The next agent ends it, since both need the probe port. An
+agent that leaves no rank removes the run folder, and so has no stand-in.
 """
 
 import asyncio
@@ -11,12 +11,14 @@ import os
 import secrets
 import select
 import signal
+import socket
 import subprocess
 import sys
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from functools import partial
+from math import inf
 from pathlib import Path
 
 import psutil
@@ -25,6 +27,7 @@ import uvloop
 from firstfault.agent.core import stand_in
 from firstfault.agent.core.agent import Agent
 from firstfault.agent.core.contract import Effect, Ping, Pong
+from firstfault.agent.shell import sentry
 from firstfault.agent.shell.datagrams import ProbeSocket
 from firstfault.agent.shell.follow import Cursor, follow
 from firstfault.agent.shell.inventory import HostInventory
@@ -32,7 +35,7 @@ from firstfault.agent.shell.launch import Subprocesses
 from firstfault.agent.shell.rank_processes import Key, RankProcesses
 from firstfault.agent.shell.recall import recall
 from firstfault.agent.shell.setup import Paths, classifier_for, settings_for
-from firstfault.agent.shell.spawn import Pid
+from firstfault.agent.shell.spawn import Pid, family
 from firstfault.agent.shell.spool import read_memory
 from firstfault.config.cluster import Config, load_config
 from firstfault.effects import Now
@@ -43,20 +46,35 @@ LOG_TAIL_BYTES = 64 << 10  # of each rank's log from before it began, for a rank
 LOOK_S = 0.05
 END_WAIT_S = 5.0
 
-_WAIT_THEN_RUN = 'read -r _; [ -d "${0%/*}" ] && echo $$ >"$0" && exec "$@" "$0"'
+_WATCH_THEN_RUN = """
+sentry=$1; shift; echo $$ >"$0"
+"$1" -I -S "$sentry" "${0%/*}" "$@" "$0"
+cat >/dev/null
+[ -d "${0%/*}" ] && echo $$ >"$0" && exec "$@" "$0"
+"""
 
 
-def post(config_path: Path, host: str, paths: Paths) -> subprocess.Popen[bytes]:
-    """Keep the result: the stand-in takes over once its standard input is closed."""
+def post(config_path: Path, host: str, paths: Paths, probes: int) -> subprocess.Popen[bytes]:
+    """The stand-in takes over whenever the running event loop stops, and answers on `probes`."""
     command = [sys.executable, "-P", "-m", __name__, str(config_path.absolute()), host]
-    with open_private(paths.logs / "stand-in.log", "wb") as log:
-        return subprocess.Popen(
-            ["/bin/sh", "-c", _WAIT_THEN_RUN, paths.run / PID_FILE, *command],
-            stdin=subprocess.PIPE,
+    ours, theirs = socket.socketpair()
+    socket.send_fds(ours, [b"."], [probes])
+    with theirs, open_private(paths.logs / "stand-in.log", "wb") as log:
+        shell = subprocess.Popen(
+            ["/bin/sh", "-c", _WATCH_THEN_RUN, paths.run / PID_FILE, sentry.__file__, *command],
+            stdin=theirs,
             stdout=log,
             stderr=log,
             start_new_session=True,
         )
+    _beat(ours)
+    return shell
+
+
+def _beat(to_sentry: socket.socket) -> None:
+    with suppress(OSError):  # it has been killed or paused
+        to_sentry.send(b".", socket.MSG_DONTWAIT)
+    asyncio.get_running_loop().call_later(sentry.BEAT_S, _beat, to_sentry)
 
 
 def relieve(paths: Paths) -> None:
@@ -64,15 +82,20 @@ def relieve(paths: Paths) -> None:
     path = paths.run / PID_FILE
     with suppress(OSError, ValueError, psutil.Error):
         process = psutil.Process(int(path.read_text()))
-        if str(path) in process.cmdline() and (ended := Pid.of(process.pid).open()) is not None:
-            process.send_signal(signal.SIGKILL)
-            select.select([ended], [], [], END_WAIT_S)
-            os.close(ended)
+        if str(path) in process.cmdline():
+            opened = [Pid.of(pid).open() for pid in family([process.pid])]
+            Pid.of(process.pid).signal_group(signal.SIGKILL)
+            for ended in filter(None, opened):
+                select.select([ended], [], [], END_WAIT_S)
+                os.close(ended)
 
 
 class StandIn:
-    def __init__(self, config: Config, host: str, paths: Paths) -> None:
-        self._config, self._host, self._paths = config, host, paths
+    def __init__(self, config: Config, host: str, paths: Paths, lent: int | None) -> None:
+        """`lent` is the probe socket of an agent that has only stalled."""
+        self._config, self._host, self._paths, self._lent = config, host, paths, lent
+        self._parent = os.getppid()
+        self._needed_until_s = inf
         launcher = Subprocesses(config, ())
         self._rank_processes = RankProcesses(
             host, paths.run, paths.logs, launcher, self._on_lines, self._on_exit
@@ -82,13 +105,18 @@ class StandIn:
         """Returns when there is nothing more to tell."""
         with ExitStack() as cleanup:
             self._start(cleanup)
-            needed_until_s = 0.0 if self._core.idle else float("inf")
-            while time.monotonic() < needed_until_s and (self._paths.run / PID_FILE).exists():
+            self._needed_until_s = 0.0 if self._core.idle else inf
+            while self._is_needed():
                 if self._core.wake_at <= time.monotonic():
                     self._apply(self._core.tick)
-                if self._core.idle:
-                    needed_until_s = min(needed_until_s, time.monotonic() + stand_in.LINGER_S)
                 await asyncio.sleep(min(LOOK_S, self._core.wake_at - time.monotonic()))
+
+    def _is_needed(self) -> bool:
+        if self._lent is not None:  # the kernel would refuse no probe, so the host would seem dead
+            return os.getppid() == self._parent
+        if self._core.idle:
+            self._needed_until_s = min(self._needed_until_s, time.monotonic() + stand_in.LINGER_S)
+        return time.monotonic() < self._needed_until_s and (self._paths.run / PID_FILE).exists()
 
     def _start(self, cleanup: ExitStack) -> None:
         config, paths, assignments = self._config, self._paths, self._rank_processes
@@ -102,7 +130,7 @@ class StandIn:
             classify=classifier_for(config), inventory=HostInventory(assignments.pids),
         )  # fmt: skip
         handlers = self._on_datagram, self._on_refused, self._on_answer, self._on_unsent
-        probes = ProbeSocket(config, self._host, None, *handlers)
+        probes = ProbeSocket(config, self._host, None, *handlers, bound=self._lent)
         self._probes = cleanup.enter_context(closing(probes))
         is_monitor = dict.fromkeys(config.agent.logs, True)
         if paths.kernel_log:
@@ -153,10 +181,10 @@ def _now() -> Now:
     return Now(time.monotonic(), time.time_ns())
 
 
-async def _serve(config_path: str, host: str) -> None:
+async def _serve(config_path: str, host: str, _pid_file: str, lent: str = "") -> None:
     config = load_config(Path(config_path))
-    await StandIn(config, host, Paths.of(config, host)).run()
+    await StandIn(config, host, Paths.of(config, host), int(lent) if lent else None).run()
 
 
 if __name__ == "__main__":
-    uvloop.run(_serve(*sys.argv[1:3]))
+    uvloop.run(_serve(*sys.argv[1:]))

@@ -1,0 +1,66 @@
+"""An agent that stalls keeps its socket, so its kernel refuses no probe. Its stand-in answers."""
+
+import pytest
+
+from firstfault.agent.core.contract import NoInventory
+from firstfault.agent.shell.sentry import STALLED_S
+from firstfault.sim.virtual.host import STAND_IN_S, Host, Kernel
+from tests.virtual.scenes import fault, scene
+from tests.virtual.test_innocents import answers
+
+
+def stall_agents(monkeypatch):
+    """Makes each `reporter_crash` a pause of the same agent, which then goes on where it was."""
+    kill, start, stalled = Host.kill_agent, Host.start_agent, {}
+
+    def pause(host, stand_in=None):
+        if stand_in is None or host.agent is None:
+            stalled.pop(host, None)
+            return kill(host)
+        stalled[host] = host.agent, host.scheduler.now_s, stand_in
+        kill(host)
+        if stand_in:
+            host._stand_in_at_s = host.scheduler.now_s + STALLED_S + STAND_IN_S
+            host.kernel.after(STALLED_S + STAND_IN_S, host._start_stand_in, host._stand_in_at_s)
+
+    def go_on(host):
+        if host not in stalled:
+            return start(host)
+        agent, since_s, stand_in = stalled.pop(host)
+        kill(host)
+        ran_s = host.scheduler.now_s - since_s if stand_in else 0.0
+        host.agent, agent.alive, agent.armed_at = agent, True, float("inf")
+        with monkeypatch.context() as patch:
+            patch.setattr(NoInventory, "ran_without_agent_s", lambda *_: ran_s, raising=False)
+            agent.tick()
+        unread, host._unread = host._unread, []
+        host._catch_up(agent, unread)
+        host.reconnect(host.world.scenario.coordinators)
+
+    monkeypatch.setattr(Host, "kill_agent", pause)
+    monkeypatch.setattr(Host, "start_agent", go_on)
+    refuse = Kernel.may_refuse
+    monkeypatch.setattr(
+        Kernel, "may_refuse", lambda k, by: k._host not in stalled and refuse(k, by)
+    )
+    monkeypatch.setattr("firstfault.agent.core.stand_in.LINGER_S", float("inf"))
+
+
+@pytest.mark.parametrize(
+    ("other", "job"),
+    [
+        (fault("gpu_fatal", "h0", at_s=8.1, report_delay_s=40), {"pp": 3, "dp": 1}),
+        (fault("gpu_hang", "h0", at_s=6.5, for_s=5), {"pp": 2, "dp": 3}),
+    ],
+    ids=["a GPU dies with no record", "its replica sits out"],
+)
+def test_it_is_not_named_beside_trouble_that_hides_its_ranks_work(monkeypatch, other, job):
+    stall_agents(monkeypatch)
+    scenario = scene(
+        fault("reporter_crash", "h1", at_s=7.5, for_s=30),
+        other,
+        job={"tp": 1, "ranks_per_host": 1, **job},
+        timing={"step_s": 1.0, "collective_timeout_s": 12.0},
+        duration_s=45,
+    )
+    assert not any("h1" in answer for answer in answers(scenario))
