@@ -62,6 +62,9 @@ def _overtaken_s(run: Run, hit: Injected) -> float:
             ended = not _struck(run, hit, hit.at_s).isdisjoint(plan.replicas)
             if ended and made.at_s > hit.at_s - ORDER_S:
                 return made.at_s
+        elif isinstance(hit.fault, faults.CommonCause) and hit.fault.mode == "raise":
+            if plan.scope == "full" and made.at_s > hit.at_s:  # it does not outlive that
+                return made.at_s
         elif made.at_s > hit.at_s and not _struck(run, hit, made.at_s):
             return made.at_s
     return math.inf
