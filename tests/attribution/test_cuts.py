@@ -211,7 +211,7 @@ def test_in_a_shared_pause_a_host_whose_kernel_answers_must_be_waited_for(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_stalled_agent_is_not_named_though_its_replica_sits_out():
+def test_a_stalled_agent_with_no_stand_in_is_not_named_though_its_replica_sits_out():
     scene = Scene()
     scene.view = View(number=1, regroup=1, healing=(1,), under_way=True)
     scene.silence(2, kernel_answers=True)

@@ -28,17 +28,6 @@ def test_a_first_stage_that_waits_for_data_past_the_time_out_is_not_named():
     assert ("attributed", "h0") not in answers(scenario)
 
 
-def test_a_pause_short_of_the_limit_is_not_blamed_just_after_a_cut():
-    scenario = scene(
-        fault("mgmt_partition", "h3", at_s=10.0, for_s=70),
-        fault("host_freeze", "h3", at_s=11.4, for_s=49.7),
-        job={"elastic": False},
-        timing=REAL | {"step_s": 2.0},
-        duration_s=63,
-    )
-    assert answers(scenario) == []
-
-
 def test_a_path_that_drops_only_the_jobs_traffic_has_both_ends_named(monkeypatch):
     probe = Network.probe
 
@@ -78,7 +67,7 @@ def test_a_hang_is_named_in_time_though_a_sound_pass_takes_almost_as_long():
     assert outcome_of(scenario).verdicts[0].after_s <= 60
 
 
-def test_a_stalled_agent_is_not_named_for_a_gpu_that_died_with_no_record(monkeypatch):
+def test_a_stalled_agent_with_no_stand_in_is_not_named_for_a_gpu_that_died_unseen(monkeypatch):
     monkeypatch.setattr(Kernel, "may_refuse", lambda *_: False)  # its socket is still open
     scenario = scene(
         blind("h1", 7.5, 40),

@@ -122,3 +122,27 @@ def test_a_gpu_that_dies_just_after_a_path_has_healed_is_named_in_time(cut_s):
     )
     (verdict,) = outcome_of(scenario).verdicts
     assert verdict.hosts == ["h3"] and verdict.at_s - 34.0 - cut_s <= 60
+
+
+def test_a_pause_short_of_the_limit_is_not_blamed_just_after_a_cut():
+    scenario = scene(
+        fault("mgmt_partition", "h3", at_s=10.0, for_s=70),
+        fault("host_freeze", "h3", at_s=11.4, for_s=49.7),
+        job={"elastic": False},
+        timing=REAL | {"step_s": 2.0},
+        duration_s=63,
+    )
+    assert answers(scenario) == []
+
+
+def test_time_for_which_every_machine_stood_still_is_all_that_delays_a_verdict():
+    scenario = scene(
+        fault("host_crash", "h3", at_s=10.0),
+        fault("host_freeze", "h0", "h1", "h2", at_s=30.0, for_s=52),
+        fault("coord_stall", "c0", "c1", "c2", at_s=30.0, for_s=52),
+        job={"tp": 1, "dp": 2, "ranks_per_host": 1},
+        timing=REAL | {"step_s": 2.0},
+        duration_s=125,
+    )
+    (verdict,) = outcome_of(scenario).verdicts
+    assert verdict.hosts == ["h3"] and verdict.after_s <= 60 + 52

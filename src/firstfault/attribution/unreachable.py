@@ -28,7 +28,7 @@ MAX_FULLY_PROBED_JOB = 32  # hosts; in a larger job, a host's side is looked for
 MAX_HOSTS_SHOWN = 2  # in a chain, which stays within ten lines. The bundle has them all
 APART_BEATS = 3  # hosts whose last heartbeats were this close fell silent together
 AGENTLESS_S = 1.0  # more, since an agent may have died just before, with no stand-in yet
-TOGETHER_BEATS = 5  # and wait this long to share one verdict
+TOGETHER_BEATS = 4  # and wait this long to share one verdict
 
 _PORT_DIED = "'s training port went down and stayed down"
 
@@ -125,7 +125,7 @@ def silent_hosts(case: Case) -> None:
     gap_s = REFUSAL_GAP_S if any(refused) else 0.0
     newest_s = min(map(ages_s.__getitem__, due), default=0.0)
     newest_s -= APART_BEATS * timing.heartbeat_s + max(gap_s, AGENTLESS_S)
-    latest_s = timing.stall_limit_s + TOGETHER_BEATS * timing.heartbeat_s + gap_s
+    latest_s = timing.stall_limit_s + timing.unseen_s + TOGETHER_BEATS * timing.heartbeat_s + gap_s
     company_is_near = all(windows_s[host] < latest_s for host in due) and any(
         newest_s <= ages_s[host] < latest_s for host in windows_s.keys() - due
     )
@@ -158,9 +158,8 @@ def _silent_s(case: Case, host: str) -> float:
     A coordinator that has restarted has no count, so then the other two must agree.
     """
     facts, failed = case.facts, case.reach.witnesses_against(host)
-    # It may have run on for a whole period after its last heartbeat.
     silence = facts.silences[host]
-    unheard_s = silence.for_s - facts.timing.heartbeat_s
+    unheard_s = silence.for_s - facts.timing.unseen_s
     if not failed or silence.for_s < facts.timing.settle_s:
         return 0.0
     probed_s = max(probe.for_s for probe in failed.values())

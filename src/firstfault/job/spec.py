@@ -13,6 +13,7 @@ QUICK_START_HOSTS = 1024
 # As `collective_timeout_s`: the user set none, so only the script's own time-outs end a wait.
 NO_TIMER_S = 7 * 86_400.0
 MAX_STALL_LIMIT_S = 50.0  # leaves room for a verdict within a minute
+UNPROBED_BEATS = 3  # a host is probed once it has missed so many heartbeats
 
 # How far past its usual stillness a rank goes before anything is made of it. In published traces
 # of healthy jobs, one pass takes up to 3 times its twins', and a whole step up to 2 times.
@@ -45,8 +46,16 @@ class Timing(Struct, frozen=True):
 
     @property
     def heartbeat_s(self) -> float:
-        """A silent host's verdict comes up to one period after the stall limit."""
         return min(self.slack * min(self.stall_limit_s / 12, 0.5), self.settle_s / 3)
+
+    @property
+    def unseen_s(self) -> float:
+        """How long a host may run on after its last heartbeat: a period, and until it is probed.
+
+        The second part is allowed only as far as the job would outlive it.
+        """
+        spare_s = self.collective_timeout_s - self.stall_limit_s
+        return self.heartbeat_s + min(UNPROBED_BEATS * self.heartbeat_s, spare_s)
 
     @property
     def ping_s(self) -> float:
