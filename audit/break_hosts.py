@@ -205,7 +205,7 @@ def _freeze(world: World, rank: Rank, how: str) -> Callable[[], None]:
     world.agent_locks[host].acquire()
     world.fault(how, rank)
     await_end = _stall(world, rank)
-    cluster.send(host, signal.SIGSTOP)
+    cluster.send_host(host, signal.SIGSTOP)
     frozen = world.ranks.live(host)
     for each in frozen:
         each.send(signal.SIGSTOP)
@@ -215,6 +215,7 @@ def _freeze(world: World, rank: Rank, how: str) -> Callable[[], None]:
         if how == "host dead":
             for each in frozen:
                 each.send(signal.SIGKILL)
+            cluster.send_host(host, signal.SIGKILL)
             cluster.kill(host)
             cluster.start(host)
         else:
@@ -224,7 +225,7 @@ def _freeze(world: World, rank: Rank, how: str) -> Callable[[], None]:
                     world.history.note("zombie", **each.fields())
                 each.send(signal.SIGCONT)
             time.sleep(ZOMBIE_S)
-            cluster.send(host, signal.SIGCONT)
+            cluster.send_host(host, signal.SIGCONT)
         world.agent_locks[host].release()
 
     return thaw

@@ -157,6 +157,14 @@ class Cluster:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self._processes[name].pid, number)
 
+    def send_host(self, host: str, number: signal.Signals) -> None:
+        """Signals an agent and its stand-in, without its ranks."""
+        for child in psutil.Process(self._processes[host].pid).children():
+            with contextlib.suppress(psutil.Error, ProcessLookupError):
+                if any(part.endswith("stand-in.pid") for part in child.cmdline()):
+                    os.killpg(child.pid, number)
+        self.send(host, number)
+
     def kill(self, name: str) -> None:
         self.send(name, signal.SIGKILL)
         process = self._processes.pop(name)
