@@ -1,10 +1,18 @@
-# A dead port is taken for a hang
+# A dead port was taken for a hang
 
-**Found by** the script for verdicts-12, whose set-up now fails each time. It is open, and no fix has been tried.
+**Found by.** The script for an independent model tester's verdicts-12, whose set-up began to fail.
 
-**How it showed.** A rank sleeps outside any operation as its host logs a dead port. The right host is named, but for a hang, so it is
-quarantined. It used to be absent, and to return with its port.
+**How it showed.** A rank stopped outside any operation as its host logged a dead port. The right host was
+named, but for a hang, so it was quarantined and did not return with its port.
 
-**Cause.** Not traced. The likely one is the change that keeps an unused port from convicting a host in a slow start.
+**Cause.** The rule for ports had its own, weaker copy of the rule for hangs. It took only a rank waiting in a
+collective as a control, and nobody waits for a replica that sits out. The two rules also raced if the kernel
+logged the port a moment after the rank stopped.
 
-**Test.** None that CI runs. `make test-bugs` fails on that set-up.
+**Fix.** That copy is gone. Once the rule for hangs has proved a stall, a port that was down by the time the
+rank stopped explains it.
+
+**Test.** `tests/attribution/test_cuts.py`, the rank that stopped with its port, which failed without the fix.
+The script sets up again.
+
+**Cost.** A host that hangs just as an unused port dies returns to the pool with that port, once.

@@ -5,16 +5,22 @@
 **How it showed.** In 72 of 168 simulated pairs of a stalled agent and a fault elsewhere, the stalled agent's
 host was named as silent.
 
-**Cause.** A stalled agent is cleared by the job's going on, which the other fault prevented.
+**Cause.** A stalled agent was cleared only by the job's going on, which the other fault prevented. It keeps its
+socket, so no stand-in began and its host looked frozen. On waking it also reported its own pause as its host's
+outage.
 
-**Fix.** A host whose kernel answers is not named while another host that it waits with has trouble of its own
-(`attribution/stalled_agents.py`). 44 of the pairs still name it.
+**What failed.** A rule that spares a host whose kernel answers while another has trouble left 44 pairs. No rule
+can do better, since a frozen host gives the same evidence. That rule stays, for hosts with no stand-in.
 
-**Test.** `tests/attribution/test_cuts.py`, the host whose kernel answers beside a fault.
+**Fix.** More evidence. A small process beside the agent holds a copy of its probe socket, and runs the stand-in
+on it when the agent has not beaten for 1.5 s. It also notes how long it ran, and that time is no outage. Of 216
+new pairs, @BEFORE@ named the host with no stand-in, and 2 do with one. In both, a full restart was waiting for that
+agent to start ranks, so it did hold the job up.
 
-**Cost.** A host whose processes have all frozen, beside another fault, is named only if it still holds the
-job up after that fault's plan.
+**Test.** `tests/virtual/test_stalled_agents.py`, which fails with no stand-in. `tests/agent/test_sentry.py` and
+the pause in `tests/agent/test_reports.py` test the new parts.
 
-**What remains.** The other fault is out of sight, as a GPU that died with no record or a path that ends at
-this host. Or its replica [sat out](a-stalled-agent-of-a-replica-that-sits-out.md), or a restart waits for
-this agent.
+**Cost.** One more process of about 10 MB on each host.
+
+**What remains.** The stand-in is stalled too, or there is none, as under `firstfault run`. Then nothing of ours
+runs on that host, which is exactly what a frozen host shows, and that must be named.
