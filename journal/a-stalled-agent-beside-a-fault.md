@@ -14,7 +14,7 @@ can do better, since a frozen host gives the same evidence. That rule stays, for
 
 **Fix.** More evidence. A small process beside the agent holds a copy of its probe socket, and runs the stand-in
 on it when the agent has not beaten for 1.5 s. It also notes how long it ran, and that time is no outage. Of 216
-new pairs, @BEFORE@ named the host with no stand-in, and 2 do with one. In both, a full restart was waiting for that
+new pairs, 2 name the host. In both, a full restart was waiting for that
 agent to start ranks, so it did hold the job up.
 
 **Test.** `tests/virtual/test_stalled_agents.py`, which fails with no stand-in. `tests/agent/test_sentry.py` and
