@@ -62,7 +62,7 @@ def post(config_path: Path, host: str, paths: Paths, probes: int) -> subprocess.
     with theirs, open_private(paths.logs / "stand-in.log", "wb") as log:
         shell = subprocess.Popen(
             ["/bin/sh", "-c", _WATCH_THEN_RUN, paths.run / PID_FILE, sentry.__file__, *command],
-            stdin=theirs,
+            stdin=theirs.fileno(),
             stdout=log,
             stderr=log,
             start_new_session=True,
