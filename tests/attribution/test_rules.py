@@ -571,6 +571,19 @@ def test_a_twin_that_was_suspended_a_little_further_on_is_no_control(scene):
     assert scene.answer() == ("unattributed",)
 
 
+@pytest.mark.parametrize(("step", "trained_since", "named"), [(0, True, ("h2",)), (0, False, ()), (8, True, ())])  # fmt: skip
+@pytest.mark.parametrize("rank", [0, 2])
+def test_new_processes_that_die_alike_repeat_only_until_one_has_trained(
+    scene, rank, step, trained_since, named
+):
+    scene.job = replace(scene.job, elastic=True)
+    scene.view = View(number=2, epoch=1, regroup=2, healing=(1,), generations={1: 1})
+    scene.fault(2, "killed", signature="oom_kill", step=step, generation=1, view=2)
+    earlier = Failure("s0", rank, "oom_kill", step, 0, 1, not step, False)
+    precedent = bundles.Precedent(1, earlier, True, trained_since)
+    assert scene.verdict(precedents=(precedent,)).hosts == named
+
+
 @pytest.mark.parametrize(("this_job", "named"), [(True, ()), (False, ("h2",))])
 def test_only_this_jobs_mismatches_clear_a_host(scene, this_job, named):
     for rank in (0, 2, 4):

@@ -146,5 +146,7 @@ def _is_repeat(facts: Facts, precedent: Precedent, now: Failure) -> bool:
         return False
     if not facts.job.elastic:  # its steps are not known, and no batch passes to another rank
         return (then.rank, then.enqueued) == (now.rank, now.enqueued)
+    if not then.step and precedent.trained_since:
+        return False  # every new process says step 0, wherever the job is
     same_code = now.raised or shard(then.rank) == shard(now.rank)
     return same_code and then.step <= now.step <= then.step + 1
