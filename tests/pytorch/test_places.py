@@ -404,7 +404,6 @@ def test_own_state_moves_on_though_its_process_dies_just_after_the_block(job):
     assert done.status == 0 and read == list(range(len(read)))
 
 
-@pytest.mark.xfail(strict=True, reason="passing a round would read from that loader")
 def test_a_restart_finds_the_round_that_a_zip_over_the_only_own_loader_has_come_to(job):
     done = job(
         """
@@ -427,6 +426,56 @@ def test_a_restart_finds_the_round_that_a_zip_over_the_only_own_loader_has_come_
         hosts=1,
     )
     assert done.status == 0 and all(note["epoch"] == note["step"] // 8 for note in done.notes)
+
+
+@pytest.mark.parametrize("kind", ["generator", "torchdata"])
+@pytest.mark.parametrize(
+    ("fault", "at"),
+    [("pause", 0), ("pause", 10), ("kill", 10), ("kill", 14), ("kill all", 11), ("kill all", 23)],
+)
+def test_each_round_of_a_zip_over_the_only_own_loader_reads_its_own_pass(job, kind, fault, at):
+    if kind == "torchdata":
+        pytest.importorskip("torchdata")
+    done = job(
+        """
+        kind, fault, at = sys.argv[1], sys.argv[2], int(sys.argv[3])
+
+        class Loader(firstfault.torch.Counts):
+            def __iter__(self):
+                while self.at < 5:
+                    self.at += 1
+                    yield self.at - 1
+                self.at = 0
+
+        loader = Loader(at=0)
+        if kind == "torchdata":
+            from torchdata.stateful_dataloader import StatefulDataLoader
+            loader = StatefulDataLoader(range(5))
+        job.track(model, optimizer, counts, own=[loader])
+        for epoch in range(1000):
+            for item, step in zip(loader, job.steps(math.inf)):
+                with step:
+                    if step.number == at and not job.generation:
+                        if fault == "kill all":
+                            time.sleep(3)
+                            die_once()
+                        elif job.replica == 1:
+                            time.sleep(6) if fault == "pause" else die_once()
+                    model(torch.ones(2)).sum().backward()
+                if step.committed:
+                    note(read=[epoch, int(item)])
+                if until_whole(step, after=at + 6):
+                    sys.exit(0)
+        """,
+        kind,
+        fault,
+        at,
+    )
+    assert done.status == 0
+    by_step = {(note["replica"], note["step"]): note for note in done.notes}  # after any rollback
+    for replica in (0, 1):
+        read = [by_step[key]["read"] for key in sorted(by_step) if key[0] == replica]
+        assert len(read) > at and read == [list(divmod(each, 5)) for each in range(len(read))]
 
 
 @pytest.mark.xfail(strict=True, reason="the weights that gave the earlier scores are gone")

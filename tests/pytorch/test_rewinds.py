@@ -91,3 +91,32 @@ def test_a_sampler_that_shows_a_load_only_at_its_next_item_is_noted_as_loaded():
     for _ in range(2):
         later_own.rewind(state)
         assert next(items) == 5 and later_own.states() == [{"yielded": 6}]
+
+
+class Deferring(data.IterableDataset):
+    """It loads as Hugging Face's streams do."""
+
+    read, start = 0, 0
+
+    def __iter__(self):
+        self.read, self.start = self.start, 0
+        while True:
+            self.read += 1
+            yield self.read - 1
+
+    def state_dict(self):
+        return {"read": self.read}
+
+    def load_state_dict(self, state):
+        self.start = state["read"]
+
+
+def test_so_is_a_loader_whose_data_set_does():
+    loader, later = (StatefulDataLoader(Deferring()) for _ in range(2))
+    list(islice(loader, 5))
+    (own := Own([later])).restore(Own([loader]).dump())
+    batches = iter(later)
+    own.begin()
+    for _ in range(2):
+        assert int(next(batches)) == 5
+        own.restore(own.top)

@@ -675,3 +675,21 @@ def test_an_optimizers_nested_state_keeps_its_types():
 
     through_a_file(source := make(), target := make())
     assert (target.digest(), layouts(target)) == (source.digest(), layouts(source))
+
+
+@pytest.mark.parametrize("loads", ["the inner", "itself"])
+def test_a_wrapper_shares_its_groups_with_its_inner_optimizer_after_a_load(loads):
+    class Wrapper(torch.optim.Optimizer):
+        def __init__(self, inner):
+            super().__init__(inner.param_groups, {})
+            self.inner, self.param_groups = inner, inner.param_groups
+
+        def load_state_dict(self, state):
+            loader = self.inner if loads == "the inner" else self
+            torch.optim.Optimizer.load_state_dict(loader, state)
+            self.param_groups = self.inner.param_groups = loader.param_groups
+
+    source, target = (Wrapper(torch.optim.SGD([torch.ones(1)], rate)) for rate in (0.5, 0.1))
+    (group,) = target.param_groups
+    through_a_file(State([source], []), State([target], []))
+    assert target.inner.param_groups[0] is target.param_groups[0] is group and group["lr"] == 0.5

@@ -15,7 +15,7 @@ docs/pytorch.md is the manual. In reading order:
     sampler, counts, files   helpers for its data, its variables and its exports
     passage, lead            its way through its loops, and who exports on that way
     world, start             a process joins its replica, and finds its place in the job
-    calls, rounds, phases, tallies
+    calls, rounds, laps, phases, tallies
                              what the job records of that place, and of the lines that led there
     loop, automatic, exits   attempts at steps, their last lines, and how a loop is left
     departures, ways, variables

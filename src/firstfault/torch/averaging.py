@@ -22,6 +22,7 @@ from msgspec import Struct
 
 from firstfault.torch import clipping, skeleton, snapshot, threads
 from firstfault.torch.buckets import Buckets, Home, Parameters, Passes, Spare, reserve, summed_as
+from firstfault.torch.laps import Lap
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.sampler import LocalSamplers
 from firstfault.torch.twins import Twins
@@ -46,6 +47,7 @@ class Place(Struct, frozen=True, array_like=True):
     line: int = 0  # these two as in `Call`
     rounds: dict[str, int] = {}
     waited: tuple[str, ...] = ()  # the metrics that were shared between steps
+    lap: Lap | None = None  # with its first batch
 
 
 class Report(Struct, frozen=True, array_like=True):

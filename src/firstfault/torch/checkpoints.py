@@ -28,6 +28,7 @@ from firstfault.rank.routes import informs_store
 from firstfault.rank.run_folder import read_view
 from firstfault.torch import memory
 from firstfault.torch.averaging import mean_metrics
+from firstfault.torch.laps import Lap
 from firstfault.torch.own import Late
 from firstfault.torch.refusal import RefusalError, is_of_the_host
 from firstfault.torch.runtime import Runtime
@@ -65,7 +66,7 @@ class Checkpoints:
         self._steps_in_view = (-1, 0)  # a view's number, and how many
         self._awaits_ledger = False  # it could prune more, if the ledger had caught up
         self._pruned_by: Checkpoint | None = None
-        self._posted: tuple[int, dict[int, bytes]] = 0, {}
+        self._posted: tuple[int, dict[int, bytes], Lap | None] = 0, {}, None
         self._task = threading.Thread()
         self._error: Exception | None = None  # of a task, for the training thread to raise
         self._folder.check_seen(self._ordered())
@@ -123,7 +124,8 @@ class Checkpoints:
 
     def note_late(self, view: View, since: int, late: Late, step: int | None) -> None:
         """For a replacement, and for the checkpoint of `step`. Its last batch was in `since`."""
-        posts = late.own and self._runtime.job.dp > 1 and (since, late.own) != self._posted
+        post = since, dict(late.own), late.lap
+        posts = late.own and self._runtime.job.dp > 1 and post != self._posted
         saves = step is not None and (late.own or late.metrics)
         if not (posts or saves):
             return
@@ -131,7 +133,7 @@ class Checkpoints:
         with self.on_storage(), suppress(OSError, Unusable):  # a save reports the folder's trouble
             if posts:
                 self._folder.post_late(view, self._replica, generation, since, data)
-                self._posted = since, dict(late.own)
+                self._posted = post
             if step is not None and saves:
                 self._folder.save_late(view, self._replica, step, data)
 

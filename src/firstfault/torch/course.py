@@ -1,7 +1,7 @@
 """How far the job has come through its script and its data. It is part of the shared state."""
 
 from bisect import bisect_left
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Literal
 
 import msgspec
@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from firstfault.torch.calls import Call
 from firstfault.torch.departures import Departure
+from firstfault.torch.laps import Lap
 from firstfault.torch.phases import Phases
 
 FIRST_CHECKS = 3  # twins compare digests in so many steps of each loop
@@ -34,6 +35,9 @@ class Course(Struct):
     own_first: dict[int, tuple[bytes, ...]] = {}  # their digests as that loop began
     own_ahead: dict[int, tuple[int, ...]] = {}  # those that had moved since the batch before
     own_late: dict[int, dict[int, bytes]] = {}  # in a checkpoint, `Late.own` of replicas away
+    own_lap: dict[int, Lap] = {}  # that batch's, if it was in the latest loop
+    late_laps: dict[int, Lap] = {}  # in a checkpoint, `Late.lap` of replicas away
+    laps: tuple[int, ...] = ()  # the names of all that loop's
     own_moved: int = 0  # the latest loop whose leading lines changed own state
     own_movers: frozenset[int] = frozenset()  # the objects that such lines have changed
     own_moved_early: bool = False  # they did so in the phase before that loop's
@@ -70,6 +74,10 @@ class Course(Struct):
         if movers:
             self.own_moved, self.own_moved_early = self.loop, is_early
             self.own_movers |= movers
+
+    def note_laps(self, begun: Mapping[int, Lap]) -> None:
+        self.own_lap = {**self.own_lap, **begun}
+        self.laps = tuple(dict.fromkeys([*self.laps, *(lap.name for lap in begun.values())]))
 
     def own_lags(self, replica: int) -> bool:
         """Whether lines between loops have moved own state since that replica's latest batch."""
@@ -117,7 +125,8 @@ class Course(Struct):
             self.save_at = self.step + 1
         if self.ended and self.ending in ("break", "exit"):
             self.shared_last = {}  # they might end this loop too
-        self.loop += not is_again
+        if not is_again:
+            self.loop, self.own_lap, self.laps = self.loop + 1, {}, ()
         self.calls = (*self.calls, call if is_again else self.made_now(call))
         self.total, self.phase, self.phases = call.total, phases.edges, phases.counts
         self.ended, self.check_until = False, self.step + FIRST_CHECKS

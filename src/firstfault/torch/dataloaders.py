@@ -4,6 +4,7 @@ It keeps a loaded state for its next iterator, and makes an iterator when asked 
 iterator takes its order from the sampler, so none may be made before the script's `set_epoch`.
 """
 
+import copy
 from collections.abc import Iterator
 from itertools import islice
 from typing import Any
@@ -45,7 +46,8 @@ class _Drawn:
 
 
 def state_of(loader: Any) -> Any:
-    waiting = vars(loader).get("next_iter_state") if loader._iterator is None else None
+    made = loader._iterator
+    waiting = vars(loader).get("next_iter_state") if made is None else _unread_state(made)
     state, sampler = waiting or loader.state_dict(), _sampler_of(loader)
     has_an_order = isinstance(sampler, _Drawn) and sampler.drawn_from is not None
     return state | {_ORDER: sampler.drawn_from} if has_an_order and not waiting else state
@@ -83,7 +85,7 @@ def mend_loads(loader: Any) -> None:
 
     def make() -> Any:
         nonlocal is_ours
-        state = loader.next_iter_state or {}
+        state = copy.deepcopy(loader.next_iter_state or {})  # its data set may keep the original
         if is_late:
             sampler.next_yielded = None if is_ours else sampler.next_yielded
             sampler.yielded, is_ours = 0, bool(state)
@@ -95,9 +97,20 @@ def mend_loads(loader: Any) -> None:
         if is_late and sampler.next_yielded is not None:
             sampler.yielded = sampler.next_yielded
         _count_once(made, state)
+        made.firstfault_load = state, _progress_of(made)
         return made
 
     loader._get_iterator = make
+
+
+def _unread_state(made: Any) -> Any:
+    """A data set may take up a loaded place only at its next item, and hide that until then."""
+    state, progress = vars(made).get("firstfault_load", (None, None))
+    return state if state and progress == _progress_of(made) else None
+
+
+def _progress_of(made: Any) -> tuple[object, ...]:
+    return made._sampler_iter, made._num_yielded, made._finished
 
 
 def _count_once(made: Any, state: dict[str, Any]) -> None:

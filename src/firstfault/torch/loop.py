@@ -180,7 +180,13 @@ class Loop:
         at_top = self._state.as_marked() if self._is_in_passes else nullcontext()
         with point.whole_state(), at_top:
             self._state.check_plain()
-            course = replace(point.course, shared=dict(point.metrics), own_late=self._late_own())
+            late = self._late_of_the_absent().items()
+            course = replace(
+                point.course,
+                shared=dict(point.metrics),
+                own_late={replica: each.own for replica, each in late},
+                late_laps={replica: each.lap for replica, each in late if each.lap},
+            )
             state = partial(self._state.for_a_checkpoint, course)
             self._checkpoints.save(self._driver.view, step, state, is_last)
 
@@ -239,6 +245,7 @@ class Loop:
         first = tuple(digests_in(state.own.first)) if self._lacks_a_batch else ()
         ahead = tuple(state.own.differing(top, self._latest_own)) if top and not first else ()
         place = replace(self.place, own=top, first=first, ahead=ahead, waited=tuple(point.metrics))
+        place = replace(place, lap=state.own.lap)
         change = self._probes.change()
         offer = Offer(
             state.parameters(),
@@ -283,6 +290,7 @@ class Loop:
         places = {r: report.place for r, report in zip(members, average.reports, strict=True)}
         lines, rounds = {p.line for p in places.values()}, {r: p.rounds for r, p in places.items()}
         course.amend(course.calls[-1].seen_by(lines, rounds))
+        course.note_laps({replica: each.lap for replica, each in places.items() if each.lap})
         course.own_step = course.own_step | dict.fromkeys(own, step.number)
         firsts = {replica: each.place.first for replica, each in own.items() if each.place.first}
         course.own_first = course.own_first | firsts
@@ -387,27 +395,29 @@ class Loop:
         if self._latest_own and (own.top != self._latest_own or self._lacks_a_batch):
             earlier = sorted(each for each in own.late.items() if each[0] < loop)
             own.late = dict([*earlier[-1:], (loop, own.top)])
-        late, step = Late(own.late, point.metrics), point.course.step if is_saved else None
+        lap = None if self._lacks_a_batch else own.lap
+        late, step = Late(own.late, point.metrics, lap), point.course.step if is_saved else None
         self._checkpoints.note_late(self._driver.view, self._since, late, step)
 
-    def _late_own(self) -> dict[int, dict[int, bytes]]:
+    def _late_of_the_absent(self) -> dict[int, Late]:
         """Of the replicas that missed the last step, and so may not come to this checkpoint."""
         course, view = self._point.course, self._driver.view
         return {
-            replica: self._checkpoints.late_now(view, replica, course.own_step.get(replica, -1)).own
+            replica: self._checkpoints.late_now(view, replica, course.own_step.get(replica, -1))
             for replica in course.own.keys() - set(course.dealt)
         }
 
     def _restore_own(self, has_read: bool = True) -> None:
-        """To where it was after the replica's last batch that counted, or as this loop began.
+        """To where it was after the replica's last batch that counted, or as a loop or lap began.
 
         If no attempt has been dropped since it was last put there, it is left alone, because the
         script may have the next batch in hand.
         """
         own = self._state.own
         if self._noted_since != self._since:  # a batch has counted that it knew nothing of
-            self._noted_since, own.top, own.late = self._since, b"", {}
+            self._noted_since, own.top, own.late, own.lap = self._since, b"", {}, None
         latest = own.first if self._lacks_a_batch else self._latest_own
+        latest = own.lap.start if own.lap and own.lap.start else latest
         if has_read or latest != self._restored:
             own.rewind(latest)
         self._restored = latest

@@ -19,6 +19,7 @@ from torch.utils.data import DataLoader
 
 from firstfault.torch import dataloaders, digests, iterators, skeleton, snapshot
 from firstfault.torch.given import Given
+from firstfault.torch.laps import Lap
 from firstfault.torch.refusal import RefusalError
 
 MAX_BYTES = 16 << 20  # every twin gets a copy at every step
@@ -30,6 +31,7 @@ class Late(Struct):
 
     own: dict[int, bytes] = {}  # by loop, its state at the latest top or at the end, if it moved
     metrics: dict[str, float] = {}
+    lap: Lap | None = None  # that it has begun
 
 
 class Own:
@@ -38,6 +40,7 @@ class Own:
         self.first = b""  # as the latest loop began
         self.top = b""
         self.late: dict[int, bytes] = {}  # as in `Late`
+        self.lap: Lap | None = None  # the same
         self._as_rewound: list[bytes] | None = None  # digests, until the next top
         self._unread: frozenset[int] = frozenset()  # the objects that the attempt had left alone
         self._as_left: list[bytes] | None = None  # digests, as the loop before it ended
@@ -131,7 +134,7 @@ class Own:
                 dataloaders.take_up(each)
 
     def counted(self) -> None:
-        self.late = {}
+        self.late, self.lap = {}, None
         for source in filter(None, self._sources):
             source.counted()
 

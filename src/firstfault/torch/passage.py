@@ -22,11 +22,13 @@ from firstfault.torch.checkpoints import Checkpoints
 from firstfault.torch.commit import CommitPoint
 from firstfault.torch.departures import Departure, Retrace
 from firstfault.torch.interlude import Interlude
+from firstfault.torch.laps import Lap, name_of
 from firstfault.torch.loop import Loop
 from firstfault.torch.phases import Choice, Phases
 from firstfault.torch.refusal import RefusalError, refusal_behind
-from firstfault.torch.rounds import marks_at
+from firstfault.torch.rounds import Marks, marks_at
 from firstfault.torch.runtime import Runtime
+from firstfault.torch.skeleton import NotPlainError
 from firstfault.torch.start import Start
 from firstfault.torch.state import State, Stateful
 from firstfault.torch.step import Step
@@ -47,12 +49,15 @@ def _caller() -> FrameType | None:
 class Steps:
     """What `Training.steps` returns. Only a `for` holds its generator, so a `break` closes that."""
 
-    def __init__(self, run: Callable[[], Iterator[Step]]) -> None:
-        self._run = run
+    def __init__(self, run: Callable[[], Iterator[Step]], begin: Callable[[], None]) -> None:
+        self._run, self._begin = run, begin
         self._started: Iterator[Step] | None = None
 
     def __iter__(self) -> Iterator[Step]:
-        return self if self._started else Steps(self._run)
+        if self._started:
+            return self
+        self._begin()
+        return Steps(self._run, lambda: None)
 
     def __next__(self) -> Step:
         self._started = self._started or self._run()
@@ -80,6 +85,8 @@ class Passage:
         self._left: Loop | None = None  # the last one, until the next begins
         self._alone: Loop | None = None  # one that it has left, and its twins have not
         self._call: Call | None = None  # the latest, as it was made
+        self._lap_start = b""  # own state as the latest `for` began
+        self._lap_to_pass: Call | None = None
         self._tracked: list[object] = []
         self._total = self._number = self._phase = 0  # of the latest loop
         self._phases = Phases()
@@ -110,7 +117,9 @@ class Passage:
 
     def steps(self, frame: FrameType, total: int, manual: bool) -> Steps:
         call = Call.at(frame, total, self._phases.begun, self._tracked)
-        return Steps(partial(self._steps, call, manual))
+        if self.start and self.is_tracking and self.start.load_for_lap(call):
+            self._lap_to_pass = call
+        return Steps(partial(self._steps, call, manual), self._note_lap)
 
     def phases(self, phases: Iterable[T]) -> Iterator[T]:
         if self.is_tracking:
@@ -119,6 +128,18 @@ class Passage:
             yield from self._phases.through(phases, self._choose_phase, self._pass_edge)
         finally:
             self._pass_edge()
+
+    def _note_lap(self) -> None:
+        if self.is_tracking and self._point.state.own.has_one_loader:
+            with suppress(RefusalError, NotPlainError):  # the loop's start says so
+                self._lap_start = self._point.state.own.dump()
+
+    def _take_lap(self, rounds: Marks) -> Lap | None:
+        """Where the `for` first asks for an attempt."""
+        start, self._lap_start = self._lap_start, b""
+        if not start:
+            return None
+        return Lap(name_of(rounds), start if self._point.state.own.differing(start) else b"")
 
     def _pass_edge(self) -> None:
         if not self.is_tracking or sys.is_finalizing():
@@ -221,18 +242,23 @@ class Passage:
         # One call may be iterated in several phases, or rounds.
         rounds = marks_at(_caller(), self._tracked)
         call = replace(made, phase=self._phases.begun, rounds=rounds)
+        lap = self._take_lap(rounds)
+        is_an_earlier_lap = made is self._lap_to_pass and made.rounds == rounds
         is_alike = (call.total, call.phase) == (self._total, self._phase)
         before, alone, self._call, self._alone = self._call, self._alone, made, None
         if alone and made == before and call.phase == self._phase:
             self._open(alone).ending = alone.departure = None
             is_alike = True
         if self.loop and is_alike:
+            point.state.own.lap = lap or point.state.own.lap
             return self._go_on_in(self.loop, call)
         self._leave()
         self._alone = None
         if point.is_stopped and not self._unsaved:
             self._end_endless_rounds(call)
-        placed = None if point.is_stopped else start.place(call) if start else call
+        placed = None if point.is_stopped else call
+        if placed and start:
+            placed = start.place(call, is_an_earlier_lap)
         if placed is None:
             if start:
                 start.pass_call()
@@ -242,13 +268,14 @@ class Passage:
         point.state.setup.find_schedulers()
         ending = start.ending() if start else None
         if start:
-            start.begin(placed, self._phases)
+            start.begin(placed, self._phases, lap)
             self.start, self._number = None, point.course.loop
         else:
             self._go_on_to(placed)
+            point.state.own.lap = lap
         self._pause.end()
         self._phase = call.phase
-        place = Place(self._number, call.phase, line=call.line, rounds=call.rounds)
+        place = Place(self._number, call.phase, line=call.line, rounds=placed.rounds)
         loop = Loop(
             self._runtime, point, self._checkpoints, self.exports, self._exits, place, manual
         )

@@ -230,9 +230,9 @@ class Runtime:
         elif shown and shown.loop > note.after and note.host == host and trains:
             replica = self.topology.replica(rank)
             own = {replica: shown.own[replica]} if replica in shown.own else {}
-            self.mesh.send(
-                [(host, rank)], Told(self.sender, replace(shown, own=own).encode(), note.sender)
-            )
+            lap = {replica: shown.own_lap[replica]} if replica in shown.own_lap else {}
+            course = replace(shown, own=own, own_lap=lap).encode()
+            self.mesh.send([(host, rank)], Told(self.sender, course, note.sender))
         self._changed.notify_all()
 
     def _speaks_for(self, host: str, sender: Sender) -> bool:

@@ -19,13 +19,15 @@ from msgspec.structs import replace
 
 from firstfault.rank.disk import Stream
 from firstfault.rank.driver import effects
-from firstfault.torch import skeleton, tallies
+from firstfault.torch import laps, skeleton, tallies
 from firstfault.torch.calls import Call, Search
 from firstfault.torch.checkpoints import Checkpoints
 from firstfault.torch.commit import CommitPoint
 from firstfault.torch.course import Course, Ending
 from firstfault.torch.departures import Departure
 from firstfault.torch.groups import Needs
+from firstfault.torch.laps import Lap
+from firstfault.torch.own import Late
 from firstfault.torch.phases import Choice, Phases
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.rounds import Kind, hash_of, is_counted_from, is_only_shown, text_at
@@ -50,6 +52,8 @@ class Start:
         self._is_at_latest = self._has_met_latest = self._has_passed_untrained = False
         self._has_passed = self._has_passed_a_call = False
         self._late: dict[int, bytes] = {}
+        self._late_lap: Lap | None = None
+        self._first_lap: Call | None = None  # the job's latest call, if it passed that as a lap
         self.knows_replicas = False  # the script has asked how many there are
         # Each rank has gone by the view at its own start, and the replica may have sat out between.
         self._driver.restores = world.all_say("restores", self._driver.restores)
@@ -128,9 +132,25 @@ class Start:
         may_skip = self.may_be_past_latest and passed.line != following.line
         self._point.state.tallies.replay(b"" if may_skip else following.lead_in, self._moved)
 
+    def load_for_lap(self, call: Call) -> bool:
+        """Before `zip` reads a batch for that call. Returns whether the lap is one to pass."""
+        course, own, name = self._point.course, self._point.state.own, laps.name_of(call.rounds)
+        counted = course.own_lap.get(self._runtime.replica)
+        wanted = self._late_lap or counted
+        if not (counted and wanted) or wanted.name == course.laps[0] or not own.has_one_loader:
+            return False
+        is_before = laps.is_before(name, wanted.name, course.laps)
+        # From a lap's start there is a batch to read, so the script does ask for an attempt.
+        reads_on = self._driver.restores and (self._is_rerun or not course.ended)
+        is_under_way = reads_on and not is_before and not self._late_lap
+        with suppress(ValueError):
+            if wanted.start and (is_before or name == wanted.name):
+                own.restore(course.own[self._runtime.replica][1] if is_under_way else wanted.start)
+        return is_before
+
     def departure(self) -> Departure | None:
         """The job's, from the call just passed."""
-        index = self._search.index if self._search else None
+        index = self._search.index if self._search and not self._first_lap else None
         return None if index is None else self._point.course.calls[index].left_by
 
     def pass_edge(self, phases: Phases) -> None:
@@ -158,8 +178,16 @@ class Start:
         is_needed = self._needs_phase_before and phases.begun + 1 == course.calls[-2].phase
         return "run" if is_needed else "skip"
 
-    def place(self, call: Call) -> Call | None:
+    def place(self, call: Call, is_an_earlier_lap: bool) -> Call | None:
         """The call to enter, or None if the job has it behind it."""
+        if not (self._first_lap and self._first_lap.line == call.line):
+            self._first_lap, placed = None, self._place(call)
+            if not (placed and is_an_earlier_lap and self._is_at_latest):
+                return placed
+            self._first_lap = placed
+        return None if is_an_earlier_lap else self._first_lap
+
+    def _place(self, call: Call) -> Call | None:
         course = self._point.course
         if not course.calls:
             return call
@@ -222,7 +250,7 @@ class Start:
                 "come to that call too, as by looping over job.phases"
             )
 
-    def begin(self, call: Call, phases: Phases) -> None:
+    def begin(self, call: Call, phases: Phases, lap: Lap | None) -> None:
         """Returns once the script may run its first attempt."""
         point, driver = self._point, self._driver
         self._check_replicas()
@@ -238,6 +266,7 @@ class Start:
         is_next_round = is_next and self._search is not None and self._search.knows_line()
         movers = point.state.own.moved() if is_next_round else frozenset()
         self._begin_own(movers)
+        point.state.own.lap = self._lap_begun(lap)
         size = sum(skeleton.local(each).nbytes for each in point.state.parameters())
         gpus = sorted(point.state.devices(), key=str) if self._world.reduces_over_nccl else []
         self._runtime.needs = Needs(size, gpus[0] if gpus else None)
@@ -258,6 +287,17 @@ class Start:
             while driver.is_overtaken:  # by the ends of loops that it has skipped
                 point.leave()
 
+    def _lap_begun(self, lap: Lap | None) -> Lap | None:
+        """Unless a batch has counted in it. What it has noted may be from before a load."""
+        counted = self._point.course.own_lap.get(self._runtime.replica)
+        if lap is None or (self._driver.restores and not self._has_checkpoint):
+            return lap
+        if not (counted and self._is_at_latest):
+            return Lap(lap.name, b"")
+        if self._late_lap and self._late_lap.name == lap.name:
+            return self._late_lap
+        return None if counted.name == lap.name else lap
+
     def _record(self, call: Call, phases: Phases) -> None:
         """The job's calls become those that its replacements will make."""
         course, search = self._point.course, self._search
@@ -268,7 +308,7 @@ class Start:
             course.calls = search.history(is_edited=self._is_rerun and not search.knows_line())
         course.enter(call, phases, is_again=self._is_at_latest)
         course.left_early, course.shared, course.replicas = [], {}, self._runtime.job.dp
-        course.own_late = {}
+        course.own_late, course.late_laps = {}, {}
 
     def _await_a_loop(self) -> None:
         """Which loop comes next may depend on state that a replacement does not have yet."""
@@ -290,6 +330,7 @@ class Start:
         course = self._point.course = replace(agreed, own=own, own_loop=told.own_loop)
         course.own_step, course.own_first = told.own_step, told.own_first
         course.own_ahead, course.shared_last = told.own_ahead, told.shared_last
+        course.own_lap, course.laps = told.own_lap, told.laps
         course.tallies, course.first_exports = told.tallies, told.first_exports
         if told.loop == agreed.loop:
             course.calls, course.own_movers = told.calls, told.own_movers
@@ -369,11 +410,14 @@ class Start:
         if replica not in course.own:
             return
         if self._driver.restores:
-            late = self._checkpoints.late_at_origin().own or course.own_late.get(replica, {})
+            late = self._checkpoints.late_at_origin()
+            if not late.own:
+                late = Late(course.own_late.get(replica, {}), lap=course.late_laps.get(replica))
         else:
             since = course.own_step.get(replica, -1)
-            late = self._checkpoints.late_now(self._driver.view, replica, since).own
-        self._late = {loop: state for loop, state in late.items() if loop <= course.loop}
+            late = self._checkpoints.late_now(self._driver.view, replica, since)
+        self._late = {loop: state for loop, state in late.own.items() if loop <= course.loop}
+        self._late_lap = late.lap
 
     def _read(self, read: Stream) -> None:
         if self._has_checkpoint:

@@ -24,6 +24,7 @@ from firstfault.torch.snapshot import Snapshot
 from firstfault.torch.tallies import Tallies
 
 SMALL_BYTES = 1024  # a count or a rate, which a loop may change at any line
+MAX_WRAPPERS = 3  # around an optimizer
 
 # Parts of the tree that no tracked object holds.
 _LOOSE = "parameters in no module"
@@ -357,10 +358,11 @@ class State:
         for each, state in zip(self.objects, states, strict=True):
             if isinstance(each, torch.nn.Module):
                 _reshape_buffers(each, state)
-            groups = vars(each).get("param_groups", []) if isinstance(each, Optimizer) else []
+            groups = [(holder, holder.param_groups) for holder in _holders_of_groups(each)]
             each.load_state_dict(state)
+            for holder, held in groups:
+                _keep_groups(holder, held)
             if isinstance(each, Optimizer):
-                _keep_groups(each, groups)
                 _undo_casts(each, state)
 
     def _carried(self) -> dict[int, torch.Tensor]:
@@ -449,6 +451,16 @@ def _take_strides(root: torch.nn.Module, theirs: Any) -> None:
         fits = is_plain and skeleton.is_dense(value) and own.shape == value.shape
         if fits and snapshot.order_of(own) != snapshot.order_of(value):
             own.data = torch.empty_like(value, dtype=own.dtype, device=own.device)
+
+
+def _holders_of_groups(each: object, depth: int = MAX_WRAPPERS) -> Iterator[Any]:
+    """An optimizer, and those that it wraps and may share its groups with."""
+    parts = getattr(each, "__dict__", {})
+    if type(parts.get("param_groups")) is list:
+        yield each
+    for part in list(parts.values()) if depth else ():
+        if hasattr(type(part), "zero_grad") and not isinstance(part, torch.nn.Module):
+            yield from _holders_of_groups(part, depth - 1)
 
 
 def _keep_groups(optimizer: Optimizer, held: list[dict[str, Any]]) -> None:
