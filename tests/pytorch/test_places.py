@@ -540,3 +540,39 @@ def test_the_start_up_time_out_covers_building_the_model_and_a_warm_up(job):
     warm_up = next(note for note in done.notes if note.get("new"))
     assert done.status == 0 and min(*starts, warm_up["allowed_s"]) > 3600
     assert max(note["allowed_s"] for note in done.notes if note["at"] == "step") < 1000
+
+
+@pytest.mark.parametrize("fault", ["kill", "kill all"])
+def test_a_stream_that_each_phase_opens_and_reads_ahead_goes_on_from_its_place(job, fault):
+    done = job(
+        """
+        class Stream(firstfault.torch.Counts):
+            def __iter__(self):
+                for at in range(self.at, 10**6):
+                    self.at = at + 1
+                    yield at
+
+        job.track(model, optimizer, counts, own=[stream := Stream(at=0)])
+        for epoch in job.phases([0, 1]):
+            stream.at = 1000 * epoch
+            item = next(items := iter(stream))
+            for step in job.steps(math.inf if epoch else 4):
+                with step:
+                    if step.number == 12 and not job.generation:
+                        if sys.argv[1] == "kill all":
+                            time.sleep(3)
+                            die_once()
+                        elif job.replica == 1:
+                            die_once()
+                    model(torch.ones(2)).sum().backward()
+                if step.committed:
+                    note(item=item)
+                    item = next(items)
+                if until_whole(step, after=11):
+                    break
+        """,
+        fault,
+    )
+    by_step = {note["step"]: note["item"] for note in done.notes if note["replica"] == 1}
+    read = [by_step[step] for step in sorted(by_step)]
+    assert done.status == 0 and read == [*range(4), *range(1000, 996 + len(read))]

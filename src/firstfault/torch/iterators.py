@@ -34,6 +34,9 @@ class Source:
         self._first_item: bytes | None = None  # and that item's
         self._load: Callable[[], None] | None = None  # that the iterator may not have followed
         self._as_loaded = b""  # its digest after that
+        self._is_counted = True  # all that has been read is used
+        self._resume: tuple[Callable[[], bool], Callable[[], None]] | None = None
+        self._as_left = b""  # while that is set, its digest after the latest load or item
         self._unshown: tuple[bytes, Any] | None = None  # its digest after a load, and that state
         self.is_in_use = False
         plain = self._plain_iter = kind.__iter__
@@ -48,7 +51,18 @@ class Source:
         kind.__iter__ = iterate
 
     def note_load(self, state: Any) -> None:
-        self._unshown = self._digest(), state
+        self._as_left = self._digest()
+        self._unshown = self._as_left, state
+
+    def resume(self, is_at_first: Callable[[], bool], load: Callable[[], None]) -> None:
+        """For a new process, whose script may open the stream and fetch its first item ahead.
+
+        No load could take that item from the script's hand, so the load comes before it is given.
+        """
+        self._resume, self._as_left = (is_at_first, load), self._digest()
+
+    def stop_resuming(self) -> None:
+        self._resume = None
 
     def state(self) -> Any:
         """Many an iterable takes up a loaded place only at its next item, and hides that."""
@@ -58,32 +72,42 @@ class Source:
 
     def counted(self) -> None:
         """All that has been read so far is used."""
-        self._after_first = None
+        self._is_counted = True
 
     def loaded_back(self, load: Callable[[], None] | None) -> None:
         """`load` does that again."""
-        self._load = load if self._after_first else None
+        self._load = None if self._is_counted else load
         self._as_loaded = self._digest() if self._load else b""
 
     def _items(self, made: Iterator[Any]) -> Iterator[Any]:
         is_new = True
         while True:
             load, self._load = self._load, None
-            if self._after_first is None:
-                self._before_first = snapshot.pack(self.state())
-                item = next(made, _END)
-                self._after_first, self._first_item = self._digest(), _digest_of(item)
-            elif load and self._digest() == self._as_loaded:
+            resume = self._resume if self._resume and self._digest() != self._as_left else None
+            if load and not self._is_counted and self._digest() == self._as_loaded:
                 made, item = self._again(made, load)
             else:
                 if load and not is_new and not self._follows(made):
                     made = self._plain_iter(self._iterable)
-                item = next(made, _END)
+                item = self._first_of(made) if self._is_counted or resume else next(made, _END)
+            if resume and resume[0]():
+                follows = self._follows(made)
+                resume[1]()
+                made = made if follows else self._plain_iter(self._iterable)
+                # At the end of a pass, a `zip` must still come to its call of `steps`.
+                item = later if (later := self._first_of(made)) is not _END else item
+            self._as_left = self._digest() if self._resume else b""
             self._unshown = None
             if item is _END:
                 return
             is_new = False
             yield item
+
+    def _first_of(self, made: Iterator[Any]) -> Any:
+        self._before_first, self._is_counted = snapshot.pack(self.state()), False
+        item = next(made, _END)
+        self._after_first, self._first_item = self._digest(), _digest_of(item)
+        return item
 
     def _again(self, made: Iterator[Any], load: Callable[[], None]) -> tuple[Iterator[Any], Any]:
         """The iterator to go on with, and the item that it gives in place of the dropped one."""

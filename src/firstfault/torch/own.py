@@ -61,6 +61,8 @@ class Own:
 
     def begin(self) -> None:
         """At a loop's start. Not at `track`, since asking a loader for its state may start it."""
+        for source in filter(None, self._sources):
+            source.stop_resuming()
         try:
             self.first = self.top = self.dump()
             if self.first:
@@ -122,6 +124,16 @@ class Own:
         """
         streams = {index for index in habit if _is_a_stream(self.objects[index])}
         return self.differing(after) & _differing(first, self._digests()) & streams
+
+    def resume(self, after: bytes, first: Sequence[bytes], habit: Collection[int]) -> None:
+        """Until `begin`, such a stream is read from `after`, if it has been set back."""
+
+        def is_at_first(index: int) -> bool:
+            return index not in _differing(first, self._digests())
+
+        for index, source in enumerate(self._sources):
+            if source and index in habit and index < len(first):
+                source.resume(partial(is_at_first, index), partial(self._load, index, after))
 
     def check_fits(self, data: bytes) -> None:
         if data and self.objects and (count := len(snapshot.unpack(data))) != len(self.objects):

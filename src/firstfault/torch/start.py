@@ -105,6 +105,7 @@ class Start:
         self._read_late()
         with suppress(ValueError):
             self._restore_own()
+            self._resume_streams()
         if not self._driver.restores:
             self._point.state.tallies.take(self._point.course.tallies)
         self._read(self._read_if_it_fits)
@@ -369,8 +370,7 @@ class Start:
             movers |= course.own_movers if course.own_lags(replica) else frozenset()
             movers |= own.moved() if self._has_passed else frozenset()
         elif top is None and not (self._driver.restores and course.ended):  # nor its next step's
-            habit = set(course.own_ahead.get(replica, ())) - own.differing(before, after)
-            movers |= own.reads_ahead(after, course.own_first.get(replica, ()), habit)
+            movers |= own.reads_ahead(after, course.own_first.get(replica, ()), self._habit())
         own.restore(top or left, but=movers)
         own.begin()
         own.late = dict(self._late)
@@ -391,6 +391,20 @@ class Start:
             own.take_up(course.own_movers)
         if after:
             own.leave()
+
+    def _resume_streams(self) -> None:
+        course, replica = self._point.course, self._runtime.replica
+        is_under_way = not course.ended or (course.ending == "stop" and course.step < course.total)
+        if is_under_way and replica in course.own_first and not self._lacks_a_batch:
+            after, first = course.own[replica][1], course.own_first[replica]
+            self._point.state.own.resume(after, first, self._habit())
+
+    def _habit(self) -> set[int]:
+        """The objects that moved before or after this replica's last attempt, and not in it."""
+        course, own, replica = self._point.course, self._point.state.own, self._runtime.replica
+        before, after = course.own.get(replica, (b"", b""))
+        since = own.differing(self._late.get(course.loop, after), after)
+        return {*course.own_ahead.get(replica, ()), *since} - own.differing(before, after)
 
     @property
     def _lacks_a_batch(self) -> bool:
