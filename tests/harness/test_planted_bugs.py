@@ -24,8 +24,8 @@ def broken_checks(folder, duration_s, *faults):
 def test_acknowledging_before_the_sync(tmp_path, monkeypatch):
     append = LogFile.append
 
-    def skip_the_sync_of_evidence(self, records, sync=True):
-        append(self, records, sync and self.path.name == "ledger.log")
+    def skip_the_sync_of_evidence(self, records, sync=True, **options):
+        append(self, records, sync and self.path.name == "ledger.log", **options)
 
     monkeypatch.setattr(LogFile, "append", skip_the_sync_of_evidence)
     outage = {
