@@ -8,7 +8,7 @@ import pytest
 
 from firstfault.agent.core.contract import Acknowledged
 from firstfault.agent.core.outbox import Outbox
-from firstfault.agent.shell.links import Links
+from firstfault.agent.shell.links import TRY_PLACE_S, Links
 from firstfault.coordinator.front import Front
 from firstfault.coordinator.machine import Machine
 from firstfault.wire.frames import LENGTH
@@ -26,7 +26,8 @@ def file_of(names, host="theirs"):
 
 
 class Agent:
-    def __init__(self, names):
+    def __init__(self, names, up=("ours", "theirs")):
+        self.up, self.fronts = up, {}
         self.effects, self.sent, self.linked = [], [], {}
         self.outbox = Outbox(names, 1.0, 1 << 20, self.effects)
         network = SimpleNamespace(me=SimpleNamespace(name="h0"), link=self._link)
@@ -35,7 +36,10 @@ class Agent:
 
     def _link(self, address, peer, *_):
         self.linked[peer.name] = address.host
-        return SimpleNamespace(address=address, send=self.sent.append, close=lambda: None)
+        return SimpleNamespace(
+            address=address, send=self.sent.append, close=lambda: None,
+            connected=address.host in self.up,
+        )  # fmt: skip
 
     def _on_message(self, name, message):
         if isinstance(message, Members):
@@ -47,9 +51,12 @@ class Agent:
         """Returns how many times a coordinator with that file tells it of its list."""
 
         async def answers():
-            front, told = Front(file_of(names), "c0", Machine(), print), []
-            front._endpoint.hosts["h0"] = SimpleNamespace(send=told.append)
-            front._on_parent(Members(names))
+            if names not in self.fronts:
+                front = self.fronts[names] = Front(file_of(names), "c0", Machine(), print)
+                front._endpoint.hosts["h0"] = SimpleNamespace()
+                front._on_parent(Members(names))
+            front, told = self.fronts[names], []
+            front._endpoint.hosts["h0"].send = told.append
             front._on_host("h0", decode(self.sent[-1], Heartbeat))
             return told
 
@@ -57,6 +64,14 @@ class Agent:
         for data in (told := asyncio.run(answers())):
             self.links._deliver("c0", decode(data, Members))
         return len(told)
+
+    def places_tried(self, name):
+        tried = []
+        for _ in range(4):
+            self.links._tried_at_s -= TRY_PLACE_S
+            self.links.send([name], Heartbeat(7, 0, 0, 0, (), True))
+            tried.append(self.linked[name])
+        return tried
 
     def is_acknowledged_by(self, names, under):
         for name in names:
@@ -98,6 +113,23 @@ def test_an_agent_that_joins_a_new_ledger_is_told_again():
     agent.beat_to(FIVE)
     agent.links.start_over()
     assert agent.beat_to(FIVE) == 1
+
+
+@pytest.mark.parametrize("now_at", ["moved", "ours"])
+def test_after_a_restore_a_coordinator_is_found_whether_or_not_it_has_moved_back(now_at):
+    agent = Agent(NAMES, up=(now_at,))
+    agent.links._deliver("c0", Members(NAMES, 9, file_of(("c1",), "moved").locations))
+    assert agent.places_tried("c1") == ["moved"] * 4
+    agent.links.start_over()
+    assert agent.places_tried("c1") == [now_at] * 4
+
+
+def test_an_edit_of_an_address_is_followed_but_no_other_way_to_an_unchanged_one():
+    agent = Agent(NAMES, up=("moved",))
+    assert [agent.beat_to(NAMES), agent.beat_to(NAMES)] == [1, 0]
+    edited = file_of(NAMES).locations | file_of(("c1",), "moved").locations
+    agent.links._deliver("c0", Members(NAMES, 0, edited))
+    assert agent.places_tried("c1") == ["moved"] * 4 and agent.places_tried("c2") == ["ours"] * 4
 
 
 @pytest.mark.parametrize("lane", ["urgent", "bulk"])

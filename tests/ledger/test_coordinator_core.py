@@ -15,10 +15,11 @@ from firstfault.evidence.events import LINK_ERROR, Event, Fault
 from firstfault.job.ledgers import supersedes
 from firstfault.job.spec import Job
 from firstfault.ledger.core import CannotRecover
-from firstfault.ledger.messages import Write
+from firstfault.ledger.messages import Envelope, Notice, Write
 from firstfault.recovery import records
 from firstfault.recovery.requests import Refused
 from firstfault.store.messages import LoadPage, Store
+from firstfault.wire.members import Members
 from firstfault.wire.messages import Ack, Heartbeat, Orders, Unheard
 
 JOB = Job(dp=2, ranks_per_host=1, hosts=("h0", "h1"))
@@ -540,6 +541,26 @@ def test_so_is_one_that_loses_only_a_record_that_changes_nothing_for_agents(requ
     site.start(*NAMES)
     site.run(3)
     assert site.cores["c1"].quorum(site.now).needs_recover
+
+
+def test_after_a_restore_a_host_that_only_a_lost_job_had_can_be_evicted():
+    site = restored_without_two_restarts()
+    site.run(3)
+    site.call("c1", "recover", "ana", "r")
+    site.run(2)
+    site.call("c1", "request", records.Evict(("h9",)), "evict", "ana")
+    site.run(1)
+    assert "h9" in site.cores["c1"].decider.state.aside
+
+
+def test_a_newcomer_heeds_a_member_that_it_heard_of_only_while_it_waited():
+    now, names = Now(0.0, 0), ("c2", "c3", "c4")
+    newcomer = CoordinatorCore("c4", names, JOB, now, nonce=1)
+    notice = Envelope(Members((*NAMES, "c3"), 5), {"c2": 1}, 0, b"", Notice())
+    newcomer.on_peer("c2", notice, now)
+    added = Envelope(Members((*NAMES, "c3", "c4"), 6), {"c0": 1}, 0, b"", Notice())
+    newcomer.on_peer("c0", added, now)
+    assert newcomer.ledger.member.is_member
 
 
 def test_a_record_that_bears_a_lost_slot_neither_hides_its_repeat_nor_outlives_a_release():

@@ -172,8 +172,10 @@ def evict(
 ) -> None:
     """Move the job off hosts, for maintenance. They stay out until `release`."""
     listed = some_hosts(hostlists)
-    if replicas := sorted({replica for row in client.hosts(listed) for replica in row.replicas}):
-        found = client.status()
+    found = client.status()
+    # Between jobs it may be a host that only the next one will have.
+    rows = [] if found.condition in ("waiting", "ended") else client.hosts(listed)
+    if replicas := sorted({replica for row in rows for replica in row.replicas}):
         _confirm(
             f"Evicting {listed} restarts {words.replicas(replicas)} of {found.replicas} and any "
             f"tied to them, with {words.count(len(found.ready_spares), 'spare')} ready. If too "

@@ -357,7 +357,7 @@ class CoordinatorCore:
         member = self.ledger.member
         if self.members is not member.members:
             self.members, self.peers = member.members, member.peers if member.is_member else ()
-            self._ever_peers.update(self.peers)
+            self._ever_peers.update(member.peers)  # its shell lets all of those connect
             self.decider.set_coordinators(self.members.names)
             for store in self._stores:
                 store.set_peers(self.peers, self.members.number, self.members.digest)

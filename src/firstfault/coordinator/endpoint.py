@@ -95,6 +95,12 @@ class Endpoint:
             elif caller := self._callers.get(name):
                 caller.send(data)
 
+    def refuse(self, peer: str, reason: str) -> None:
+        if caller := self._callers.pop(peer, None):
+            caller.refuse(reason)
+        else:
+            self.network.complain(peer, reason)
+
     def _opened(self, connection: Connection) -> None:
         role, name = connection.peer
         if (name in self._coordinators) != (role == "coordinator"):

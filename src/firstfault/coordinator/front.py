@@ -29,7 +29,7 @@ from firstfault.wire.frames import frame
 from firstfault.wire.limits import MAX_COORDINATOR_FRAME_BYTES, MAX_HOST_FRAME_BYTES
 from firstfault.wire.members import Members
 from firstfault.wire.messages import Heartbeat
-from firstfault.wire.network import Network
+from firstfault.wire.network import Connection, Network
 from firstfault.wire.peers import Peer
 from firstfault.wire.pipe import Pipe
 
@@ -51,6 +51,7 @@ class Front:
         self._parent = Pipe(ToHosts | Disconnect | Members, self._on_parent, stop, UNREAD_BYTES)
         self._in_file = Members(config.names, locations=config.locations)
         self._listed = 0  # the digest of that list, while this coordinator serves under it
+        self._told: dict[str, Connection | None] = {}  # on which each host was last sent that list
         self._agenda = Agenda()
         self._round_is_due = asyncio.Event()
         self._alarm = Alarm(self._round_is_due.set)
@@ -90,8 +91,12 @@ class Front:
 
     def _on_host(self, host: str, message: FromHost) -> None:
         listed = message.listed if isinstance(message, Heartbeat) else 0
-        if self._listed and listed not in (0, self._listed):
-            self._endpoint.send((host,), frame(self._in_file))  # the file has been edited
+        if self._listed and listed:
+            # The file may have been edited. If only its addresses were, no digest shows that.
+            connection = self._endpoint.hosts.get(host)
+            if listed != self._listed or self._told.get(host) is not connection:
+                self._told[host] = connection
+                self._endpoint.send((host,), frame(self._in_file))
         pressing = isinstance(message, Batch) and not is_routine(message)
         is_kept = self._backlog.add(host, message, pressing=pressing)
         if pressing and is_kept:

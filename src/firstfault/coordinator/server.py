@@ -20,7 +20,7 @@ from firstfault.config.cluster import Config
 from firstfault.coordinator.agenda import is_routine
 from firstfault.coordinator.call_server import CallServer
 from firstfault.coordinator.calls import Grant, Question, StoreStatus
-from firstfault.coordinator.core import CoordinatorCore, Effect, FromHost, FromPeer
+from firstfault.coordinator.core import CoordinatorCore, Effect, Forbidden, FromHost, FromPeer
 from firstfault.coordinator.endpoint import Endpoint
 from firstfault.coordinator.front_links import FrontLinks
 from firstfault.coordinator.gateway_reports import GatewayReports
@@ -154,7 +154,12 @@ class Server:
             self._perform(self._core.post(sender, message, self._machine.now()))
 
     def _on_peer(self, peer: str, message: FromPeer) -> None:
-        self._carry_out(self._core.on_peer(peer, message, self._machine.now()))
+        try:
+            effects = self._core.on_peer(peer, message, self._machine.now())
+        except Forbidden as error:
+            self._endpoint.refuse(peer, str(error))
+        else:
+            self._carry_out(effects)
 
     def _on_question(self, question: Question) -> None:
         self._call_server.on_question(question)

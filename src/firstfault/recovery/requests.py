@@ -54,9 +54,13 @@ def resolve(
         case records.StopJob():
             return _stop(request, state, roster)
         case records.Evict():
-            _refuse("the job does not know", (h for h in request.hosts if h not in state.known))
+            unknown = [host for host in request.hosts if host not in state.known]
             if not state.running:
+                # The next job may list any host, and a restore may have lost the one that did.
+                unheard = (host for host in unknown if host not in roster.beats)
+                _refuse("the job does not know", () if state.renewals else unheard)
                 return records.Evict(request.hosts, request.reason)
+            _refuse("the job does not know", unknown)
             reason = request.reason or "an operator asked"
             plan = _acting(state, planner, not state.paused).for_eviction(request.hosts, reason)
             _keep_room_for(waiting_hosts(state), request.hosts, planner)

@@ -2,6 +2,11 @@
 
 It starts from the cluster's file. Any coordinator that it reaches tells it of a later list, or
 of an edit of the file.
+
+Where the ledger does not place a coordinator, the agent may know several places for it: its file's,
+one that a lost ledger gave, or one that a coordinator's own file has changed to. It tries them in
+turn while that link is down. A place that has not changed is never taken from another's file, since
+this host may have to go another way.
 """
 
 import time
@@ -15,12 +20,13 @@ from firstfault.config.cluster import Config
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Lane
 from firstfault.wire.frames import frame
-from firstfault.wire.members import Members
+from firstfault.wire.members import Location, Members
 from firstfault.wire.messages import Ack, Ask, Heartbeat, Orders
 from firstfault.wire.network import Network, PeerLink
 from firstfault.wire.peers import Address, Peer
 
 LIST_LOST_S = 3.0  # a coordinator learns of a new list much sooner
+TRY_PLACE_S = 5.0
 
 _RECEIVES: dict[Lane, object] = {"urgent": Orders | Ask | Ack | Members, "bulk": Ack}
 
@@ -36,6 +42,9 @@ class Links:
         self._config, self._network = config, network
         self._on_message, self._on_connected = on_message, on_connected
         self._links: dict[tuple[str, Lane], PeerLink] = {}
+        self._places = {name: [at] for name, at in config.locations.items()}  # the first is in use
+        self._told: dict[tuple[str, str], Location] = {}  # by whom, and of whom
+        self._tried_at_s = time.monotonic()
         self._link_to(Members(config.names))
 
     def start_over(self) -> None:
@@ -47,6 +56,8 @@ class Links:
     def send(self, coordinators: Sequence[str], message: Struct) -> None:
         """A link that is down or backed up drops it, and the core sends it again."""
         lane = message.lane if isinstance(message, Batch) else "urgent"
+        if time.monotonic() - self._tried_at_s >= TRY_PLACE_S:
+            self._try_other_places()
         if isinstance(message, Heartbeat) and not self._members.number:
             message = replace(message, listed=self._members.digest)
         data = frame(message)
@@ -59,10 +70,34 @@ class Links:
             self._links.popitem()[1].close()
 
     def _link_to(self, members: Members) -> None:
-        self._members, host = members, self._network.me.name
+        self._members = members
         self._behind_since_s: dict[str, float] = {}  # those that acknowledge under an earlier list
+        for name, location in members.locations.items():
+            if members.number or name not in self._config.locations:
+                others = (each for each in self._places.get(name, ()) if each != location)
+                self._places[name] = [location, *others]
+        self._connect()
+
+    def _try_other_places(self) -> None:
+        placed = self._members.locations if self._members.number else {}
+        for name, places in self._places.items():
+            link = self._links.get((name, "urgent"))
+            if len(places) > 1 and name not in placed and link and not link.connected:
+                places.append(places.pop(0))
+        self._connect()
+
+    def _note_moves(self, coordinator: str, members: Members) -> None:
+        for name, location in members.locations.items():
+            before = self._told.get((coordinator, name), location)
+            self._told[coordinator, name] = location
+            if location != before and location not in self._places.setdefault(name, []):
+                self._places[name].append(location)
+
+    def _connect(self) -> None:
+        self._tried_at_s, host = time.monotonic(), self._network.me.name
         wanted: dict[tuple[str, Lane], Address] = {}
-        for name, location in members.locate(self._config.locations).items():
+        for name in filter(self._places.__contains__, self._members.names):
+            location = self._places[name][0]
             wanted[name, "urgent"] = location.urgent_address(host)
             wanted[name, "bulk"] = location.bulk_address(host)
         for key in [key for key, link in self._links.items() if link.address != wanted.get(key)]:
@@ -79,6 +114,7 @@ class Links:
 
     def _deliver(self, coordinator: str, message: Orders | Ask | Ack | Members) -> None:
         if isinstance(message, Members):
+            self._note_moves(coordinator, message)
             if message.number < self._members.number:
                 return
             if message.number > self._members.number:
@@ -86,10 +122,7 @@ class Links:
             elif not message.number and message.digest != self._members.digest:
                 if not self._could_be_an_edit(message.names):
                     return
-                # For those that this host's file has, it knows the way better.
-                self._link_to(
-                    replace(message, locations=message.locations | self._config.locations)
-                )
+                self._link_to(message)
         self._on_message(coordinator, message)
         if isinstance(message, Ack) and self._shows_list_is_lost(coordinator, message):
             self.start_over()

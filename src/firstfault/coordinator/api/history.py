@@ -146,6 +146,8 @@ class History:
             self.hook_outcomes[record.text.partition(" ")[0]] += 1
         elif isinstance(record, records.Begin | records.AddSpares):
             self.hosts.update(state.known)
+        elif isinstance(record, records.Evict):
+            self.hosts.update(dict.fromkeys(record.hosts))
         self._note_quarantines(aside, slot, entry.wall_ns)
         routine = isinstance(record, records.Checkpointed) or (
             isinstance(record, records.Note) and record.topic == "pace"
