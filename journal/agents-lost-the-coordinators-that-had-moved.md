@@ -10,6 +10,9 @@ Nothing of theirs was acknowledged again.
 **Fix.** It keeps every place that it has known for a coordinator, and tries them in turn while that link is down. Each coordinator
 tells it of its own file once on each connection, and an address that has changed there is one more such place.
 
+The case then still lost one line in a hundred: an agent dropped its unacknowledged batches as the ledger began anew. It now keeps the
+bulk ones (`test_a_ledger_that_begins_anew_is_given_the_lines_that_were_on_their_way`, which fails without that).
+
 **What we weighed.** Taking any address from a coordinator's file would send a host round the proxy or the other network that its own
 file names.
 

@@ -360,6 +360,22 @@ def test_a_ledger_that_begins_anew_is_told_the_fatal_record_and_is_not_left_agai
     uvloop.run(scenario())
 
 
+def test_a_ledger_that_begins_anew_is_given_the_lines_that_were_on_their_way(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            agent = await cluster.start("h0")
+            cluster.tell("h0", orders(9, running=False, ledger=5))
+            await until(lambda: cluster.beats["h0"].slot == 9)
+            cluster.acknowledging = False
+            agent.feed(["eth0: a line"])
+            cluster.tell("h0", orders(2, running=False, ledger=renewed(5, 0)))
+            await until(lambda: cluster.beats["h0"].slot == 2)
+            cluster.acknowledging = True
+            await until(lambda: cluster.found("eth0: a line"))
+
+    uvloop.run(scenario())
+
+
 def test_an_unrelated_ledger_is_told_the_fatal_record_by_an_agent_that_has_restarted(tmp_path):
     async def scenario():
         async with cluster_in(tmp_path) as cluster:

@@ -211,7 +211,12 @@ class HostAgent:
         )  # fmt: skip
 
     def _join(self, orders: Orders) -> None:
-        """Slots and generations start again in a new ledger, so nothing said of the old holds."""
+        """Slots and generations start again in a new ledger, so nothing said of the old holds.
+
+        Bulk lines decide nothing, so those are kept for a ledger that has only begun anew.
+        """
+        self.apply(self._core.flush)
+        keeps_lines = supersedes(orders.ledger, self._core.ledger)
         memory = with_hardware_of(self._memory, self._core.legacy(orders.ledger), orders)
         _log.warning(
             "the coordinators have a new ledger; leaving the old one's job",
@@ -219,7 +224,8 @@ class HostAgent:
             unacknowledged_batches=self.unacknowledged,
         )
         for batch in list(self._spool.waiting.values()):
-            self._spool.remove(batch)
+            if not (keeps_lines and batch.lane == "bulk"):
+                self._spool.remove(batch)
         self._rank_processes.disown()
         self._links.start_over()
         self._carry_out([contract.Remember(memory, sync=True)])
