@@ -265,6 +265,17 @@ def test_a_record_before_the_first_job_begins_is_taken_under_that_jobs_policy(ob
     assert ("spare0" in site.state.aside) != observe_only
 
 
+def test_an_unchanged_script_starts_again_without_a_dead_host_though_a_verdict_names_it():
+    site = Site.training(elastic=False, max_full_restarts=0, join_timeout_s=10.0)
+    site.stop()
+    site.lose_agent("h1")
+    site.start()
+    site.choose(records.Ruling(verdict_of(finding("h1", "absent")), b"", held="no restart"))
+    site.wait(12)
+    assert [plan.moves for plan in site.state.plans] == [{1: "spare0"}]
+    assert site.state.aside["h1"].standing == "absent" and not site.state.held()
+
+
 def test_the_record_of_a_host_that_was_replaced_unseen_refines_that_verdict():
     site = Site.training()
     unseen = verdict_of(finding("h2", "stuck"))

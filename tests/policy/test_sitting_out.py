@@ -74,3 +74,11 @@ def test_a_short_freeze_in_one_of_two_replicas_drops_no_more_training_than_waiti
         for policy in ({}, {"observe_only": True})
     )
     assert 2 * sat_out.lost_s + 10 * sat_out.replica_steps_dropped <= 2 * waited.lost_s
+
+
+@pytest.mark.parametrize("kind", ["reporter_crash", "mgmt_partition"])
+def test_a_replica_comes_back_though_one_of_its_agents_is_not_heard(kind):
+    away = fault(kind, "h2", at_s=12, for_s=9000)
+    job = play(away, fault("host_freeze", "h3", at_s=33.4, for_s=25), duration_s=110)
+    assert job.sit_outs == [(1,)] and not job.state.plans
+    assert not job.state.sitting

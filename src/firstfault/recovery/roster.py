@@ -48,6 +48,7 @@ class Roster:
         self._knocked_at_s: dict[str, float] = {}
         self._idle: set[str] = set()
         self._probed: dict[str, dict[str, tuple[Probe, float]]] = {}  # by target, then by prober
+        self._overheard: dict[str, tuple[tuple[Duty, ...], float]] = {}  # by host, and as of when
         self._name, self.majority = name, coordinators // 2 + 1
         self._heard_at_s: dict[str, float] = {}  # longest silent first
         self._heard_any_at_s = now_s
@@ -83,6 +84,7 @@ class Roster:
                 self._away_until_s[host] = now_s
         heard_at_s[host] = now_s
         self._alive_until_s.pop(host, None)
+        self._overheard.pop(host, None)
         if (
             previous is not None
             and previous.incarnation == beat.incarnation
@@ -105,6 +107,9 @@ class Roster:
         for probe in beat.probes:  # a report tells only of a change, which may be long past
             if probe.host in self.beats:
                 self._probed.setdefault(probe.host, {})[host] = probe, now_s
+        for other in beat.overheard if not self.may_be_backlog(host, now_s) else ():
+            if other.host in heard_at_s:
+                self._overheard[other.host] = other.duties, now_s - other.age_s
         self._knocked_at_s.update((each, now_s) for each in beat.knocked if each in self.beats)
         (self._leaving.add if beat.leaving else self._leaving.discard)(host)
         if beat.checkpoint_trouble:
@@ -251,14 +256,13 @@ class Roster:
     def duty(self, host: str, replica: int, state: JobState) -> Duty | None:
         """The host's part in the replica, unless it dates from before the replica's last change."""
         beat = self.beats.get(host)
-        for duty in beat.duties if beat else ():
-            if (
-                duty.replica == replica
-                and duty.generation == state.view.generation(replica)
-                and duty.view >= state.since.get(replica, 0)
-            ):
-                return duty
-        return None
+        return _part_in(replica, beat.duties if beat else (), state)
+
+    def overheard_duty(self, host: str, replica: int, state: JobState, now_s: float) -> Duty | None:
+        """The same, as a host that is not heard, or its stand-in, has just told a prober."""
+        duties, at_s = self._overheard.get(host, ((), -inf))
+        is_best = now_s - at_s <= self.patience_s < self.silent_s(host, now_s)
+        return _part_in(replica, duties, state) if is_best else None
 
     def is_unfit(self, host: str, code: str, state: JobState) -> bool:
         """Whether its own word is that no rank should start there: in any place, old or new."""
@@ -330,3 +334,9 @@ class Roster:
             if duty.phase in ("down", "terminated")
             and duty.generation == state.view.generation(duty.replica)
         }
+
+
+def _part_in(replica: int, duties: Iterable[Duty], state: JobState) -> Duty | None:
+    current, since = (replica, state.view.generation(replica)), state.since.get(replica, 0)
+    ours = (duty for duty in duties if (duty.replica, duty.generation) == current)
+    return next((duty for duty in ours if duty.view >= since), None)

@@ -23,12 +23,10 @@ class Unstarted:
         limit_s = state.job.policy.join_timeout_s
         is_due = now_s - self._since[1] >= limit_s
         unheard_s = roster.agreed_unheard_s(state.places, now_s) if is_due else {}
-        named = {host for incident in state.held() for host in incident.verdict.hosts}
         return [
             host
             for host in state.places
             if (unheard_s.get(host, 0.0) >= limit_s or roster.is_unfit(host, state.job.code, state))
-            and host not in named
             and self._owes_ranks(host)
         ]
 

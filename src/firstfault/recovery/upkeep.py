@@ -67,7 +67,7 @@ class Upkeep:
         return (
             self._healed(now_s)
             or self._comebacks.next_record(kept_out, now_s)
-            or self._admit(kept_out)
+            or self._admit(kept_out, now_s)
             or self._evict(now)
             or self._replan(suspected, now)
             or self._checkpoint(now_s)
@@ -132,18 +132,23 @@ class Upkeep:
         joined = sum(map(state.view.trains, state.unproven))
         return None if patient and len(record.replicas) < joined else record
 
-    def _admit(self, suspected: Collection[str]) -> Record | None:
+    def _admit(self, suspected: Collection[str], now_s: float) -> Record | None:
         state = self._state
         ready = {
             replica
             for replica in state.view.healing
             if all(
-                phase == "ready" and host not in suspected
+                self._is_ready(host, phase, replica, now_s) and host not in suspected
                 for host, phase in self._phases(replica).items()
             )
         }
         whole = state.topology.whole_within(ready)
         return records.Admit(whole) if whole and not state.view.stopping else None
+
+    def _is_ready(self, host: str, phase: str, replica: int, now_s: float) -> bool:
+        """Ranks pass views to each other, so they can rejoin while their agent is away."""
+        overheard = self._roster.overheard_duty(host, replica, self._state, now_s)
+        return (overheard.phase if overheard else phase) == "ready"
 
     def _evict(self, now: Now) -> Record | None:
         state, hosts = self._state, self._evictions.hosts()
