@@ -1,10 +1,13 @@
 """What an agent tells a ledger that has begun anew after a restore."""
 
 import pytest
+from msgspec.structs import replace
 
+from firstfault.agent.core.contract import StopRank
 from firstfault.agent.core.renewal import with_hardware_of
 from firstfault.coordinator.decider.core import Decider
 from firstfault.effects import Now
+from firstfault.job.spec import Policy
 from firstfault.recovery import records
 from firstfault.wire.messages import Heartbeat
 from tests.agent.driver import JOB, XID_79, Driver, orders
@@ -72,3 +75,22 @@ def test_a_restarted_agent_gives_the_mark_of_the_slot_that_it_remembers():
     successor = Driver(memory=agent.memory)
     successor.wait(1)
     assert (successor.beat.slot, successor.beat.mark) == (9, 77)
+
+
+@pytest.mark.parametrize(
+    ("told", "stops"),
+    [
+        ({}, False),
+        ({"running": False}, True),
+        ({"renewals": {2: 3}}, True),
+        ({"job": JOB}, True),
+    ],
+    ids=["it began unasked", "it has ended", "it began after a recover", "it is not observed"],
+)
+def test_an_observed_job_outlasts_its_ledger_only_until_an_operator_acts(told, stops):
+    job = replace(JOB, policy=Policy(observe_only=True))
+    memory = Driver.training(job).core.legacy(2)
+    successor = Driver(at_s=500.0, memory=memory, alive={(0, 0), (1, 0)})
+    for slot in (4, 5):
+        successor.do("on_message", "c0", orders(slot, ledger=2, **{"job": job} | told))
+    assert successor.of(StopRank) == [StopRank(0, 0), StopRank(1, 0)] * stops

@@ -29,6 +29,8 @@ class Supervisor:
         self.processes: dict[tuple[int, int], Process] = {}  # by (rank, generation)
         self.current: list[Process] = []  # those that the orders put here, by rank
         self.refused_by_gone = 0
+        # A lost ledger ends no job that is only observed, until an operator does.
+        self._spares_leftovers = False
         self.changed = False  # since the core last remembered `started()`
 
     def adopt(
@@ -50,8 +52,9 @@ class Supervisor:
         self._list()
         self.changed = False
         if memory.job.policy.observe_only and not memory.slot:
-            return []  # the ledger was lost, which ends no job that is only observed
-        return [StopRank(*key) for key, p in self.processes.items() if p.stopping and not p.missing]
+            self._spares_leftovers = True
+            return []
+        return self._stops()
 
     def peek(self, process: Process) -> Progress:
         return self._board(process.rank, process.generation) or process.progress
@@ -62,6 +65,9 @@ class Supervisor:
         """Returns what to start and stop, and the ranks that turn out to be lost."""
         wanted = self._wanted(job, orders.view) if orders.running else {}
         effects: list[Effect] = []
+        was_not_asked = orders.running and not orders.renewals and job.policy.observe_only
+        if self._spares_leftovers and not was_not_asked:
+            self._spares_leftovers, effects = False, self._stops()
         lost = []
         for key, process in list(self.processes.items()):
             if key in wanted and not process.stopping:
@@ -102,6 +108,9 @@ class Supervisor:
         for process in self.processes.values():
             parts.setdefault((process.replica, process.generation), []).append(process)
         return tuple(_duty(*key, processes, now_s) for key, processes in parts.items())
+
+    def _stops(self) -> list[Effect]:
+        return [StopRank(*key) for key, p in self.processes.items() if p.stopping and not p.missing]
 
     def _wanted(self, job: Job, view: View) -> dict[tuple[int, int], int]:
         """(rank, generation) -> replica."""
