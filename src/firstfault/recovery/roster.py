@@ -107,9 +107,9 @@ class Roster:
         for probe in beat.probes:  # a report tells only of a change, which may be long past
             if probe.host in self.beats:
                 self._probed.setdefault(probe.host, {})[host] = probe, now_s
-        for other in beat.overheard if not self.may_be_backlog(host, now_s) else ():
-            if other.host in heard_at_s:
-                self._overheard[other.host] = other.duties, now_s - other.age_s
+        for told in beat.overheard:
+            if told.host in heard_at_s and not self.may_be_backlog(host, now_s):
+                self._overheard[told.host] = told.duties, now_s - told.age_s
         self._knocked_at_s.update((each, now_s) for each in beat.knocked if each in self.beats)
         (self._leaving.add if beat.leaving else self._leaving.discard)(host)
         if beat.checkpoint_trouble:
