@@ -6,6 +6,7 @@ import pickle
 import pytest
 
 from firstfault.analyze.report import analyze
+from tests.analyze.arrangements import no_rank_logs_steps, one_rank_logs_steps
 from tests.analyze.collected import (
     HOSTS,
     nccl,
@@ -18,6 +19,7 @@ from tests.analyze.collected import (
     under,
     xid,
 )
+from tests.analyze.incidents import Incident
 from tests.analyze.test_collected import saved
 from tests.analyze.wrapped import dies, waited
 
@@ -249,6 +251,36 @@ def test_an_error_that_is_of_no_other_rank_still_convicts(tmp_path, error):
     assert judged(tmp_path, logs({2: dies(error)})) == ("attributed", (BROKEN,))
 
 
+def ends_at(at, place, *errors, code=1):
+    return [*errors, *torchrun(place, 0, code, at=at)]
+
+
+@pytest.mark.parametrize("hour", [9, 4])
+@pytest.mark.parametrize(
+    ("words", "code"),
+    [("RuntimeError: cannot go on", 1), ("FileNotFoundError: [Errno 2] No such file", 1), ("", -9)],
+)
+@pytest.mark.parametrize("other", ["is late", "hangs", "had arrived"])
+def test_a_waiter_is_known_by_its_times_whatever_its_words(tmp_path, other, words, code, hour):
+    """Steps are 10 s apart, and it ends two minutes after the last."""
+
+    def loses_it(place, at="09:02:41"):
+        return ends_at(at, place, *reset(2 * place), *reset(2 * place + 1))
+
+    endings = {1: ends_at("09:02:40", 1, *raised(words, 2) * bool(words), code=code)}
+    endings |= {"is late": {2: loses_it(2, "09:03:30")}, "hangs": {2: []}, "had arrived": {}}[other]
+    files = logs(endings, waited if other == "hangs" else loses_it)
+    files[f"{BROKEN}/train.log"] = at_hour(hour, files[f"{BROKEN}/train.log"])
+    outcome, hosts = judged(tmp_path, files)
+    assert (outcome == "attributed" and SOUND in hosts) == (other == "had arrived")
+
+
+@pytest.mark.parametrize(("words", "named"), [("Halt: 3 of 4", False), ("KeyError: 'a'", True)])
+def test_the_only_host_that_logs_steps_stands_still_and_raises(tmp_path, words, named):
+    files = logs({1: ends_at("09:02:40", 1, *raised(words, 2))}, lost_a_peer, stepping=[1])
+    assert judged(tmp_path, files) == ("attributed" if named else "ambiguous", (SOUND,))
+
+
 def test_a_word_of_a_wait_that_the_job_stepped_on_from_excuses_nothing(tmp_path):
     files, name = logs({2: dies("KeyError: 1")}), f"{BROKEN}/train.log"
     files[name] = ["metrics upload timed out", *files[name]]
@@ -281,6 +313,27 @@ def test_a_record_is_dated_by_its_own_hosts_clock(tmp_path, stepping):
     files |= {name: at_hour(10, files[name]), f"{SOUND}/dmesg": [xid()]}
     assert judged(tmp_path, files) == NOBODY
     assert judged(tmp_path, {f"{SOUND}/dmesg": [xid("10:00:44")]}) == ("attributed", (SOUND,))
+
+
+@pytest.mark.parametrize("arrange", [one_rank_logs_steps, no_rank_logs_steps])
+@pytest.mark.parametrize("ahead_s", [600, 20_000, -3600])
+@pytest.mark.parametrize("seed", [14, 48, 303])
+def test_no_clock_settles_a_dead_path_on_a_host_that_dates_no_step(
+    tmp_path, seed, ahead_s, arrange
+):
+    """The end that tells of it had caught an error of its own some steps before."""
+
+    class Skewed(Incident):
+        def _time(self, rank, at_s):
+            return super()._time(rank, at_s + ahead_s * (self.host(rank) == near))
+
+    plain = Incident(seed, ("dead_path",))
+    near = next(plain.host(r) for r, lines in plain.text.items() if "status=12" in "".join(lines))
+    incident = Skewed(seed, ("dead_path",))
+    arrange(incident, incident.write(tmp_path))
+    outcome, hosts = judged(tmp_path)
+    assert outcome != "attributed"
+    assert ahead_s == 600 or set(hosts) == incident.culprits
 
 
 def test_a_host_whose_date_is_days_ahead_makes_no_earlier_run_of_the_rest(tmp_path):
@@ -543,8 +596,9 @@ def test_a_log_that_was_cut_at_the_last_step(tmp_path):
 
 
 @pytest.mark.xfail(strict=True, reason="a rank with a bug leaves the very same log")
-def test_a_waiter_that_raises_with_no_word_of_its_wait(tmp_path):
-    assert judged(tmp_path, logs({1: dies("RuntimeError: cannot go on", 1)}))[0] != "attributed"
+def test_a_waiter_that_raises_with_no_word_of_its_wait_and_dates_no_step(tmp_path):
+    files = logs({1: dies("RuntimeError: cannot go on", 1)}, lost_a_peer, stepping=[0])
+    assert judged(tmp_path, files)[0] != "attributed"
 
 
 @pytest.mark.xfail(strict=True, reason="a sound host leaves the very same log")

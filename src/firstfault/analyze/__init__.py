@@ -13,6 +13,7 @@ The rest turns that into the facts that a live job's agents would have reported:
 
     stories, clocks, lives            how each process ended, and which errors are past
     giving_up                         the words of a process that may only have waited
+    lateness                          the times of one
     gaps                              whose silence shows nothing
     log_positions, waits              where its log shows each rank to have been
     dump_positions                    where the dumps do

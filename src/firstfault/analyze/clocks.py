@@ -5,11 +5,13 @@ by something that they did together: the last step, or the start of the wait tha
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from firstfault.analyze.identities import Line
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
+
+TEARDOWN_S = 900.0  # after the others' last trouble, by when any host has noticed or been stopped
 
 
 class Clocks:
@@ -22,18 +24,39 @@ class Clocks:
         self._own_steps = {line.who.host: stamp for line, stamp in dated if line.who.host}
         usual = Counter(line.number("step") for line, _ in dated).most_common(1)
         alike = {x.who.host: stamp for x, stamp in dated if x.number("step") == usual[0][0]}
-        self._ahead_s = _ahead_s(alike, self.last_step_at)
+        self._origin, self._marks = self.last_step_at, _marks(alike, self.last_step_at)
         self._ran_again: set[str] = set()
         self._failed_once: set[str] = set()
 
     def line_up(self, waits: Mapping[str, Stamp]) -> None:
         """Takes when each host began the wait that timed out, for those that date no step."""
-        known = [self.aligned(host, at) for host, at in waits.items() if host in self._ahead_s]
+        known = [self.aligned(host, at) for host, at in waits.items() if host in self._marks]
         if found := known or list(waits.values()):
-            self._ahead_s = _ahead_s(waits, stamps.middle(found)) | self._ahead_s
+            usual = stamps.middle(found)
+            self._origin, self._marks = self._origin or usual, _marks(waits, usual) | self._marks
+
+    def comparable(self, stamps_of: Sequence[tuple[str, Stamp]]) -> Callable[[str, Stamp], bool]:
+        """Takes all the dated trouble, by host. Gives a test of whether a stamp can be compared.
+
+        One of a host that was not lined up can, only if it lies among those of the hosts that were.
+        """
+        known = [self.aligned(host, stamp) for host, stamp in stamps_of if host in self._marks]
+        if not known:
+            return lambda host, stamp: True
+        origin = self.last_step_at or known[0]
+        times_s = [0.0, *(stamp.since(origin) for stamp in known)]
+        first_s, last_s = min(times_s) - CLOCK_SLACK_S, max(times_s) + TEARDOWN_S
+        return lambda host, stamp: (
+            host in self._marks or first_s <= self.aligned(host, stamp).since(origin) <= last_s
+        )
 
     def aligned(self, host: str, stamp: Stamp) -> Stamp:
-        return Stamp(stamp.second - self._ahead_s.get(host, 0.0), stamp.zone_s)
+        """It goes by the time since a mark, since dates with no year do not subtract evenly."""
+        if self._origin is None:
+            return stamp
+        own, usual = self._marks.get(host, (self._origin, self._origin))
+        after_s = usual.since(self._origin) + stamp.since(own)
+        return Stamp(self._origin.second + after_s, self._origin.zone_s)
 
     def before_last_step_s(self, host: str, stamp: Stamp | None) -> float:
         """0 if either has no date."""
@@ -128,7 +151,10 @@ def _followed_by_later_trouble(lines: Sequence[Line], early: set[Line]) -> list[
     return [line for line, _ in past if exited or line.role != "symptom"]
 
 
-def _ahead_s(seen: Mapping[str, Stamp], usual: Stamp | None) -> dict[str, float]:
-    """By how much each host's clock is ahead. A small gap may be a real one, and stays."""
-    gaps = {host: stamp.since(usual) for host, stamp in seen.items() if host and usual}
-    return {host: gap_s if abs(gap_s) > CLOCK_SLACK_S else 0.0 for host, gap_s in gaps.items()}
+def _marks(seen: Mapping[str, Stamp], usual: Stamp | None) -> dict[str, tuple[Stamp, Stamp]]:
+    """One moment, by each host's clock and by most. A small gap may be a real one, and stays."""
+    return {
+        host: (stamp if abs(stamp.since(usual)) > CLOCK_SLACK_S else usual, usual)
+        for host, stamp in seen.items()
+        if host and usual
+    }

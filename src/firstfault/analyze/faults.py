@@ -12,7 +12,7 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from firstfault.analyze import giving_up, records, rivals
+from firstfault.analyze import giving_up, lateness, records, rivals
 from firstfault.analyze.identities import Line
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.logfile import Log
@@ -44,7 +44,7 @@ def link_errors(stories: Stories) -> dict[Who, tuple[Line, str]]:
         stamp = next((x.stamp for x in story.lines if x.stamp and x.role != "software"), None)
         if first and first.role == "link":
             links[who] = first
-        if stamp and story.blocked:
+        if stamp and story.blocked and stories.is_comparable(who.host, stamp):
             began[who] = stories.clocks.aligned(who.host, stamp)
     origin = next(iter(began.values()), stamps.Stamp(0.0))
     after_s = {who: stamp.since(origin) for who, stamp in began.items()}
@@ -265,7 +265,8 @@ def _may_be_a_wait(stories: Stories, error: Line) -> bool:
     if error.kind not in ("exception", "killed"):
         return False
     said = error.text("exception"), error.text("message"), stories.layout.ranks_on(error.who.host)
-    return giving_up.is_in_error(*said) or stories.follows_a_wait(error)
+    is_told = giving_up.is_in_error(*said) or stories.follows_a_wait(error)
+    return is_told or lateness.may_have_waited(stories, error)
 
 
 def _may_be_noise(stories: Stories, host: str, error: Line) -> bool:
@@ -355,6 +356,8 @@ class _Signs:
             return record.grade != "doubtful" and not record.ended
         if _may_be_a_wait(self._stories, record.line):
             return False
+        if not hardware and self._was_stopped_for_a_sibling(record.line):
+            return False
         if record.grade == "doubtful":
             return self._waited and self._quiet == {host} and not (self.suspects or self._accused)
         if record.line.kind in _OF_THE_NETWORK and self._is_an_end(host):
@@ -370,6 +373,13 @@ class _Signs:
         if self._accused:
             return hardware and host in self._accused and host not in self._complained
         return host in self._quiet and self.shows(record)
+
+    def _was_stopped_for_a_sibling(self, error: Line) -> bool:
+        """Then it had outlived its error, and is quiet only because its launcher ended it."""
+        story, here = self._stories.all.get(error.who), self._stories.on_host[error.who.host]
+        if any(each.first(TIMED_OUT) for each in here):
+            return False  # then it had as long to tell of a wait
+        return bool(story and story.lived_on) and any(each.blocked for each in here)
 
     def leave_open(self, record: Record) -> bool:
         if record.grade == "plausible":  # a process that went on to wait had survived its error

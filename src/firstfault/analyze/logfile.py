@@ -8,6 +8,7 @@ import sys
 from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterable
+from itertools import pairwise
 from operator import itemgetter
 
 from msgspec import Struct
@@ -31,6 +32,7 @@ from firstfault.evidence.logs.stamps import Stamp
 MAX_NOTES = 1 << 20
 MAX_TEXT_CHARS = 600
 RIDDEN_OUT_STEPS = 2  # after an error; one more may have been under way already
+TIMED_STEPS = 4
 STAMPED_WITHIN_LINES = 200  # of a file's two ends, where timestamps are looked for
 LINES_OF_A_FRAME = 3  # its source, a line of carets, and then the next frame or the exception
 MAX_TRACEBACK_LINES = 200
@@ -69,6 +71,7 @@ class Note(Struct, array_like=True, gc=False):
     is_exit: bool = False  # a launcher says how the process ended
     traced: bool = False  # a traceback leads up to it
     of_a_thread: bool = False  # it ended one thread, and not the process
+    apart_s: float | None = None  # for a step: the longest gap between the latest, if dated
 
 
 class Log(Struct, array_like=True, gc=False, tag="log"):
@@ -92,6 +95,11 @@ class _Pace:
         self.lines = deque([0], maxlen=RIDDEN_OUT_STEPS)
         self.steps: deque[object] = deque(maxlen=2)  # ranks that share a label may be one apart
         self.latest: dict[object, tuple[Who, int, str]] = {}  # by rank
+        self.texts: deque[str] = deque(maxlen=TIMED_STEPS)
+
+    def apart_s(self) -> float | None:
+        dated = pairwise(filter(None, map(stamps.wall, self.texts)))
+        return max((later.since(earlier) for earlier, later in dated), default=None)
 
 
 class _Condenser:
@@ -130,6 +138,7 @@ class _Condenser:
             if step not in steps:
                 steps.append(step)
                 lines.append(number)
+                pace.texts.append(line)
                 stepped(number, step)
             latest[rank] = label, number, line
             return True
@@ -209,7 +218,7 @@ class _Condenser:
             for rank, (label, at, line) in pace.latest.items():
                 reading = classifier.classify(line)
                 who = self._who(label, reading, is_exit=False)
-                self.notes[voice, rank] = Note(who, reading, line, at, at)
+                self.notes[voice, rank] = Note(who, reading, line, at, at, apart_s=pace.apart_s())
         kept = []
         for (voice, *_), note in self.notes.items():
             if self.restarts.boundary and self.restarts.is_earlier(note.last):

@@ -161,6 +161,9 @@ class Stories:
             if not (is_past or self._follows_a_stop(line)):
                 self._words_of_waits[line.who.host].append(line)
         self.clocks.line_up(self._waits_began())
+        self.is_comparable = self.clocks.comparable(
+            [(host, at) for host, x, stamp in self._dated() for at in (stamp, _began(x, stamp))]
+        )
         self.stalled_at = self._date_stall()
 
     @property
@@ -239,13 +242,19 @@ class Stories:
         lines = filter(None, (story.first(TIMED_OUT) for story in self.all.values()))
         return {x.who.host: _began(x, x.stamp) for x in lines if x.stamp and x.number("timeout_ms")}
 
+    def _dated(self) -> Iterator[tuple[str, Line, Stamp]]:
+        """By host. A process's own error may have been caught, at any time."""
+        for story in self.all.values():
+            for line in (*story.lines, *story.exits):
+                if line.role != "software" and line.stamp:
+                    yield story.who.host, line, line.stamp
+
     def _date_stall(self) -> Stamp | None:
         """The earliest trouble that the ranks date."""
         found = [
-            self.clocks.aligned(story.who.host, _began(line, stamp))
-            for story in self.all.values()
-            for line in (*story.lines, *story.exits)
-            if line.role != "software" and (stamp := line.stamp)
+            self.clocks.aligned(host, _began(line, stamp))
+            for host, line, stamp in self._dated()
+            if self.is_comparable(host, stamp)
         ]
         return min(found, key=lambda stamp: stamp.since(found[0]), default=None)
 

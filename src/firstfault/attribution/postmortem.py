@@ -285,12 +285,12 @@ def unproven_record(case: Case) -> None:
         Claim(
             rule="unproven_record",
             outcome="ambiguous",
-            summary=f"{name_hosts(tuple(leads))} logged an error that may not be of this failure",
+            summary=f"{name_hosts(tuple(leads))} logged an error that may not be the cause",
             hosts=tuple(leads),
             ranks=tuple(sorted({link.rank for link in leads.values() if link.rank is not None})),
             proof=Proof("record", events=_cited(leads.values())),
             links=list(leads.values()),
-            check="Check when it happened, and whether the job went on after it.",
+            check="Check when it happened, if the job went on after it, and if it ended a wait.",
         )
     )
 

@@ -1,0 +1,65 @@
+"""Whether the times show that a process may have given up a wait, whatever its words.
+
+To give up, it must have stood still for longer than its steps take, and some other host must not
+have arrived by then. Each host is timed from its own last step, by its own clock.
+"""
+
+import re
+
+from firstfault.analyze.identities import Line
+from firstfault.analyze.stories import TIMED_OUT, Stories
+
+SLOW_STEP_FACTOR = 2  # of the longest of its latest steps
+EXIT_S = 2.0  # for a process to end, and its launcher to say so
+
+# What Python or the system raises, and no script would for a wait. A missing file may be a peer's.
+_OF_ITS_OWN = re.compile(
+    r"\b(?:Key|Index|Type|Attribute|Name|UnboundLocal|Import|ModuleNotFound|ZeroDivision|Overflow"
+    r"|FloatingPoint|Unicode\w+|Memory|Recursion|NotImplemented|Syntax|EOF)Error\b|\[Errno (?!2\])"
+)
+
+
+def may_have_waited(stories: Stories, error: Line) -> bool:
+    """A kill is seldom a script's own, so it takes a host that is shown to have been late."""
+    host, is_a_kill = error.who.host, error.kind == "killed"
+    if not is_a_kill and (error.kind != "exception" or _OF_ITS_OWN.search(error.note.text)):
+        return False
+    step, stood_s = _last_step(stories, host), _stood_s(stories, host)
+    if step is None or stood_s is None or step.note.apart_s is None:
+        return False
+    if stood_s <= SLOW_STEP_FACTOR * step.note.apart_s + EXIT_S:
+        return False
+    errors = (story.own_error for story in stories.all.values() if story.who.host != host)
+    if not is_a_kill and any(each and each.kind == "exception" for each in errors):
+        return False  # they may share a cause, and neither convicts
+    late = {_was_late(stories, other, stood_s) for other in stories.job_logs if other != host}
+    return True in late or (None in late and not is_a_kill)
+
+
+def _was_late(stories: Stories, host: str, for_s: float) -> bool | None:
+    """Whether it had yet to begin a wait so long after its last step. None if nothing shows."""
+    here = stories.on_host[host]
+    if not any(story.blocked for story in here):
+        has_failed = any(story.own_error for story in here)
+        timed_out = any(story.first(TIMED_OUT) for story in stories.all.values())
+        return True if timed_out and not has_failed else None
+    stood_s = _stood_s(stories, host)
+    return None if stood_s is None else stood_s > for_s + EXIT_S
+
+
+def _last_step(stories: Stories, host: str) -> Line | None:
+    steps = (story.progress for story in stories.on_host[host] if host)
+    return max(
+        (x for x in steps if x and x.stamp), key=lambda x: x.number("step") or 0, default=None
+    )
+
+
+def _stood_s(stories: Stories, host: str) -> float | None:
+    """From its last step until its first trouble, or the start of the wait that timed out."""
+    if (step := _last_step(stories, host)) is None or step.stamp is None:
+        return None
+    here = stories.on_host[host]
+    waits = filter(None, (story.first(TIMED_OUT) for story in here))
+    waited_s = max(((line.number("timeout_ms") or 0) / 1000 for line in waits), default=0.0)
+    stamps = (line.stamp for story in here for line in (*story.lines, *story.exits))
+    return min((stamp.since(step.stamp) - waited_s for stamp in stamps if stamp), default=None)
