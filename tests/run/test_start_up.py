@@ -1,8 +1,10 @@
 """The rendezvous of an unchanged script: who holds it up, and who is merely late."""
 
+import sys
+
 import pytest
 
-from tests.run.conftest import needs_torch, script
+from tests.run.conftest import PRELUDE, needs_torch, script
 
 pytestmark = [pytest.mark.job, needs_torch]
 
@@ -66,3 +68,9 @@ def test_a_ranks_own_error_in_the_rendezvous_is_its_own(start):
 
     assert job.wait() == 1
     assert "Verdict: attributed node1:" in job.told("Verdict")[0]
+
+
+@pytest.mark.xfail(strict=True, reason="it ignores PYTHONPATH, which brings the watcher")
+def test_an_isolated_python_is_watched(run, tmp_path):
+    text = PRELUDE + 'dist.init_process_group("gloo")\ndist.barrier()\nassert published().done'
+    assert run("--no-python", sys.executable, "-I", script(tmp_path, text)).wait() == 0

@@ -1,5 +1,6 @@
 """What is known of each process group: its backend, its channels, and the script's time-out."""
 
+from contextlib import suppress
 from datetime import timedelta
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -13,6 +14,7 @@ from firstfault.rank.watch.publisher import publisher
 from firstfault.rank.watch.tracker import Part, Parts
 
 PAIRED = ("send", "recv", "recv_any_source")
+TOLD_WITHIN = timedelta(seconds=10)
 
 # The backends nccl, nccl2 and nccl-lazy. A build for the CPU has none of them.
 _NCCL_NAMES = ("ProcessGroupNCCL", "ProcessGroupNCCL2", "ProcessGroupNCCLLazy")
@@ -71,6 +73,21 @@ def passed_s(timeout: object) -> float:
 def note_timeout(group: Any, timeout: timedelta | None) -> None:
     if isinstance(group, dist.ProcessGroup):  # a rank outside the group gets a placeholder
         known(group).timeout_s = passed_s(timeout)
+
+
+def learn_world() -> None:
+    """A world of only some of the job's ranks numbers them anew, so they tell each other theirs."""
+    own, size = publisher(), dist.get_world_size()
+    own.world = range(own.ranks)
+    if size >= own.ranks or dist.get_backend() == "fake":
+        return
+    store = dist.distributed_c10d._get_default_store()
+    keys = [f"firstfault/rank/{each}" for each in range(size)]
+    with suppress(RuntimeError, ValueError):  # a member is late, or is not watched
+        store.set(keys[dist.get_rank()], str(own.rank))
+        store.wait(keys, TOLD_WITHIN)
+        if len(set(world := [int(store.get(key)) for key in keys])) == size:
+            own.world = world
 
 
 def _channel(group: Any, name: str, peer: int, rank: int) -> str:

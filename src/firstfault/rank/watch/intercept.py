@@ -9,7 +9,7 @@ aborts and CUDA graphs.
 import inspect
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import cache, partial, wraps
 from importlib import import_module
 from typing import Any
@@ -17,6 +17,7 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
+from firstfault.evidence.positions import RankState
 from firstfault.job.channels import group_channel
 from firstfault.rank.run_folder import STORE_VARIABLE, VARIABLE
 from firstfault.rank.watch import groups, shortcut
@@ -151,20 +152,33 @@ def _add_callback(plain: Any, future: Any, callback: Any) -> Any:
 
 
 def _init(plain: Any, *arguments: Any, **options: Any) -> Any:
+    result = _watch_init(plain, *arguments, **options)
+    if STORE_VARIABLE in os.environ:
+        groups.learn_world()
+    return result
+
+
+def _watch_init(plain: Any, *arguments: Any, **options: Any) -> Any:
     """Unless this wait shows, a rank that hangs at the start looks like those that it holds up."""
     given = inspect.signature(plain).bind(*arguments, **options).arguments
     rank = publisher()
-    if (
-        has_communicated()
-        or dist.is_initialized()
-        or given.get("world_size", -1) not in (-1, rank.ranks)
-    ):
+    if dist.is_initialized() or given.get("world_size", -1) not in (-1, rank.ranks):
         return plain(*arguments, **options)
+    if has_communicated():  # the script has destroyed its first world
+        if STORE_VARIABLE not in os.environ:
+            return plain(*arguments, **options)
+        with observer().rejoining:
+            return _meet("running", given, partial(plain, *arguments, **options))
+    return _meet("loading", given, partial(plain, *arguments, **options))
+
+
+def _meet(state: RankState, given: Mapping[str, Any], init: Callable[[], Any]) -> Any:
+    rank = publisher()
     rank.claim()
     part = Part(group_channel("join", range(rank.ranks)), "init_process_group")
-    call = rank.tracker.begin((part,), groups.passed_s(given.get("timeout")), state="loading")
+    call = rank.tracker.begin((part,), groups.passed_s(given.get("timeout")), state=state)
     try:
-        result = plain(*arguments, **options)
+        result = init()
     except BaseException as error:
         waited = time.monotonic() - call.began_s > OWN_ERROR_S
         give_up = (

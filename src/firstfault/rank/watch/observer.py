@@ -14,11 +14,13 @@ from weakref import WeakKeyDictionary, WeakSet
 import torch
 import torch.distributed as dist
 
+from firstfault.rank.run_folder import STORE_VARIABLE
 from firstfault.rank.watch import cuda
 from firstfault.rank.watch.batch import Batch
 from firstfault.rank.watch.cpu import Works, has_future, work_in
 from firstfault.rank.watch.groups import PAIRED, Group, known
 from firstfault.rank.watch.publisher import publisher
+from firstfault.rank.watch.threads import Threads
 from firstfault.rank.watch.tracker import Call
 
 SWEEP_S = 0.05
@@ -40,10 +42,14 @@ class Observer:
         publisher().claim()
         self.tracker, self._rank = publisher().tracker, publisher().rank
         self.works, self._queues = Works(self.tracker), cuda.Queues(self.tracker)
+        self._threads = Threads()
+        if STORE_VARIABLE in os.environ:  # an elastic script's library has threads of its own
+            self.tracker.is_aside = self._threads.is_aside
         self._coalescing: dict[Group, Gathered] = {}
         self._captured: Gathered | None = None  # PyTorch captures one graph at a time
         self._graphs: WeakKeyDictionary[Any, Gathered] = WeakKeyDictionary()
         self._pid = os.getpid()
+        self.rejoining = threading.Lock()  # held while the script makes its next world
         self._exiting = threading.Event()
         # `threading` does not list it, so a script that joins all its threads does not wait for it.
         self._sweeping = threading.Lock()
@@ -166,9 +172,14 @@ class Observer:
         self._queues.sweep()
         self.tracker.sweep(self.tracker.pending())
         self.tracker.find_queued()
-        if not dist.is_initialized():
-            self._queues.clear()
-            self.tracker.leave()
+        self.tracker.find_awaited(self._threads.main_awaits_a_thread)
+        if self.rejoining.acquire(blocking=False):
+            try:
+                if not dist.is_initialized():
+                    self._queues.clear()
+                    self.tracker.leave()
+            finally:
+                self.rejoining.release()
 
     def _exit(self) -> None:
         if os.getpid() != self._pid:

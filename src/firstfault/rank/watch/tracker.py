@@ -10,6 +10,8 @@ has reached it until it completes. The one that the script is blocked in comes f
   free to do anything else. Such a *lazy* operation is pending only while it is waited for.
 - One that has failed stays pending until one that was issued after the failure completes. Issuing
   proves nothing: DistributedDataParallel goes on to its next bucket before it sees the error.
+- One that a thread issued *aside* is a wait of the rank's only while the script waits for a thread.
+  Otherwise it is listed only behind the script's own, and its failure is not the rank's.
 
 `enqueued` counts from the start of the process, and a step hint does not reset it. A script may
 give hints on one rank only, and its twins must still be comparable.
@@ -62,6 +64,7 @@ class Call(Struct, eq=False, gc=False):  # or a sweep's worth of them would set 
     failed: bool = False
     is_closed: bool = False
     has_started: Callable[[], bool] | None = None  # None if it starts as it is enqueued
+    is_aside: bool = False
 
 
 class Tracker:
@@ -89,6 +92,8 @@ class Tracker:
         self._stepped_at_s = 0.0
         self._trained = False
         self._checkpoint: Checkpoint | None = None
+        self.is_aside: Callable[[], bool] = bool  # of the calling thread
+        self._awaits_a_thread = False
 
     def begin(
         self,
@@ -108,7 +113,7 @@ class Tracker:
             before = counts.get(channel, 0)
             counts[channel] = before + length
             ops.append(Op(channel, before + 1, name))
-        return Call(parts, tuple(ops), timeout_s, self._clock())
+        return Call(parts, tuple(ops), timeout_s, self._clock(), is_aside=self.is_aside())
 
     def issued(self) -> int:
         """What `enqueued` will be once the device has caught up. It takes no lock."""
@@ -161,6 +166,8 @@ class Tracker:
 
     def block(self, call: Call) -> None:
         with self._lock:
+            if call.is_aside and threading.get_ident() == threading.main_thread().ident:
+                call.is_aside = False
             self._open.pop(call, None)
             self._blocking[call] = None
             self.move()
@@ -179,6 +186,11 @@ class Tracker:
     def fail(self, call: Call) -> None:
         """It stays pending, and this is no move: the rules need to see what the rank waited on."""
         with self._lock:
+            if call.is_aside and not self._awaits_a_thread:
+                call.failed = True
+                self._close(call)
+                self._report()
+                return
             self._open.pop(call, None)
             self._queued.discard(call)
             if self._state == "failed":  # the first failure is the one that says whom it waited on
@@ -218,6 +230,13 @@ class Tracker:
             if before - queued:
                 self.move()
             elif before != queued:
+                self._report()
+
+    def find_awaited(self, awaits_a_thread: Callable[[], bool]) -> None:
+        awaits = any(call.is_aside for call in self.pending()) and awaits_a_thread()
+        with self._lock:
+            if awaits != self._awaits_a_thread:
+                self._awaits_a_thread = awaits
                 self._report()
 
     def move(self) -> None:
@@ -302,12 +321,23 @@ class Tracker:
                 del self._done[oldest]
                 self._done_bytes -= len(oldest) + DONE_ENTRY_BYTES
 
-    def _report(self) -> None:
-        pending: list[Op] = []
-        timeout_s, familiar = 0.0, False
+    def _waits(self) -> Iterator[Call]:
+        aside, has_own = [], False
         for call in chain(self._blocking, self._open):
             if call in self._queued:
                 continue
+            if call.is_aside and not (self._awaits_a_thread or call.failed):
+                aside.append(call)
+            else:
+                has_own = True
+                yield call
+        if has_own:
+            yield from aside
+
+    def _report(self) -> None:
+        pending: list[Op] = []
+        timeout_s, familiar = 0.0, False
+        for call in self._waits():
             if not pending:
                 timeout_s = call.timeout_s
                 familiar = (call.ops[0].channel, call.ops[0].name) in self._completed

@@ -98,6 +98,11 @@ def _exit(plain: Callable[[int], None], pid: int, path: str, status: int) -> Non
         plain(status)
 
 
+def _is_torchruns_worker() -> bool:
+    """Of a job that a rank has launched, which has a store and ranks of its own."""
+    return os.path.basename(os.environ.get("TORCHELASTIC_ERROR_FILE", "-")) in ("", "error.json")
+
+
 def _run_the_sites_own() -> None:
     """This file hides any other of its name."""
     here = os.path.dirname(__file__)
@@ -111,6 +116,7 @@ for _name in ("fsync", "fdatasync"):
     setattr(os, _name, wraps(_plain)(partial(_sync, _plain)))
 if os.getsid(0) == os.getpid() and (_exits := os.environ.get("FIRSTFAULT_EXITS")):
     os._exit = wraps(os._exit)(partial(_exit, os._exit, os.getpid(), _exits))  # type: ignore[assignment]
-if "FIRSTFAULT_STORE_PORT" in os.environ:  # an elastic script begins the watch itself
+# An elastic script begins the watch itself.
+if "FIRSTFAULT_STORE_PORT" in os.environ and not _is_torchruns_worker():
     sys.meta_path.insert(0, _AfterTorch())
 _run_the_sites_own()

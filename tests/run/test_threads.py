@@ -1,0 +1,132 @@
+"""A script may have other threads and other worlds, and may launch jobs of its own."""
+
+import pytest
+
+from tests.run.conftest import PRELUDE, needs_torch, script
+
+pytestmark = [needs_torch, pytest.mark.job]
+
+# Rank 1 comes to the other thread's operation only once rank 0 has seen what it expects.
+BESIDE = """
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+dist.init_process_group("gloo")
+saving, seen = dist.new_group(), __file__ + ".seen"
+dist.barrier()
+dist.barrier()
+
+def until(find):
+    while not find():
+        time.sleep(0.02)
+
+def waits():
+    return [op.name for op in published().pending]
+
+def save():
+    if RANK == 1:
+        until(lambda: os.path.exists(seen))
+    dist.broadcast(torch.ones(1), 1, group=saving)
+
+def tell_when(expected):
+    threading.Thread(target=lambda: (until(lambda: waits() == expected), open(seen, "w"))).start()
+
+before = published().enqueued
+saved = ThreadPoolExecutor().submit(save)
+if RANK == 0:
+    until(lambda: published().enqueued > before)
+"""
+THEN = {
+    "works": """
+if RANK == 0:
+    time.sleep(0.3)
+    assert waits() == []
+    open(seen, "w")
+""",
+    "communicates": """
+tell_when(["allreduce", "broadcast"]) if RANK == 0 else until(lambda: os.path.exists(seen))
+dist.all_reduce(torch.ones(1))
+""",
+    "waits for it": """
+if RANK == 0:
+    tell_when(["broadcast"])
+""",
+}
+
+
+@pytest.mark.parametrize("script_then", THEN)
+def test_another_threads_wait_is_the_ranks_only_if_the_script_waits_for_it(
+    run, tmp_path, script_then
+):
+    text = PRELUDE + BESIDE + THEN[script_then] + "saved.result()\ndist.barrier()"
+    assert run("--nproc-per-node=2", script(tmp_path, text)).wait() == 0
+
+
+def test_a_script_that_trains_in_a_thread_is_seen_to_wait(run, tmp_path):
+    text = """
+import threading
+dist.init_process_group("gloo")
+dist.barrier()
+seen = __file__ + ".seen"
+
+def train():
+    for _ in range(5):
+        dist.all_reduce(torch.ones(1))
+    while RANK == 1 and not os.path.exists(seen):
+        time.sleep(0.02)
+    dist.broadcast(torch.ones(1), 1)
+
+threading.Thread(target=train).start()
+while RANK == 0 and [op.name for op in published().pending] != ["broadcast"]:
+    time.sleep(0.02)
+if RANK == 0:
+    open(seen, "w")
+"""
+    assert run("--nproc-per-node=2", script(tmp_path, PRELUDE + text)).wait() == 0
+
+
+def test_a_rank_can_launch_a_job_with_torchrun(run, tmp_path):
+    text = """
+        import subprocess, sys, torch.distributed as dist
+        dist.init_process_group("gloo")
+        if not sys.argv[1:]:
+            torchrun = sys.executable, "-m", "torch.distributed.run", "--standalone"
+            subprocess.run([*torchrun, __file__, "inner"], check=True)
+        dist.barrier()
+        """
+    assert run(script(tmp_path, text)).wait() == 0
+
+
+def test_a_world_of_some_ranks_is_told_in_the_jobs_numbers(run, tmp_path):
+    text = """
+from firstfault.job import channels
+dist.init_process_group("gloo", f"file://{__file__}.{RANK % 2}", rank=RANK // 2, world_size=2)
+dist.barrier()
+assert [list(channels.members(each)) for each in published().done] == [[RANK % 2, RANK % 2 + 2]]
+"""
+    assert run("--nproc-per-node=4", script(tmp_path, PRELUDE + text)).wait() == 0
+
+
+def test_the_wait_for_a_second_world_is_seen(run, tmp_path):
+    text = """
+import threading
+seen = __file__ + ".seen"
+dist.init_process_group("gloo")
+dist.barrier()
+dist.destroy_process_group()
+
+def tell():
+    for _ in range(10):
+        time.sleep(0.02)
+        while [op.name for op in published().pending] != ["init_process_group"]:
+            time.sleep(0.02)
+    open(seen, "w")
+
+if RANK == 0:
+    threading.Thread(target=tell).start()
+while RANK == 1 and not os.path.exists(seen):
+    time.sleep(0.02)
+dist.init_process_group("gloo", f"file://{__file__}.store", rank=RANK, world_size=2)
+dist.barrier()
+"""
+    assert run("--nproc-per-node=2", script(tmp_path, PRELUDE + text)).wait() == 0
