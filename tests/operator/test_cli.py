@@ -3,12 +3,16 @@ import socket
 import subprocess
 import sys
 import time
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from firstfault.cli import read
 from firstfault.cli.main import COMMANDS
 from firstfault.config.cluster import load_config
+from firstfault.coordinator.api.client import Client
+from firstfault.coordinator.api.models import EventPage
 from firstfault.recovery import records
 from firstfault.store.segments import Segments
 from tests.operator.staged import Ledger, reserved_port, run, serving
@@ -110,6 +114,14 @@ def test_any_live_coordinator_will_do(url, tmp_path_factory):
         assert len(json.loads(run("incidents", "--json", "-e", f"{others},{url}").stdout)) == 1
         assert "may be old" in run("incidents", "-e", stale).stderr
         assert run("status", "-e", f"127.0.0.1:{dead}").exit_code == 3
+
+
+def test_following_a_coordinator_that_is_in_no_majority_warns_once(monkeypatch):
+    pages = [EventPage((), "c", False)] * 5 + [KeyboardInterrupt]
+    monkeypatch.setattr(Client, "events", Mock(side_effect=pages))
+    monkeypatch.setattr(Client, "stale", property(lambda _: True, lambda *_: None), raising=False)
+    monkeypatch.setattr(read, "STALE_FOR_S", 0.0)
+    assert run("events", "--follow", "-e", "127.0.0.1:1").stderr.count("in no majority") == 1
 
 
 def test_a_cursor_goes_back_to_the_coordinator_that_gave_it(tmp_path, url, ledger):

@@ -309,6 +309,15 @@ def test_a_period_has_its_share_of_an_outage_that_began_before_it(last_s, share)
     assert (report.goodput, report.hosts) == (pytest.approx(share, abs=0.03), ("h2",))
 
 
+def test_no_drain_is_promised_for_a_record_that_was_only_observed(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    ledger = begun()
+    ledger.add(records.SetAside(observed={"h2": "Xid 79"}))
+    with serving(tmp_path, ledger):
+        said = " ".join(run("status").output.split())
+    assert "no new place" in said and "drained" not in said
+
+
 def test_a_stall_counts_before_it_has_a_verdict():
     ledger = begun(1000 * S, pace=Pace(0, 1, 1000 * S, 1.0))
     live = replace(ledger.live, moving=False, stalled=("h0",), pace=Pace(0, 51, 1050 * S, 1.0))

@@ -38,6 +38,7 @@ if TYPE_CHECKING:
 WATCH_EVERY_S = 1.0
 SLOW_SEARCH_S = 1.0
 FOLLOW_EVERY_S = 0.25
+STALE_FOR_S = 5.0  # a busy majority may miss a page or two
 
 _incident_argument = click.argument("incident", type=click.IntRange(min=1), required=False)
 
@@ -194,12 +195,22 @@ def events(
     cursor = cursor or ("end" if follow else "")
     limit = (0 if follow else 100) if limit is None else limit
     shown, began_s = 0, time.monotonic()
+    confirmed_s, has_warned = began_s, False
     while True:
         size = min(limit - shown, MAX_PAGE_EVENTS) if limit else MAX_PAGE_EVENTS
         page = source.events(replace(query, cursor=cursor, limit=size))
         cursor, shown = page.cursor, shown + len(page.events)
         for row in page.events:
             print_json(row) if as_json else click.echo(screens.event(row))
+        if not source.stale:
+            confirmed_s, has_warned = time.monotonic(), False
+        elif follow and not has_warned and time.monotonic() - confirmed_s > STALE_FOR_S:
+            has_warned = True
+            click.echo(
+                "Warning: this coordinator is in no majority, so new events may not reach it. "
+                "Run the command again to follow another.",
+                err=True,
+            )
         if limit and shown >= limit:
             if page.more:
                 click.echo(f"For the next page, add: --cursor {cursor}", err=True)

@@ -37,9 +37,10 @@ def show(site):
     names, site.names = site.names, in_file
     site.start("c0")
     site.names = names
-    site.healthy("c0")
+    site.wait(lambda: site.http("c0", "/healthz")[0] == 200, 20)
     site.show("resume")
     said = site.show("history")[1]
+    site.show("history", "-e", f"127.0.0.1:{site.port('c1') + 1}")
     lost = "(confirmed)" not in said and "Warning" not in said
     return lost, f"a current `history` {'lacks' if lost else 'has'} the confirmed pause"
 

@@ -329,7 +329,7 @@ def _notes(
     if noted := [host for host in state.standings.noted if host not in state.aside]:
         found.append(
             f"A fatal hardware record has stopped no rank on {hostlist.brief(noted)}. Each gets "
-            "no new place, and is drained after the job. `firstfault why` shows the record."
+            "no new place. `firstfault why` shows the record."
         )
     if absent := [host for host, why in state.aside.items() if why.returns]:
         found.append(
