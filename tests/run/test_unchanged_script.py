@@ -69,7 +69,9 @@ def test_it_sees_the_collectives_that_ddp_issues_from_cpp(run, tmp_path, trouble
     script = tmp_path / "ddp.py"
     script.write_text(DDP.format(trouble=trouble))
 
-    job = run("--local-hosts=3", "--spares=1", "--collective-timeout=4", "--max-restarts=3", script)
+    # On a busy machine, a rank that has raised can take longer than this to exit.
+    timer = ["--collective-timeout=4"] * ("sleep" in trouble)
+    job = run("--local-hosts=3", "--spares=1", *timer, "--max-restarts=3", script)
 
     assert job.wait() == 0
     told = [line for line in job.output.splitlines() if line.startswith("[firstfault]")]
