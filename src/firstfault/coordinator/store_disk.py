@@ -19,6 +19,7 @@ from firstfault.store.segments import Segments
 
 EXPIRY_GAP_S = 1.0
 SLOW_WRITE_S = 2.0
+TRIAL_GAP_S = 10.0  # a quiet lane would otherwise show a failed write for ever
 MAX_SEARCHES = 64  # queued; whoever is not answered asks again
 
 _log = structlog.get_logger()
@@ -38,7 +39,7 @@ class StoreDisk:
         self._searches: set[int] = set()  # their tickets
         self._loading: set[str] = set()  # peers; each has at most one read queued
         self._writing_since_s: float | None = None
-        self._trouble = ""
+        self._trouble, self._tried_at_s = "", 0.0
         self._is_noting = False
         store.has_reserve_for = segments.has_reserve_for
         self._note_size()
@@ -101,12 +102,16 @@ class StoreDisk:
         )
 
     def _stored(self, effect: Store, error: OSError | None) -> None:
+        self._writing_since_s = None
+        self._note_write(error)
+        self._note_size()
+        self._on_stored(effect, error is None)
+
+    def _note_write(self, error: OSError | None) -> None:
         trouble = f"writes fail: {error.strerror or error}" if error else ""
         if trouble != self._trouble:
             _log.warning(trouble or "writes succeed again", folder=str(self._segments.folder))
-        self._trouble, self._writing_since_s = trouble, None
-        self._note_size()
-        self._on_stored(effect, error is None)
+        self._trouble, self._tried_at_s = trouble, time.monotonic()
 
     def _note_size(self) -> None:
         if (full := self._segments.full) and not self._store.full:
@@ -121,6 +126,8 @@ class StoreDisk:
             self._on_loaded(effect, *page)
 
     def _expire(self) -> None:
+        if self._trouble and time.monotonic() - self._tried_at_s >= TRIAL_GAP_S:
+            self._thread.run(self._segments.try_a_write, self._note_write)
         self._thread.run(partial(self._segments.expire, time.monotonic()), self._expired)
 
     def _expired(self, held: Holdings | OSError | None) -> None:

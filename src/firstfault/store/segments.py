@@ -13,6 +13,7 @@ and a failed sync, are each followed by a new segment.
 """
 
 import errno
+import os
 import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
@@ -46,6 +47,7 @@ RESERVE = HEADROOM / 2
 LARGE_SHARE = 1 / 16  # of a folder. A host with less did not fill it, nor one below the mean
 SEGMENTS_PER_RETENTION = 24  # at least, so that a quiet lane's events expire on time too
 AGES_FILE = AGES_KIND = "ages"
+TRIAL_FILE, TRIAL_BYTES = "trial", 1 << 20
 SAVE_AGES_S = 60.0  # at most this much of their age is forgotten at a restart
 
 _Ages = dict[int, tuple[int, float]]  # by number: its size, and for how long it has been kept
@@ -195,6 +197,15 @@ class Segments:
         segment = self._segments[self._number]
         segment.add(batches)
         segment.written_s = time.monotonic()
+
+    def try_a_write(self) -> None:
+        """Raises OSError if the disk would not take a batch. It stores nothing."""
+        path = self.folder / TRIAL_FILE
+        try:
+            write_records(path, KIND, [os.urandom(TRIAL_BYTES)], self._disk)
+        finally:
+            for each in (path, path.with_suffix(".new")):
+                each.unlink(missing_ok=True)
 
     def page(self, number: int | None) -> tuple[list[Batch], int | None]:
         """The batches of one segment (None for the newest), and the next older one's number.
