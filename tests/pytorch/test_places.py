@@ -576,3 +576,56 @@ def test_a_stream_that_each_phase_opens_and_reads_ahead_goes_on_from_its_place(j
     by_step = {note["step"]: note["item"] for note in done.notes if note["replica"] == 1}
     read = [by_step[step] for step in sorted(by_step)]
     assert done.status == 0 and read == [*range(4), *range(1000, 996 + len(read))]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a joiner is in the step that it copies"
+)
+def test_survivors_train_on_while_a_joiner_loads_their_state(job):
+    done = job(
+        """
+        def load_slowly(*_):
+            before, give_up_s = os.path.getsize("notes"), time.monotonic() + 5
+            while os.path.getsize("notes") < before + 200 and time.monotonic() < give_up_s:
+                time.sleep(0.1)
+            note(others_went_on=os.path.getsize("notes") >= before + 200)
+
+        if job.generation:
+            model.register_load_state_dict_post_hook(load_slowly)
+        job.track(model, optimizer, counts)
+        for step in job.steps(math.inf):
+            with step:
+                if (step.number, job.replica) == (3, 1):
+                    die_once()
+                model(torch.ones(2)).sum().backward()
+            note()
+            if until_whole(step, after=2):
+                break
+    """,
+        flags=["--no-sit-out"],
+    )
+    went_on = [note["others_went_on"] for note in done.notes if "others_went_on" in note]
+    if done.status or not went_on:
+        raise RuntimeError(done.output)
+    assert all(went_on)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells it from a count that is only logged")
+def test_data_is_not_read_twice_by_an_untracked_counter_beside_step_batch(job):
+    done = job("""
+        job.track(model, optimizer, counts)
+        row = 0
+        for step in job.steps(math.inf):
+            with step:
+                if (step.number, job.replica) == (3, 1):
+                    die_once()
+                torch.manual_seed(step.batch)
+                model(torch.full([2], row / 100)).sum().backward()
+            if step.committed:
+                note(row=row)
+                row += 1
+            if until_whole(step, after=2):
+                break
+    """)
+    read = [note["row"] for note in done.notes if note["replica"] == 1]
+    assert "RefusalError" in done.output or read == list(range(len(read)))

@@ -693,3 +693,11 @@ def test_a_wrapper_shares_its_groups_with_its_inner_optimizer_after_a_load(loads
     (group,) = target.param_groups
     through_a_file(State([source], []), State([target], []))
     assert target.inner.param_groups[0] is target.param_groups[0] is group and group["lr"] == 0.5
+
+
+def test_a_buffer_in_no_state_dict_is_state_though_the_passes_change_it_through_data():
+    state = State([module := rotary(None, None)], [])
+    state.mark(by_content=True)
+    module.sin.data.add_(1)
+    state.note_early_changes()
+    assert [changes for _, changes in state.unsaved_buffers().values()] == [False, True]

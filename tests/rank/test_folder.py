@@ -237,10 +237,11 @@ def test_pruning_stops_at_the_ledgers_checkpoint_and_counts_only_what_led_here(t
     second = Lineage(tmp_path, 1, **restart(1, restore=Checkpoint(0, 30))).save(40)
     second.save(50, shards=[0])
     second.prune(Checkpoint(1, 40), keep=2)
-    assert kept(tmp_path) == ["lineage-0/step-30", "lineage-1/step-40", "lineage-1/step-50"]
+    passed = ["lineage-0/step-30", "lineage-0/step-50"]
+    assert kept(tmp_path) == [*passed, "lineage-1/step-40", "lineage-1/step-50"]
     second.ranks[0].clear_failed(second.view, 60)
     assert not second.prune(Checkpoint(1, 40), keep=2)
-    assert kept(tmp_path) == ["lineage-0/step-30", "lineage-1/step-40"]
+    assert kept(tmp_path) == [*passed, "lineage-1/step-40"]
 
 
 def test_any_rank_finds_the_latest_checkpoint_of_its_lineage_that_is_whole(tmp_path):
@@ -357,3 +358,12 @@ def test_what_came_late_to_a_checkpoint_outlasts_its_folder_as_its_shards_do(
     rank, place = again.ranks[shard], (again.view, again.origin)
     assert (rank.late_replicas(*place), rank.read_late(*place, 7)) == ([7], b"own")
     assert rank.read_shared(*place) == {"score": 5.0}
+
+
+def test_checkpoints_that_a_restart_went_back_past_stay_until_the_job_has_come_as_far(tmp_path):
+    Lineage(tmp_path, 1).save(30, 60, 90)
+    second = Lineage(tmp_path, 1, **restart(1, restore=Checkpoint(0, 30))).save(60)
+    second.prune(Checkpoint(1, 60), keep=1)
+    assert kept(tmp_path) == ["lineage-0/step-90", "lineage-1/step-60"]
+    second.save(90).prune(Checkpoint(1, 90), keep=1)
+    assert kept(tmp_path) == ["lineage-1/step-90"]

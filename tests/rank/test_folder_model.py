@@ -41,7 +41,7 @@ def test_nor_does_any_sampled_order_of_reads_in_a_larger_world():
 
 class PrunesWithoutTheLedger(Folder):
     def prune(self, view, keep):
-        return super().prune(replace(view, recorded=Checkpoint(9, 0)), keep)
+        return super().prune(replace(view, recorded=Checkpoint(9, 99)), keep)
 
 
 class RestartsFromTheLatest(Folder):

@@ -236,12 +236,13 @@ class Folder:
         recorded = _of_this_job(view.recorded, view)
         is_waiting = False
         for path, superseded_from in self._unwanted(found, view, keep):
-            if recorded and recorded >= superseded_from:
+            if not (recorded and recorded >= superseded_from):
+                is_waiting = True
+            # If a restart has gone back past it, it holds work that is yet to be done again.
+            elif recorded.step + 1 >= superseded_from.step:
                 for shard in range(self._shape.shards):
                     self._disk.remove(f"{path}/shard-{shard}")
                 self._disk.remove(path)
-            else:
-                is_waiting = True
         return is_waiting
 
     def clear_failed(self, view: View, step: int) -> None:

@@ -69,6 +69,7 @@ class State:
         self._changed_early: set[torch.Tensor] = set()  # parameters, as `max_norm` changes one
         self._marked_buffers: dict[str, torch.Tensor] = {}
         self._marked_unsaved: dict[str, tuple[torch.Tensor, int]] = {}  # with their versions
+        self._unsaved_digests: dict[str, bytes] = {}
         self._changing: dict[str, None] = {}  # the names of such buffers, as they were found out
         self._marked_gradients: dict[int, torch.Tensor] = {}
         self._held = self._held_gradients()
@@ -161,6 +162,7 @@ class State:
         self._marked_buffers = {name: buffer.detach().clone() for name, buffer in changing}
         unsaved = self.unsaved_buffers().items()
         self._marked_unsaved = {name: (each, each._version) for name, (each, _) in unsaved}
+        self._unsaved_digests = {n: digests.of_tree(b) for n, (b, _) in unsaved if by_content}
         self._held = self._held_gradients()
         self._marked_gradients = {index: each.clone() for index, each in self._carried().items()}
 
@@ -173,6 +175,8 @@ class State:
             is_changed = (
                 skeleton.identity(was) != skeleton.identity(buffer) or was._version != version
             )
+            if digest := self._unsaved_digests.pop(name, None):
+                is_changed |= digest != digests.of_tree(buffer)
             if is_changed and was.shape == buffer.shape:
                 self._changing[name] = None
         self._marked_unsaved = {}
