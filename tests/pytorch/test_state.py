@@ -701,3 +701,12 @@ def test_a_buffer_in_no_state_dict_is_state_though_the_passes_change_it_through_
     module.sin.data.add_(1)
     state.note_early_changes()
     assert [changes for _, changes in state.unsaved_buffers().values()] == [False, True]
+
+
+@pytest.mark.filterwarnings("ignore:.*jit")
+def test_a_scripted_module_can_be_tracked_and_copied():
+    source, target = (State([torch.jit.script(torch.nn.BatchNorm1d(2))], []) for _ in range(2))
+    source.modules[0](torch.randn(4, 2))
+    source.mark(by_content=True)
+    target.load(source.snapshot(Course()))
+    assert target.digest() == source.digest() and len(target.buffers()) == 3

@@ -105,7 +105,7 @@ class State:
             f"{place}.{prefix}.{name}": (module, name)
             for place, root in enumerate(self.modules)
             for prefix, module in root.named_modules()
-            for name in sorted(module._buffers)
+            for name in sorted(module._buffers.keys())  # TorchScript's is no dict
             if (name not in module._non_persistent_buffers_set) == saved
         }
 
