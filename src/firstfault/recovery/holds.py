@@ -119,7 +119,7 @@ class Holds:
             return False
         if roster.motion.moved_at_s <= watch.since_s:
             return False
-        if not verdict.hosts and self._has_everyone_moved(watch.since_s, now_s):
+        if not verdict.hosts and self._has_everyone_moved(verdict, watch.since_s, now_s):
             return True  # should the job stall again at once, that gets a verdict of its own
         if not self._is_calm(watch, watch.suspected_at_s, now_s):
             return False
@@ -132,9 +132,14 @@ class Holds:
             or roster.motion.went_on_after(watch.since_s, roster.timing, state.job.elastic)
         )
 
-    def _has_everyone_moved(self, since_s: float, now_s: float) -> bool:
-        state = self._state
-        hosts = (h for h in state.places if any(map(state.view.trains, state.replicas_on([h]))))
+    def _has_everyone_moved(self, verdict: Verdict, since_s: float, now_s: float) -> bool:
+        """Those that train, and the verdict's own ranks, which may be out of the view."""
+        state, own = self._state, set(map(self._state.topology.place, verdict.ranks))
+        hosts = (
+            host
+            for host, place in state.places.items()
+            if place in own or any(map(state.view.trains, state.replicas_on([host])))
+        )
         return all(since_s < self._roster.all_moved_at_s(host, now_s) < inf for host in hosts)
 
     def _is_calm(self, watch: _Watch, roots: Iterable[str], now_s: float) -> bool:

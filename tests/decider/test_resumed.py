@@ -1,0 +1,39 @@
+"""A verdict that names no host closes as resumed only once the ranks that it is about have moved."""
+
+from msgspec.structs import replace
+
+from firstfault.attribution import bundle as bundles
+from firstfault.attribution.verdict import Finding, Verdict
+from firstfault.recovery import records
+from firstfault.recovery.holds import Holds
+from tests.attribution.scene import Scene
+from tests.decider.site import Site
+
+
+def test_the_others_training_does_not_show_that_a_replacement_has_moved():
+    site = Site.training()
+    site.break_gpu("h2")
+    finding = Finding(
+        "recurring_error", "unattributed", (), (2,), "the same hang", (),
+        may_resume=True, trouble="recurring",
+    )  # fmt: skip
+    verdict = Verdict("unattributed", (), (2,), finding.summary, (finding,), (), 5)
+    site.choose(records.Ruling(verdict, bundles.encode(Scene().bundle()), held="it may resume"))
+    holds, roster = Holds(site.state, site._decider._roster), site._decider._roster
+    since_s = site._now_s
+    holds.look(None, since_s)
+
+    def closing(still_s):
+        for _ in range(15):
+            site._now_s += 0.1
+            for host in site._hosts:
+                beat = site._beat(host)
+                duties = (
+                    replace(duty, most_still_s=still_s if duty.replica == 1 else 0.0)
+                    for duty in beat.duties
+                )
+                site._decider.on_heartbeat(host, replace(beat, duties=tuple(duties)), site._now())
+        return holds.closing(site._now_s)
+
+    assert closing(still_s=60.0) is None and roster.motion.moved_at_s > since_s
+    assert closing(still_s=0.0) == records.Dismiss((2,))
