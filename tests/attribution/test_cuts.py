@@ -133,6 +133,33 @@ def test_an_unused_port_does_not_convict_a_host_that_waits_for_a_hung_one():
     assert [hosts for hosts, _ in examine(scene.bundle()).open_ends()] == [("h2",)]
 
 
+def test_a_port_does_not_convict_a_host_that_nobody_has_probed_yet():
+    scene = Scene()
+    scene.report(3, still_s=2.0, enqueued=2)
+    scene.report(2, recv(3, 2), still_s=2.0, port_down_s=LONG)
+    case = examine(scene.bundle())
+    assert not case.claims and "h2" in case.want_witnesses
+
+
+@pytest.mark.parametrize(("communicates", "named"), [(True, ("h2",)), (False, None)])
+def test_a_port_convicts_a_host_that_loads_if_the_script_has_used_the_network(communicates, named):
+    scene = Scene()
+    scene.job = replace(scene.job, elastic=False)
+    scene.report(2, state="loading", still_s=0.0, port_down_s=LONG)
+    scene.report(0, state="loading", still_s=0.0, probes={"h2": ("silent", LONG)})
+    verdict = scene.verdict(communicates=communicates)
+    assert (verdict and verdict.hosts) == named
+
+
+@pytest.mark.parametrize(("silent_s", "answer"), [(2.0, ("attributed", "h3")), (SHORT, None)])
+def test_a_host_that_falls_silent_later_does_not_hide_a_rank_stuck_in_a_receive(silent_s, answer):
+    scene = Scene()
+    scene.report(2, dp(0), done=[recv(2, 3)], probes={"h3": ANSWERED})
+    scene.report(3, recv(2, 3), probes={"h2": ANSWERED})
+    scene.silence(4, silent_s, unheard_s=silent_s)
+    assert scene.answer() == answer
+
+
 def test_an_unused_port_does_not_convict_a_host_that_waits_for_a_dead_one():
     scene = Scene()
     scene.silence(2)

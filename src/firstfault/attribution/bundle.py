@@ -88,6 +88,7 @@ class Bundle(Struct, frozen=True, kw_only=True):
     shared: tuple[str, ...] = ()  # errors that were ruled the job's, while their replicas restart
     failure: str = ""  # heartbeats show that the script has failed, and no verdict has come in time
     leavers: tuple[Silence, ...] = ()  # not heard since before a plan that ended their ranks
+    communicates: bool = False  # this job's ranks have met before, so new ones will need to
 
     def contents(self) -> dict[str, Event]:
         """Every event that a verdict on this bundle could cite, by id."""

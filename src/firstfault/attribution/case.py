@@ -8,6 +8,7 @@ replica that is out of the view is another.
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from math import inf
 
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.controls import Controls, progress
@@ -62,7 +63,8 @@ class Case:
         self.claims: list[Claim] = []
         self.leads: list[Lead] = []
         self.blamed: set[str] = set()
-        self.troubled = self.facts.circles(self.facts.faulted)  # by a fault, a claim or a lead
+        # The circles with a fault, a claim or a lead, each with how old its oldest can be.
+        self.troubled = dict.fromkeys(self.facts.circles(self.facts.faulted), inf)
         self.want_report = self.controls.wanted  # hosts whose fresh positions would help
         self.want_ages = self.controls.timed  # hosts whose windows are being timed
         self.want_probe: dict[str, set[str]] = {}  # prober -> targets
@@ -75,14 +77,20 @@ class Case:
             self.blamed.update(claim.hosts)
 
     def suspect(
-        self, hosts: Sequence[str], because: str, among: Sequence[str] = (), is_timed: bool = False
+        self,
+        hosts: Sequence[str],
+        because: str,
+        among: Sequence[str] = (),
+        is_timed: bool = False,
+        age_s: float = inf,
     ) -> None:
         """A lead with no hosts says where the trouble is by the hosts that it is `among`."""
         self.leads.append(Lead(tuple(hosts), because, is_timed))
-        self._note(hosts or among)
+        self._note(hosts or among, age_s)
 
-    def _note(self, hosts: Sequence[str]) -> None:
-        self.troubled.update(self.facts.circles(hosts) if hosts else (TRAINING,))
+    def _note(self, hosts: Sequence[str], age_s: float = inf) -> None:
+        for circle in self.facts.circles(hosts) if hosts else (TRAINING,):
+            self.troubled[circle] = max(age_s, self.troubled.get(circle, 0.0))
 
     @property
     def unexplained(self) -> bool:

@@ -1,7 +1,7 @@
 """Stalls that only elimination shows: inside an operation, or on a host that nobody reports.
 
 Other trouble can leave a sound rank in either state. So these apply only in a circle that has no
-other claim or lead, and only over paths that probes show to be open.
+other claim or lead that could be as old, and only over paths that probes show to be open.
 
 A dead or stalled agent is neither a dead host nor an alibi. Nobody saw the last move of its ranks,
 so their stall is timed by those that wait on them.
@@ -37,6 +37,8 @@ def inside_operations(case: Case, circle: int) -> None:
     """Every member reached the operation, and some did not finish it."""
     facts = case.facts
     sinks = [node for node in _all_reached(case) if facts.circle(node.lowest) == circle]
+    if circle in case.troubled and not facts.bundle.final:
+        sinks = [sink for sink in sinks if _came_first(case, sink, case.troubled[circle])]
     failed = [w for sink in sinks for w in sink.waiters if w.state == "failed"]
     if failed and not facts.bundle.final:
         # One rank's giving up fails others, and what held it up may have passed unseen.
@@ -63,6 +65,12 @@ def inside_operations(case: Case, circle: int) -> None:
         else:
             case.want_ages.update(hosts)
             case.suspect(hosts, f"stuck in {name_op(sink.op)}")
+
+
+def _came_first(case: Case, sink: Node, trouble_s: float) -> bool:
+    """Whether it stood still well before other trouble began, which so cannot be its cause."""
+    since_s = trouble_s + 2 * case.facts.timing.settle_s
+    return all(w.state == "running" and w.still_s - w.usual_s > since_s for w in sink.waiters)
 
 
 def _is_newer_than_its_wait(case: Case, sink: Node) -> bool:
@@ -331,7 +339,7 @@ def dropped_hosts(case: Case) -> None:
     for host, silence in facts.silences.items():
         if not (silence.dropped and silence.idle_ranks and case.reach.is_unseen(host)):
             continue
-        if not case.troubled.isdisjoint(map(facts.circle, silence.idle_ranks)):
+        if not case.troubled.keys().isdisjoint(map(facts.circle, silence.idle_ranks)):
             continue
         if silence.idle_s < limit_s:
             case.suspect([host], "it had stalled when its agent was last heard")

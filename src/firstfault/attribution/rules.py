@@ -38,11 +38,7 @@ FIRST_HAND: tuple[Rule, ...] = (
     unreachable.healed_paths,
 )
 # Other trouble could look like any of these, so each is tried only in a circle that has none yet.
-BY_ELIMINATION = (
-    elimination.inside_operations,
-    disagreements.cycles,
-    elimination.unseen_hosts,
-)
+BY_ELIMINATION = (disagreements.cycles, elimination.unseen_hosts)
 
 _STRENGTH = ("attributed", "ambiguous", "unattributed")
 
@@ -71,6 +67,7 @@ def examine(bundle: Bundle) -> Case:
 def _eliminate(case: Case) -> None:
     elimination.dropped_hosts(case)
     for circle in sorted({case.facts.circle(node.lowest) for node in case.graph.nodes}):
+        elimination.inside_operations(case, circle)
         for rule in BY_ELIMINATION:
             if circle not in case.troubled:
                 rule(case, circle)

@@ -40,16 +40,16 @@ def ports(case: Case) -> None:
         if down_s is None or host in case.blamed or not facts.is_running(host):
             continue
         waits = (p.pending and p.still_s >= facts.timing.settle_s for p in facts.positions_on(host))
-        is_starting = facts.job.elastic and not facts.view.under_way
-        if not (is_starting or _is_needed(case, host) or any(waits)):
+        if not (_must_yet_meet(case, host) or _is_needed(case, host) or any(waits)):
             case.want_ages.add(host)  # a host that only computes for long is not held up by a port
             continue
         case.want_witnesses.add(host)
-        if case.reach.responds(host):
-            # It has another way to its peers, which the job may be using. Only a stop shows not.
+        responds = case.reach.responds(host)
+        if responds or not (case.reach.probes.get(host) or facts.is_older):
+            # It may have another way to its peers, which the job may use. Only a stop shows not.
             down_s = min(down_s, _own_stop_s(case, host))
             case.want_ages.add(host)
-            if not down_s:
+            if responds and not down_s:
                 continue  # to suspect it would hide the rank that it waits on
         # An agent that was down meanwhile times the port only from when it read the record.
         failed = case.reach.witnesses_against(host)
@@ -61,6 +61,14 @@ def ports(case: Case) -> None:
             continue
         events, links = facts.cite(host, *(failed if older else ())), _port_links(case, host)
         case.claim(_absent(case, "port_down", host + _PORT_DIED, [host], window_s, events, links))
+
+
+def _must_yet_meet(case: Case, host: str) -> bool:
+    """Whether the job is starting, and will need the network. An unchanged script may never."""
+    facts = case.facts
+    if facts.job.elastic:
+        return not facts.view.under_way
+    return facts.bundle.communicates and any(p.state == "loading" for p in facts.positions_on(host))
 
 
 def with_dead_port(case: Case, hung: Claim, at: Position) -> Claim | None:
@@ -136,7 +144,9 @@ def silent_hosts(case: Case) -> None:
     if company_is_near or not (all_need_it or any(_is_needed(case, host) for host in due)):
         due = []
     for host in sorted(windows_s.keys() - due):
-        case.suspect([host], "it has gone silent", is_timed=ages_s[host] < latest_s)
+        silence = facts.silences[host]  # it may be older than it looks, or follow a stall there
+        age_s = inf if silence.never_heard or silence.idle_ranks else silence.unheard_s or inf
+        case.suspect([host], "it has gone silent", is_timed=ages_s[host] < latest_s, age_s=age_s)
     if due:
         links = [link for host in due[:MAX_HOSTS_SHOWN] for link in _silence_links(case, host)]
         probers = {prober for host in due for prober in case.reach.witnesses_against(host)}

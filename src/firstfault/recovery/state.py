@@ -128,6 +128,11 @@ class JobState:
         return self._trained_lineage == self.view.lineage
 
     @property
+    def has_ever_trained(self) -> bool:
+        """Since this job began."""
+        return self._trained_lineage >= self.view.first_epoch
+
+    @property
     def is_rescuing(self) -> bool:
         """Whether a plan may be waiting for a replica that sits out to save its state."""
         return self.view.rescuer is not None and bool(self.held())

@@ -143,6 +143,7 @@ class Investigation:
             ruled=self._incidents.ruled(),
             precedents=self._incidents.precedents(events),
             leavers=gone,
+            communicates=state.has_ever_trained,
             shared=shared,
             unasked=self.pull.untold_ends,
             refines=next(unproved, None),

@@ -1,0 +1,16 @@
+# A port that died during a load was named only when the load ended
+
+**Found by.** The fuzzer (`everything` seeds 6100107 and 301000010).
+
+**How it showed.** An unchanged script was restarted, and a host's port died as it began to load. The verdict came
+after 241 s, when the first rank waited for it.
+
+**Cause.** An unchanged script may never use the network, so a port counted only once a rank waited.
+
+**Fix.** If this job's ranks have met before, new ones will need to. A host that loads is then named once its port
+has been down for the stall limit and probes fail. Bundles say so in a new field.
+
+**Test.** `tests/virtual/regressions/port-dies-as-a-spare-loads.toml`, which was an expected failure, and
+`tests/attribution/test_cuts.py`.
+
+**What remains.** In a job's first start the verdict still waits until a rank does.
