@@ -13,4 +13,4 @@ has been down for the stall limit and probes fail. Bundles say so in a new field
 **Test.** `tests/virtual/regressions/port-dies-as-a-spare-loads.toml`, which was an expected failure, and
 `tests/attribution/test_cuts.py`.
 
-**What remains.** In a job's first start the verdict still waits until a rank does.
+**Limit.** In a job's first start the port has stopped nothing until a rank waits, and is named then.
