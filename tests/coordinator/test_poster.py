@@ -84,3 +84,30 @@ def test_a_search_for_copies_waits_for_a_majority_of_repaired_stores(c1, monkeyp
         return await Poster(config, SimpleNamespace(link=link)).copies("h0", 1, [stored.text])
 
     assert asyncio.run(search()) == [stored]
+
+
+def test_a_search_does_not_go_on_without_stores_that_are_only_busy(monkeypatch):
+    locations = {name: Location(name, 1, 2, (3,), (4,)) for name in NAMES}
+    clock = SimpleNamespace(now_s=0.0)
+    monkeypatch.setattr(poster, "time", SimpleNamespace(monotonic=lambda: clock.now_s))
+    monkeypatch.setattr(poster, "RESEND_S", 0.001)
+
+    def link(address, peer, types, on_answer, **options):
+        def send(data):
+            ask = msgspec.msgpack.decode(data[LENGTH.size :], type=WantCopies)
+            clock.now_s += 0.1
+            lane = "urgent" if address.port == locations["c0"].port else "bulk"
+            if peer.name in busy:
+                on_answer(Copies(ask.ticket, lane, None, True))
+
+        return SimpleNamespace(send=send)
+
+    async def search():
+        config = SimpleNamespace(names=NAMES, locations=locations)
+        return await Poster(config, SimpleNamespace(link=link)).copies("h0", 1, ["a line"])
+
+    busy = ("c0",)
+    assert asyncio.run(search()) == [] and clock.now_s < poster.SEARCH_S + 1
+    busy = ("c0", "c1")
+    with pytest.raises(TimeoutError):
+        asyncio.run(search())

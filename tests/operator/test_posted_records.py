@@ -65,7 +65,7 @@ def site(tmp_path):
         texts = {copies.digest(line): line for line in posting.sought(posted, state, NOW_NS)}
         ask = WantCopies(1, "h0", posting.stream(posted), tuple(texts))
         files = [path for lane in lanes.values() for path in lane.with_hardware_of("h0")]
-        stored = [replace(copy, text=texts[line]) for line, copy in copies.find(ask, files)]
+        stored = [replace(copy, text=texts[line]) for line, copy in copies.find([ask], files)[0]]
         voided = posting.voided(stored, state)
         return posting.events(posted, 0, state.slot, NOW_NS, voided, stored)
 
@@ -76,7 +76,7 @@ def site(tmp_path):
     def record(made):
         state.apply(records.Entry(record=made, by="c0", wall_ns=1))
 
-    return SimpleNamespace(post=post, record=record, events=events, store=store)
+    return SimpleNamespace(post=post, record=record, events=events, store=store, state=state)
 
 
 @pytest.mark.parametrize("stamp", ["[ 4211.000{:03}]", "Jan  1 00:04:{:02} h0"])
@@ -100,6 +100,16 @@ def test_a_line_with_no_stamp_that_is_sent_again_under_a_new_id_convicts_nobody(
     site.post("a", XID)
     site.record(records.Release(("h0",)))
     assert site.post("b", XID) == []
+
+
+def test_the_retry_of_a_post_that_was_half_stored_before_a_release_convicts_nobody(site):
+    lines = tuple(f"[ 4211.00000{n}] {XID}" for n in (1, 2, 3))
+    posted = Posted(id="a", host="h0", lines=lines)
+    site.store([event for event in site.events(posted) if event.lane == "urgent"])
+    site.record(records.Release(("h0",)))
+    site.store(made := site.events(posted))
+    assert all(site.state.is_void(event) for event in made if event.is_fatal_record)
+    assert site.post("b", lines[2]) == []
 
 
 def test_a_links_error_hides_no_dead_gpu_and_an_echo_does_not_convict_later(site):

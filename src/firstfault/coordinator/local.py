@@ -73,7 +73,11 @@ class LocalClient:
         await self._ask(calls.Recover(actor, request_id, absent_lost), 0.0, None)
 
     async def copies(self, host: str, incarnation: int, lines: Iterable[str]) -> list[Event]:
-        return await self._poster.copies(host, incarnation, lines)
+        """Raises NoQuorum."""
+        try:
+            return await self._poster.copies(host, incarnation, lines)
+        except TimeoutError:
+            raise NoQuorum("The stores are busy with other posts; it is safe to repeat.") from None
 
     async def post(self, batch: Batch, timeout_s: float) -> None:
         """Returns once a majority has synced it. Raises NoQuorum."""

@@ -26,6 +26,7 @@ from firstfault.wire.peers import Address, Peer
 
 RESEND_S = 0.1
 SEARCH_S = 5.0  # a verdict may be waiting, so a fatal record waits no longer for sick stores
+BUSY_SEARCH_S = 30.0  # for stores that are only busy. The post is then refused
 LANES: tuple[Lane, ...] = ("urgent", "bulk")
 
 
@@ -38,22 +39,39 @@ class Poster:
         self._searches: dict[int, Callable[[str, Copies], None]] = {}  # by ticket
 
     async def copies(self, host: str, incarnation: int, lines: Iterable[str]) -> list[Event]:
-        """What a majority has stored of these hardware lines, and so all that was acknowledged."""
+        """What a majority has stored of these hardware lines, and so all that was acknowledged.
+
+        Raises TimeoutError if they are there, and take too long.
+        """
         texts = {digest(line): line for line in lines}
         ask = WantCopies(secrets.randbits(62), host, incarnation, tuple(texts))
         found: dict[Event, None] = {}
         answered: dict[Lane, set[str]] = {lane: set() for lane in LANES}
-        done = asyncio.Event()
+        heard_at_s: dict[Lane, dict[str, float]] = {lane: {} for lane in LANES}  # busy ones
+        done, began_s = asyncio.Event(), time.monotonic()
+
+        def may_answer() -> bool:
+            since_s = time.monotonic() - SEARCH_S
+            busy = {at: {n for n, s in heard_at_s[at].items() if s > since_s} for at in LANES}
+            able = min(len(answered[lane] | busy[lane]) for lane in LANES)
+            return began_s > since_s or able >= self.members.majority
 
         def on_copies(name: str, answer: Copies) -> None:
+            if answer.found is None:
+                heard_at_s[answer.lane].update(
+                    {name: time.monotonic()} if answer.is_repaired else {}
+                )
+                return
             found.update((replace(e, text=texts[line]), None) for line, e in answer.found)
             answered[answer.lane].update([name] * answer.is_repaired)
             if min(map(len, answered.values())) >= self.members.majority:
                 done.set()
 
-        self._searches[ask.ticket], until_s = on_copies, time.monotonic() + SEARCH_S
+        self._searches[ask.ticket] = on_copies
         try:
-            while not done.is_set() and time.monotonic() < until_s:
+            while not done.is_set() and may_answer():
+                if time.monotonic() - began_s > BUSY_SEARCH_S:
+                    raise TimeoutError
                 for name, location in self.members.locate(self._in_file).items():
                     for lane in (each for each in LANES if name not in answered[each]):
                         self._link(name, location, lane, host).send(frame(ask))

@@ -10,7 +10,6 @@ import structlog
 from firstfault.coordinator.calls import StoreStatus
 from firstfault.coordinator.machine import DiskThread
 from firstfault.evidence.batch import Batch
-from firstfault.evidence.events import Event
 from firstfault.store import copies
 from firstfault.store.core import EvidenceStore
 from firstfault.store.holdings import Holdings
@@ -36,7 +35,7 @@ class StoreDisk:
         self._segments, self._store = segments, store
         self._on_stored, self._on_loaded = on_stored, on_loaded
         self._thread, self._searcher = DiskThread(), DiskThread()  # no write waits for a search
-        self._searches: set[int] = set()  # their tickets
+        self._searches: dict[int, tuple[WantCopies, Callable[[Copies], None]]] = {}  # by ticket
         self._loading: set[str] = set()  # peers; each has at most one read queued
         self._writing_since_s: float | None = None
         self._trouble, self._tried_at_s = "", 0.0
@@ -57,18 +56,32 @@ class StoreDisk:
             self._thread.run(read, partial(self._loaded, effect))
 
     def search(self, ask: WantCopies, reply: Callable[[Copies], None]) -> None:
-        def searched(found: tuple[tuple[int, Event], ...] | OSError) -> None:
-            self._searches.remove(ask.ticket)
+        if ask.ticket in self._searches or len(self._searches) >= MAX_SEARCHES:
+            reply(Copies(ask.ticket, self._store.lane, None, self._is_repaired))
+            return
+        self._searches[ask.ticket] = ask, reply
+        if len(self._searches) == 1:
+            self._search_next()
+
+    @property
+    def _is_repaired(self) -> bool:
+        return self._store.serving and self._store.is_repaired()
+
+    def _search_next(self) -> None:
+        def searched(found: list[copies.Found] | OSError) -> None:
+            replies = [self._searches.pop(ask.ticket)[1] for ask in asks]
+            if self._searches:
+                self._search_next()
             if isinstance(found, OSError):
                 _log.warning("cannot search the evidence for a post", error=str(found))
-            else:
-                reply(Copies(ask.ticket, self._store.lane, found, is_repaired))
+                return
+            for ask, reply, each in zip(asks, replies, found, strict=True):
+                reply(Copies(ask.ticket, self._store.lane, each, is_repaired))
 
-        is_repaired = self._store.serving and self._store.is_repaired()
-        if ask.ticket not in self._searches and len(self._searches) < MAX_SEARCHES:
-            self._searches.add(ask.ticket)
-            segments = self._segments.with_hardware_of(ask.host)
-            self._searcher.run(partial(copies.find, ask, segments), searched)
+        waiting, is_repaired = [ask for ask, _ in self._searches.values()], self._is_repaired
+        asks = [ask for ask in waiting if ask.host == waiting[0].host]
+        segments = self._segments.with_hardware_of(asks[0].host)
+        self._searcher.run(partial(copies.find, asks, segments), searched)
 
     def review(self, then: Callable[[], None] = lambda: None) -> None:
         """Records on disk that the store is repaired, once it is, and calls `then`."""

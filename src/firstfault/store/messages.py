@@ -54,7 +54,8 @@ class WantCopies(Struct, frozen=True, array_like=True, gc=False, tag="copies?"):
 class Copies(Struct, frozen=True, array_like=True, gc=False, tag="copies"):
     ticket: int
     lane: Lane
-    found: tuple[tuple[int, Event], ...]  # a line's digest, and a copy with no text
+    # Each is a line's digest, and a copy with no text. None while the search waits or runs.
+    found: tuple[tuple[int, Event], ...] | None
     is_repaired: bool  # so the answer counts toward a majority
 
 

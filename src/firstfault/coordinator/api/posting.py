@@ -48,6 +48,7 @@ def events(
     readings = list(map(classify, lines))
     records = [at for at, reading in enumerate(readings) if _is_fatal(reading, posted.host)]
     own = [event for event in stored if event.incarnation == incarnation]
+    slot = min([slot, *(event.slot for event in own)])  # a retry may finish what a release voided
     urgent = _as_stored(_first_urgent(posted, readings), own)
     # With no date or uptime, nothing tells a line in another post from a second fault.
     spent = {e.text.strip() for e in voided if e.incarnation == incarnation or _is_stamped(e.text)}
