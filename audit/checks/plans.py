@@ -160,7 +160,8 @@ def restores(record: Record) -> Iterator[str]:
             if step < recorded:
                 yield f"epoch {epoch} loads step {step}, though the ledger holds step {recorded}"
             steps = [n["step"] for n in record.of("step") if n["generation"] == epoch]
-            if min(steps, default=step + 1) != step + 1:
+            first = min(steps, default=step + 1)
+            if first != step + 1 and not (entry.plan.get("or_later") and first > step):
                 yield f"epoch {epoch} was to load step {step}, and began with step {min(steps)}"
 
 

@@ -61,6 +61,21 @@ def test_a_rerun_starts_from_the_latest_checkpoint_that_has_all_its_shards(tmp_p
     assert Lineage(tmp_path, 2).origin == Checkpoint(0, 20)
 
 
+@pytest.mark.parametrize("known", [None, Checkpoint(0, 10)])
+@pytest.mark.parametrize("or_later", [False, True])
+def test_a_restart_loads_a_checkpoint_that_the_ledger_missed_only_if_its_plan_allows(
+    tmp_path, known, or_later
+):
+    Lineage(tmp_path, 1).save(10, 20, 30).save(40, shards=[1])
+    again = Lineage(tmp_path, 1, **restart(1, restore=known, or_later=or_later))
+    assert again.origin == (Checkpoint(0, 30) if or_later else known)
+    told = again.ranks[0].correction(again.view)
+    assert told == (Checkpoint(1, 30) if or_later else None)
+    if told:
+        again.claim().prune(told, keep=1)
+        assert Lineage(tmp_path, 1, **restart(2, restore=told)).read(1) == b"1 30"
+
+
 @pytest.mark.parametrize("deleted", [[20], [10, 20]])
 def test_a_restart_before_the_first_step_loads_what_the_job_began_from(tmp_path, deleted):
     Lineage(tmp_path, 1).save(10, 20)

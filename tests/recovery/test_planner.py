@@ -51,6 +51,18 @@ class Cluster:
         self.apply(records.Healed(healing))
 
 
+@pytest.mark.parametrize(
+    ("trouble", "dead", "or_later"),
+    [("lost", (0, 1), True), ("lost", (0,), False), ("broken", (0, 1), False)],
+)
+def test_a_later_checkpoint_may_be_loaded_only_after_a_reboot_that_ended_every_replica(
+    trouble, dead, or_later
+):
+    cluster = Cluster(spares=4, dp=2, elastic=True, policy=Policy(max_full_restarts=3))
+    plan = cluster.fail(verdict("h0", "h2", trouble=trouble), dead=dead)
+    assert (plan.scope, cluster.state.view.or_later) == ("full", or_later)
+
+
 def test_enough_spares_move_the_whole_replica_and_only_the_root_is_quarantined():
     cluster = Cluster(spares=2)
     plan = cluster.fail(verdict("h3"))

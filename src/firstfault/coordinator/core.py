@@ -50,7 +50,7 @@ LOST_RECORDS_RISK = (
     " ended, and `firstfault start` then resumes it from the latest checkpoint in its folder."
 )
 LOST_EVENTS_RISK = (
-    "If this disk was rolled back to a snapshot, log lines that only the absent ones still hold are"
+    "If this disk is a snapshot or a former one, log lines that only the absent ones still hold are"
     " lost. With an intact disk nothing is lost."
 )
 

@@ -8,7 +8,7 @@ from msgspec import Struct
 from firstfault.wire.members import Location, Members
 
 RECOVER_RISK = (
-    "If a disk among the coordinators that are up was rolled back to a snapshot, a verdict, a plan"
+    "If a disk among the coordinators that are up is a snapshot or a former disk, a verdict, a plan"
     " or acknowledged evidence that only the absent ones still hold is lost, and a contradicting"
     " plan may follow. With intact disks nothing is lost."
 )

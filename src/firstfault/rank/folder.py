@@ -3,7 +3,8 @@
 Within a job the ledger decides, and the folder only stores:
 
 1. A full restart loads exactly the checkpoint that its plan names. If that names none, it loads
-   what the job began from.
+   what the job began from. Only a plan that follows the end of every replica, and a reboot, lets it
+   load a later one, of which the ledger is then told.
 2. A job deletes only its own checkpoints, and only those before the one that the ledger holds.
    No plan goes back past that one, so a rank with any view, however old, may prune by it.
 
@@ -108,12 +109,13 @@ class Folder:
         return any(each.number == origin.lineage for each in self._look().of_job(view))
 
     def correction(self, view: View) -> Checkpoint | None:
-        """What to tell a ledger that names an earlier job's checkpoint, but not the one loaded.
+        """What to tell a ledger that names another checkpoint than the one loaded.
 
         A lineage's first step stands for whatever it began from.
         """
         own, named = self._look().begun_in(view.lineage, view), view.restore
-        if own and named and named.lineage < view.first_epoch and named.step != _first_step(own):
+        may_differ = view.or_later or (named and named.lineage < view.first_epoch)
+        if own and may_differ and (named.step if named else 0) != _first_step(own):
             return Checkpoint(view.lineage, _first_step(own))
         return None
 
@@ -335,6 +337,8 @@ class Folder:
 
     def _choose_origin(self, view: View) -> Checkpoint | None:
         found = self._look()
+        if later := _later_than_planned(found, view):
+            return later
         if planned := _of_this_job(view.restore, view):
             if lineage := found.begun_in(planned.lineage, view):
                 own = Checkpoint(lineage.number, planned.step)
@@ -393,6 +397,13 @@ def _marks_of(path: Path) -> str:
 def _of_this_job(checkpoint: Checkpoint | None, view: View) -> Checkpoint | None:
     """A job's first view names its ledger's last checkpoint, which may be in another folder."""
     return checkpoint if checkpoint and checkpoint.lineage >= view.first_epoch else None
+
+
+def _later_than_planned(found: Lineages, view: View) -> Checkpoint | None:
+    if not view.or_later or found.head() not in found.of_job(view):
+        return None
+    latest, planned = found.latest(), _of_this_job(view.restore, view)
+    return latest if latest and (planned is None or latest.step > planned.step) else None
 
 
 def _start_of_job(found: Lineages, view: View) -> Checkpoint | None:

@@ -128,6 +128,7 @@ class JobEnd:
             replicas=tuple(range(self._state.job.dp)),
             parked=view.parked,
             restore=view.restore,
+            or_later=view.or_later,
             false_start=True,
         )
 

@@ -285,6 +285,14 @@ class Planner:
         spares = [host for host in self._supply.spares if host not in unfit]
         return Placement(self._topology, holders, self._barred, spares, immovable)
 
+    def _may_have_saved_unheard(self, verdicts: Iterable[Verdict]) -> bool:
+        has_rebooted = any(f.trouble == "lost" for each in verdicts for f in each.findings)
+        with_state = {*self._view.members(self._job), *self._state.sitting}
+        have_ended = has_rebooted and with_state.issubset(self._supply.dead)
+        # A lineage that has not trained has yet to tell what it found.
+        is_untold = self._view.or_later and not self._state.has_trained
+        return self._job.elastic and (have_ended or is_untold)
+
     def _plan(
         self,
         placement: Placement,
@@ -319,6 +327,7 @@ class Planner:
             parked=tuple(sorted(placement.parked)),
             moves=dict(sorted(placement.moves.items())),
             restore=self._supply.checkpoint if escalation else None,
+            or_later=bool(escalation) and self._may_have_saved_unheard(answered.values()),
             incidents=tuple(answered),
             closings=self._closings.of(answered, self._spared | ((busy | staying) - self._barred)),
         )

@@ -417,6 +417,7 @@ class JobState:
                 self.restarts += plan.trigger != "operator"
             self.checkpoint = plan.restore
             changes.update(lineage=plan.epoch, restore=plan.restore, healing=(), generations={})
+            changes.update(or_later=plan.or_later)
         else:
             changes.update(
                 healing=_with(_without(view.healing, plan.parked), started),

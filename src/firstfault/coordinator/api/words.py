@@ -69,6 +69,7 @@ def plan_line(plan: Plan) -> str:
     if plan.scope == "full":
         # With no checkpoint of ours, an unchanged script may still load one of its own.
         start = f" from the checkpoint of step {plan.restore.step}" if plan.restore else ""
+        start += (" or a later one" if start else " from any checkpoint") * plan.or_later
         acts = [f"full restart{start} ({plan.escalation})"]
     else:
         started = [replica for replica in plan.replicas if replica not in plan.parked]

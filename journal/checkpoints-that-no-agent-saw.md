@@ -1,0 +1,18 @@
+# Checkpoints that no agent saw were skipped, and then deleted
+
+**Found by.** An independent model tester (ledger-f3), in what [the last fix](a-power-loss-forgot-the-checkpoints.md) left.
+
+**How it showed.** Ranks saved steps 60 to 120 while their agents were stopped, or on hosts that keep no disk. After a power loss the
+plan named step 30, and the new lineage pruned the rest.
+
+**Cause.** Only the folder knew of them, and a restart loaded exactly what its plan named.
+
+**Fix.** A full plan that answers a reboot, with every replica that held state known to have ended, says `or_later`. Its lineage then
+starts from the folder's latest complete checkpoint of that job, and tells the ledger. No old replica can have committed a step after
+such a plan, so this loads no fenced rank's work.
+
+**Test.** `test_a_restart_loads_a_checkpoint_that_the_ledger_missed_only_if_its_plan_allows` in `tests/rank/test_folder.py`, one in
+`tests/recovery/test_planner.py`, and the case, which failed before. The audit's `restores` lets only such a plan begin later.
+
+**What stays.** If a replica's hosts are all still silent, it may be training behind a cut, so the plan names one checkpoint as before.
+That goes back too far only if no agent that is heard knew of the later one.
