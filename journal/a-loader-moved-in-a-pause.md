@@ -12,8 +12,7 @@ batches that it reads past twice, and it lets a sampler with no state draw a new
 state at a pass's first item goes with the loader's, and a load draws from that again. Giving them a
 generator of their own would have changed what a seeded script reads. It adds 5 kB to own state.
 
-A random sampler of the script's own, or one under its own `batch_sampler`, still needs a
-`state_dict`, as torchdata says.
+A random sampler of the script's own still needs a `state_dict`, as torchdata says.
 
 **Tests.** `test_each_pass_is_whole_though_attempts_are_dropped` and
 `test_each_pass_is_whole_though_new_processes_take_it_up`, which fail without the fix.

@@ -8,8 +8,9 @@ replica was parked.
 
 **Cause.** A warm-up's `step.shared` held only what that attempt had shared.
 
-**Fix.** The job records each metric's latest mean, and a warm-up gets those. They are forgotten
-after a `break`, or they might end the next loop too. A guard on the gradient itself still sees that
+**Fix.** The job records each metric's latest mean. A warm-up gets those in place of its own, and
+can read any other by its name. They are forgotten after a `break`, or they might end the next loop
+too. The first version [listed them all](an-old-metric-acted-again.md). A guard on the gradient itself still sees that
 of untrained weights there.
 
 **Test.** The case clients-e3 in `tests/bugs/`, which the tester saw fail.

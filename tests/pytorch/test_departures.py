@@ -2,16 +2,19 @@
 
 import sys
 from contextlib import nullcontext
+from enum import Enum
 from types import SimpleNamespace
 
 import pytest
 
 pytest.importorskip("torch")
 
+import numpy
 import torch
 
 from firstfault.torch.departures import Retrace
 from firstfault.torch.exits import Exits, consumer
+from firstfault.torch.variables import Tracked
 
 pytestmark = pytest.mark.skipif(sys.gettrace(), reason="a debugger, or coverage, is tracing")
 
@@ -123,9 +126,10 @@ class Refused(Exception):
     pass
 
 
-def missed(script, way, attempts=0):
+def missed(script, way, attempts=0, tracked=None):
     """As a new process, or as one that has had some attempts and sat out the rest."""
     exits = Exits()
+    exits.tracked = tracked or exits.tracked
 
     def steps():
         for step in range(attempts):
@@ -134,7 +138,7 @@ def missed(script, way, attempts=0):
             exits.forget_for()
         retrace = Retrace(frame := consumer(), way)
         if retrace.is_for_this_loop():
-            jumps = retrace.begin(exits.entry(frame), ())
+            jumps = retrace.begin(exits.entry(frame), exits.tracked)
             try:
                 if not retrace.is_exact:
                     raise Refused
@@ -208,6 +212,16 @@ def from_an_inner_for_in_a_round(steps, ran):
                     return
 
 
+def with_a_large_value_that_a_later_line_tests(steps, ran):
+    result = None
+    for step in steps():
+        if step == 1:
+            result = SimpleNamespace(step=step)
+            break
+    if result is None:
+        ran.append("ran out")
+
+
 def with_a_large_value_that_began_as_none(steps, ran):
     best = None
     for step in steps():
@@ -225,6 +239,7 @@ def with_a_large_value_that_began_as_none(steps, ran):
         from_an_inner_for_before_more_lines,
         from_an_inner_for_in_a_round,
         with_a_large_value_that_began_as_none,
+        with_a_large_value_that_a_later_line_tests,
     ],
 )
 def test_it_is_refused_where_it_would_go_on_otherwise_than_the_job(script):
@@ -282,6 +297,37 @@ def by_an_attribute_that_a_method_sets(steps, ran):
     return stopper.should_stop
 
 
+def by_an_attribute_of_the_step_before(steps, ran):
+    trainer = SimpleNamespace(score=9.0)
+    for step in steps():
+        trainer.score = 2.0 - step
+        if trainer.score < 1.5:
+            break
+    return trainer.score
+
+
+def by_a_numpy_flag(steps, ran):
+    done = False
+    for step in steps():
+        done = numpy.sqrt(step) > 0.5
+        if done:
+            break
+    return done
+
+
+Status = Enum("Status", "RUNNING DONE")
+
+
+def by_a_member_of_an_enum(steps, ran):
+    status = None
+    for step in steps():
+        status = Status.RUNNING
+        if step == 1:
+            status = Status.DONE
+            break
+    return status
+
+
 def by_a_flag_on_the_line_of_its_if(steps, ran):
     done = False
     for step in steps():
@@ -309,6 +355,9 @@ def from_an_inner_for_as_the_end_does(steps, ran):
         with_a_dict_that_it_fills,
         by_a_computed_flag,
         by_an_attribute_that_a_method_sets,
+        by_an_attribute_of_the_step_before,
+        by_a_numpy_flag,
+        by_a_member_of_an_enum,
         by_a_flag_on_the_line_of_its_if,
         from_an_inner_for_as_the_end_does,
     ],
@@ -368,3 +417,17 @@ def test_it_returns_the_jobs_plain_number():
         return "ran out"
 
     assert missed(script, departure_of(script)[1]) == (2.5, [])
+
+
+def test_what_own_state_holds_is_never_given_the_jobs_value():
+    def script(steps, ran):
+        for step in steps():
+            place.at += 1
+            if step == 1 and place.at:
+                break
+
+    place = SimpleNamespace(at=0)
+    _, way = departure_of(script)
+    place.at = 7
+    missed(script, way, tracked=Tracked(own=[SimpleNamespace(place=place)]))
+    assert place.at == 7

@@ -23,11 +23,19 @@ def with_a_sampler(kind, *arguments, **options):
     return lambda **more: StatefulDataLoader(range(12), sampler=kind(*arguments, **options), **more)
 
 
+def batched():
+    return data.BatchSampler(data.RandomSampler(range(12)), 1, drop_last=False)
+
+
 LOADERS = {
     "stream": lambda **more: StatefulDataLoader(Stream(), **more),
     "subset": with_a_sampler(data.SubsetRandomSampler, range(12)),
     "random": with_a_sampler(data.RandomSampler, range(12)),
     "weighted": with_a_sampler(data.WeightedRandomSampler, [1.0] * 12, 12, replacement=False),
+    "batched": lambda **more: StatefulDataLoader(range(12), batch_sampler=batched(), **more),
+    "unbatched": lambda **more: StatefulDataLoader(
+        torch.arange(12), batch_size=None, sampler=batched(), **more
+    ),
     "seeded": lambda **more: with_a_sampler(
         data.SubsetRandomSampler, range(12), torch.Generator().manual_seed(1)
     )(**more),
@@ -120,3 +128,9 @@ def test_so_is_a_loader_whose_data_set_does():
     for _ in range(2):
         assert int(next(batches)) == 5
         own.restore(own.top)
+
+
+def test_a_tracked_loader_keeps_the_scripts_own_sampler():
+    loader = LOADERS["weighted"]()
+    Own([loader])
+    assert loader.batch_sampler.sampler is loader.sampler

@@ -32,6 +32,7 @@ class Course(Struct):
     own: dict[int, tuple[bytes, bytes]] = {}
     own_loop: dict[int, int] = {}  # the loop of that batch
     own_step: dict[int, int] = {}  # and its step
+    own_shared: dict[int, dict[str, float]] = {}  # that step's metrics
     own_first: dict[int, tuple[bytes, ...]] = {}  # their digests as that loop began
     own_ahead: dict[int, tuple[int, ...]] = {}  # those that had moved since the batch before
     own_late: dict[int, dict[int, bytes]] = {}  # in a checkpoint, `Late.own` of replicas away

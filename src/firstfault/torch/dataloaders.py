@@ -5,52 +5,71 @@ iterator takes its order from the sampler, so none may be made before the script
 """
 
 import copy
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import cache, wraps
 from itertools import islice
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import torch
-from torch.utils.data import RandomSampler, SubsetRandomSampler, WeightedRandomSampler
+from torch.utils.data import BatchSampler, RandomSampler, SubsetRandomSampler, WeightedRandomSampler
 
 _ORDER = "what the pass was drawn from"
+_RANDOM = RandomSampler, SubsetRandomSampler, WeightedRandomSampler
 
 
-class _Drawn:
-    """Stands for one of PyTorch's random samplers, which have no state, and would draw anew."""
+class _Draw:
+    """What one of PyTorch's random samplers has drawn its pass from. They have no state."""
 
-    def __init__(self, sampler: Any) -> None:
-        self._sampler = sampler
-        self.loaded: torch.Tensor | None = None  # while an iterator is made from a state
-        self.drawn_from: torch.Tensor | None = None  # the generator's state at the first item
+    def __init__(self) -> None:
+        self.source: torch.Tensor | None = None  # the generator's state at the first item
+        self.is_loaded = False  # the next pass is to be drawn from that again
+        self.is_making = self.has_drawn = False  # an iterator, which may begin a pass many times
 
-    def __len__(self) -> int:
-        return len(self._sampler)
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(object.__getattribute__(self, "_sampler"), name)
-
-    def __iter__(self) -> Iterator[int]:
-        self.drawn_from = self.loaded
-        return self._items(self.loaded)
-
-    def _items(self, loaded: torch.Tensor | None) -> Iterator[int]:
-        generator = self._sampler.generator or torch.default_generator
+    def items(self, sampler: Any, plain: Callable[[Any], Iterator[int]]) -> Iterator[int]:
+        generator, is_loaded = sampler.generator or torch.default_generator, self.is_loaded
         now = generator.get_state()
-        self.drawn_from = now if loaded is None else loaded
-        generator.set_state(self.drawn_from)
-        first = list(islice(items := iter(self._sampler), 1))
-        if loaded is not None and generator is torch.default_generator:
+        self.source = self.source if is_loaded else now
+        self.is_loaded, self.has_drawn = is_loaded and self.is_making, True
+        generator.set_state(self.source)
+        first = list(islice(items := plain(sampler), 1))
+        if is_loaded and generator is torch.default_generator:
             generator.set_state(now)  # the script draws from it too
         yield from first
         yield from items
+
+    @contextmanager
+    def making(self, source: torch.Tensor | None) -> Iterator[None]:
+        self.source, self.is_loaded = source, source is not None
+        self.is_making, self.has_drawn = True, False
+        try:
+            yield
+        finally:
+            self.is_making, self.is_loaded = False, self.is_loaded and not self.has_drawn
+
+
+_DRAWS: WeakKeyDictionary[Any, _Draw] = WeakKeyDictionary()  # by sampler
+
+
+@cache
+def _follow_draws(kind: Any) -> None:
+    plain = kind.__iter__
+
+    @wraps(plain)
+    def iterate(sampler: Any) -> Iterator[int]:
+        draw = _DRAWS.get(sampler) if type(sampler) is kind else None
+        return draw.items(sampler, plain) if draw else plain(sampler)
+
+    kind.__iter__ = iterate
 
 
 def state_of(loader: Any) -> Any:
     made = loader._iterator
     waiting = vars(loader).get("next_iter_state") if made is None else _unread_state(made)
     state, sampler = waiting or loader.state_dict(), _sampler_of(loader)
-    has_an_order = isinstance(sampler, _Drawn) and sampler.drawn_from is not None
-    return state | {_ORDER: sampler.drawn_from} if has_an_order and not waiting else state
+    draw = _DRAWS.get(sampler) if type(sampler) in _RANDOM and not waiting else None
+    return state | {_ORDER: draw.source} if draw and draw.source is not None else state
 
 
 def take_up(loader: Any) -> None:
@@ -77,10 +96,11 @@ def mend_loads(loader: Any) -> None:
     """
     if not hasattr(loader, "next_iter_state"):
         return
-    sampler = _sampler_of(loader)
-    is_random = type(sampler) in (RandomSampler, SubsetRandomSampler, WeightedRandomSampler)
-    if is_random and hasattr(loader.batch_sampler, "sampler"):
-        sampler = loader.batch_sampler.sampler = _Drawn(sampler)
+    sampler, draw = _sampler_of(loader), _Draw()
+    kind: Any = type(sampler)
+    if kind in _RANDOM:
+        _follow_draws(kind)
+        draw = _DRAWS.setdefault(sampler, draw)
     is_late, plain, is_ours = hasattr(sampler, "next_yielded"), loader._get_iterator, False
 
     def make() -> Any:
@@ -89,11 +109,8 @@ def mend_loads(loader: Any) -> None:
         if is_late:
             sampler.next_yielded = None if is_ours else sampler.next_yielded
             sampler.yielded, is_ours = 0, bool(state)
-        if isinstance(sampler, _Drawn):
-            sampler.loaded = state.get(_ORDER)
-        made = plain()
-        if isinstance(sampler, _Drawn):
-            sampler.loaded = None
+        with draw.making(state.get(_ORDER)):
+            made = plain()
         if is_late and sampler.next_yielded is not None:
             sampler.yielded = sampler.next_yielded
         _count_once(made, state)
@@ -125,4 +142,7 @@ def _count_once(made: Any, state: dict[str, Any]) -> None:
 
 
 def _sampler_of(loader: Any) -> Any:
-    return getattr(loader.batch_sampler, "sampler", loader.sampler)
+    sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
+    while isinstance(sampler, BatchSampler):
+        sampler = sampler.sampler
+    return getattr(sampler, "sampler", sampler) if sampler is loader.batch_sampler else sampler

@@ -9,7 +9,6 @@ those lines. Where that cannot be done, the loop may run out only if that leads 
 import ast
 import dis
 import sys
-from collections.abc import Collection
 from types import FrameType
 from typing import Any
 
@@ -19,7 +18,7 @@ from firstfault.torch import snapshot, variables
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.rounds import MISSING, statements_around, statements_at, stored_in
 from firstfault.torch.tallies import is_small
-from firstfault.torch.variables import Entry, Prints
+from firstfault.torch.variables import Entry, Prints, Tracked
 from firstfault.torch.ways import text_of, ways_out
 
 
@@ -33,11 +32,12 @@ class Departure(Struct, frozen=True, array_like=True):
     step: int = 0  # the number and the metrics of its last attempt
     shared: dict[str, float] = {}
     began_with: Prints = {}  # what those held as the loop began, unless they are alike in all twins
-    large: dict[str, str] = {}  # the types of the others that it has set, if a caller gets them
+    large: dict[str, str] = {}  # the types of the others that it has set, if later lines need them
     targets: tuple[str, ...] = ()  # those of `values` that the `for` itself assigns
+    members: dict[str, tuple[str, str]] = {}  # as `values`, for those of an `Enum`
 
 
-def entry_of(frame: FrameType, tracked: Collection[object]) -> Entry:
+def entry_of(frame: FrameType, tracked: Tracked) -> Entry:
     """For a frame that is at a `for`."""
     ways = ways_out(frame.f_code.co_filename, frame.f_lineno)
     paths = {path for way in ways for path in way.paths}
@@ -45,7 +45,7 @@ def entry_of(frame: FrameType, tracked: Collection[object]) -> Entry:
 
 
 def departure(
-    frame: FrameType, start: int, offset: int, entry: Entry, tracked: Collection[object]
+    frame: FrameType, start: int, offset: int, entry: Entry, tracked: Tracked
 ) -> Departure | None:
     """From the `for` at `start`, by the way that led to `offset`. None if its end would do."""
     path, code = frame.f_code.co_filename, list(dis.get_instructions(frame.f_code))
@@ -70,12 +70,14 @@ def departure(
         if name.partition(".")[0] not in targets or name in way.returned & targets
     }
     values = {name: value for name, value in changed.items() if is_small(value)}
+    members, is_ignored = variables.members_in(changed), _is_ignored(frame)
+    needed = way.tested_later | (set() if is_ignored else way.returned)
+    large = (changed.keys() - values.keys() - targets) & assigned & needed
     needs_a_jump = isinstance(way.statement, ast.Return) or bool(loop.orelse or way.flags)
-    if not (needs_a_jump or values):
+    if not (needs_a_jump or values or members or large):
         return None
-    is_ignored = _is_ignored(frame)
-    large = (changed.keys() - values.keys() - targets) & assigned & way.returned
-    alike = {name for name in way.tested & assigned if "." not in name} | targets
+    filled = {name for name in values.keys() - assigned if type(now[name]) in (list, dict, set)}
+    alike = (way.tested - filled) | targets
     reads = (name for name in way.returned - targets if now.get(name, MISSING) is not MISSING)
     to_run = (*(each.lineno for each in way.flags), line)
     return Departure(
@@ -85,9 +87,10 @@ def departure(
         reads=tuple(sorted(name for name in reads if "." not in name)),
         must_be_taken=not way.is_like_running_out(is_ignored),
         values=snapshot.pack(values) if values else b"",
-        began_with={name: entry.prints.get(name, 0) for name in values.keys() - alike},
-        large={name: type(now[name]).__name__ for name in large if not is_ignored},
+        began_with={name: entry.prints.get(name, 0) for name in {*values, *members} - alike},
+        large={name: type(now[name]).__name__ for name in large},
         targets=tuple(sorted(values.keys() & targets)),
+        members=members,
     )
 
 
@@ -106,10 +109,11 @@ class Retrace:
         path = self._frame.f_code.co_filename
         return any(text_of(path, at) == self._way.loop for at in statements_at(path, self._first))
 
-    def begin(self, entry: Entry, tracked: Collection[object]) -> bool:
+    def begin(self, entry: Entry, tracked: Tracked) -> bool:
         """Returns whether the frame is to be given an attempt, and taken there."""
         frame, way = self._frame, self._way
         theirs = snapshot.unpack(way.values) if way.values else {}
+        theirs |= variables.find_members(frame, way.members)
         self._targets = {name: theirs[name] for name in way.targets}
         variables.take(frame, theirs, way.began_with, variables.read(frame, theirs, tracked), entry)
         ours = variables.read(frame, (*way.reads, *way.large), tracked)

@@ -13,13 +13,13 @@ import inspect
 import signal
 import sys
 import traceback
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache
 from types import CodeType, FrameType
 from typing import Any, NoReturn
 
 from firstfault.torch.departures import Departure, departure, entry_of
-from firstfault.torch.variables import Entry
+from firstfault.torch.variables import Entry, Tracked
 
 # With these, `break` and `return` drop a loop's iterator. They cannot raise.
 _DROPS_AN_ITERATOR = ("POP_TOP", "POP_ITER")
@@ -37,7 +37,7 @@ class Exits:
         self._offset = 0  # the latest in it that the frame is known to have come to
         self._on_break: Callable[[], object] = int
         self._entries: dict[tuple[CodeType, int], Entry] = {}  # of the latest loop, by its `for`
-        self.tracked: Collection[object] = ()
+        self.tracked = Tracked()
 
     def open_loop(self) -> None:
         """Nothing else shows the status of a `sys.exit` between two steps."""

@@ -38,6 +38,17 @@ from firstfault.torch.runtime import Runtime
 from firstfault.torch.step import Step
 
 
+class _OrEarlier(dict[str, float]):
+    """A metric that is not among them can still be read, by a line that counts on it."""
+
+    def __init__(self, means: dict[str, float], earlier: dict[str, float]) -> None:
+        super().__init__(means)
+        self._earlier = earlier
+
+    def __missing__(self, name: str) -> float:
+        return self._earlier[name]
+
+
 class Loop:
     def __init__(
         self,
@@ -130,7 +141,7 @@ class Loop:
         self._state.reshard()
         if self.departure and self._step:
             self.departure = replace(
-                self.departure, step=self._step.number, shared=self._step.shared
+                self.departure, step=self._step.number, shared=dict(self._step.shared)
             )
         self._finish_attempt(is_leaving=True)
         self.guards.close_passes(counts=False)
@@ -229,8 +240,7 @@ class Loop:
         ran_backward, self.guards.unaveraged = bool(self.guards.unaveraged), set()
         metrics = point.metrics | self._metrics
         if not point.holds_state:
-            # The lines that follow may act on them, and its own are of untrained weights.
-            step.shared, step.reduced = metrics | point.course.shared_last, True
+            step.shared, step.reduced = self._shared_in_a_warm_up(metrics), True
             self.guards.close_passes(counts=True)
             self._restore_own()
             return
@@ -278,6 +288,13 @@ class Loop:
             self._automatic.note_schedules()
             self._automatic.note_reduced(ran_backward)
 
+    def _shared_in_a_warm_up(self, own: dict[str, float]) -> dict[str, float]:
+        """Its own are of untrained weights, and it repeats its replica's last step."""
+        course = self._point.course
+        then = {} if self._lacks_a_batch else course.own_shared.get(self._runtime.replica, {})
+        means = {name: course.shared_last.get(name, value) for name, value in own.items()}
+        return _OrEarlier(means | then, course.shared_last)
+
     def _record(self, average: Average, members: tuple[int, ...], step: Step) -> None:
         """What the twins sent with their gradients."""
         course = self._point.course
@@ -292,6 +309,7 @@ class Loop:
         course.amend(course.calls[-1].seen_by(lines, rounds))
         course.note_laps({replica: each.lap for replica, each in places.items() if each.lap})
         course.own_step = course.own_step | dict.fromkeys(own, step.number)
+        course.own_shared = course.own_shared | {replica: dict(step.shared) for replica in own}
         firsts = {replica: each.place.first for replica, each in own.items() if each.place.first}
         course.own_first = course.own_first | firsts
         course.own_ahead = course.own_ahead | {r: each.place.ahead for r, each in own.items()}

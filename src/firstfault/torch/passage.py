@@ -32,6 +32,7 @@ from firstfault.torch.skeleton import NotPlainError
 from firstfault.torch.start import Start
 from firstfault.torch.state import State, Stateful
 from firstfault.torch.step import Step
+from firstfault.torch.variables import Tracked
 from firstfault.torch.world import World
 
 WIND_DOWN_S = 10.0  # after an operator's stop, for the rounds that the script has left
@@ -112,7 +113,7 @@ class Passage:
             if not self._point.state.parameters():
                 raise RefusalError("track() was given no parameters; give it the model")
             self.is_tracking, self._refusal, self._tracked = True, None, [*shared, *own]
-            self._exits.tracked = self._tracked
+            self._exits.tracked = Tracked(shared, own)
             self.start.load_early()
 
     def steps(self, frame: FrameType, total: int, manual: bool) -> Steps:
@@ -209,7 +210,7 @@ class Passage:
         frame = exits.consumer()
         if way is None or not (retrace := Retrace(frame, way)).is_for_this_loop():
             return
-        jumps = retrace.begin(self._exits.entry(frame), self._tracked)
+        jumps = retrace.begin(self._exits.entry(frame), self._exits.tracked)
         # After an earlier loop, a process that strays does not come to the job's, and is refused.
         if is_latest and not retrace.is_exact:
             retrace.end()

@@ -92,7 +92,7 @@ def look_up(path: str, variables: Mapping[str, Any], globals_: Mapping[str, Any]
     name, *attributes = path.split(".")
     value = variables.get(name, globals_.get(name, MISSING))
     for attribute in attributes:
-        value = _attributes(value).get(attribute, MISSING)
+        value = attributes_of(value).get(attribute, MISSING)
     return value
 
 
@@ -246,11 +246,11 @@ def _parts(value: Any) -> Iterable[Any]:
         return value.__qualname__, value.__defaults__
     if kind is partial:
         return value.func, value.args, value.keywords
-    public = _attributes(value).items()
+    public = attributes_of(value).items()
     return (each for name, each in public if not name.startswith("_"))
 
 
-def _attributes(value: object) -> dict[str, Any]:
+def attributes_of(value: object) -> dict[str, Any]:
     if dataclasses.is_dataclass(kind := type(value)):
         return {each.name: getattr(value, each.name, None) for each in dataclasses.fields(kind)}
     return vars(value) if kind.__dictoffset__ and not issubclass(kind, type) else {}

@@ -178,7 +178,9 @@ def is_small(value: object) -> bool:
             yield each.dim() == 0 and each.is_cpu and not each.requires_grad
         else:
             is_short = type(each) is str and len(each) <= 16 * MAX_ITEMS
-            is_number = type(each) in (int, float, bool) or isinstance(each, numpy.number)
+            is_number = type(each) in (int, float, bool) or isinstance(
+                each, numpy.number | numpy.bool_
+            )
             yield each is None or is_short or is_number
 
     found = list(islice(parts(value), MAX_ITEMS + 1))

@@ -5,29 +5,63 @@ each held as the loop began and as it was left. One that the loop has not change
 own, and so is one that began with another name or number there than in the job, as a shard does.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
+from enum import Enum, EnumType
 from types import FrameType
-from typing import Any
+from typing import Any, NamedTuple
 
+import numpy
 import torch
 
-from firstfault.torch.rounds import MISSING, hash_of, look_up, variables_of
+from firstfault.torch.rounds import MISSING, attributes_of, hash_of, look_up, variables_of
 from firstfault.torch.tallies import is_small
+
+_MEASUREMENTS = float, numpy.floating, torch.Tensor
 
 Prints = dict[str, int]  # hashes of values, by a name such as `score` or `self.done`
 
 
-def read(frame: FrameType, paths: Iterable[str], tracked: Collection[object]) -> dict[str, Any]:
-    """Leaves out what a tracked object holds, since a process gets that with the state."""
-    ours, found = set(map(id, tracked)), {}
+class Tracked(NamedTuple):
+    shared: Sequence[Any] = ()
+    own: Sequence[Any] = ()
+
+    def holds(self, holder: Any, name: str) -> bool:
+        """Whether a process gets that attribute with the state."""
+        parts = (part for each in self.own for part in (each, *attributes_of(each).values()))
+        if any(part is holder for part in parts):
+            return True
+        if isinstance(holder, torch.nn.Module) or not any(each is holder for each in self.shared):
+            return False
+        state = holder.state_dict()
+        return not isinstance(state, dict) or name in state or name.lstrip("_") in state
+
+
+def read(frame: FrameType, paths: Iterable[str], tracked: Tracked) -> dict[str, Any]:
+    """Leaves out what is tracked."""
+    found = {}
     with variables_of(frame) as variables:
         for path in paths:
             names = path.split(".")
             outer = {} if _is_local(frame, names[0]) else frame.f_builtins | frame.f_globals
             way = [look_up(".".join(names[: n + 1]), variables, outer) for n in range(len(names))]
-            if len(names) == 1 or ours.isdisjoint(map(id, way[:-1])):
+            if way[-1] is MISSING or not any(map(tracked.holds, way, names[1:])):
                 found[path] = _detached(way[-1])
         del variables
+    return found
+
+
+def members_in(values: Mapping[str, Any]) -> dict[str, tuple[str, str]]:
+    """Those of an `Enum`, each by the names of its class and of itself."""
+    members = ((path, each) for path, each in values.items() if isinstance(each, Enum))
+    return {path: (type(each).__name__, each.name) for path, each in members}
+
+
+def find_members(frame: FrameType, members: Mapping[str, tuple[str, str]]) -> dict[str, Any]:
+    ours, found = read(frame, members, Tracked()), {}
+    for path, (kind, name) in members.items():
+        for each in type(ours[path]), read(frame, [kind], Tracked())[kind]:
+            if isinstance(each, EnumType) and each.__name__ == kind and name in each.__members__:
+                found[path] = each[name]
     return found
 
 
@@ -56,10 +90,9 @@ def take(
         if path not in ours or _print_of(own := ours[path]) == _print_of(value):
             continue
         began = began_with.get(path)
-        if "." in path or (began is not None and _can_fill(own, value)):
-            # An object may be the replica's own, and others may hold it too.
-            if _print_of(own) == began:
-                _fill(own, value) if _can_fill(own, value) else _assign(frame, path, value)
+        if began is not None and _can_fill(own, value):
+            if _print_of(own) == began:  # or it has filled it with items of its own
+                _fill(own, value)
         elif began is None or path in entry.blank or entry.prints.get(path) == began:
             _assign(frame, path, value)
 
@@ -67,7 +100,7 @@ def take(
 def _assign(frame: FrameType, path: str, value: Any) -> None:
     holder, _, name = path.rpartition(".")
     if holder:
-        if (each := read(frame, [holder], ())[holder]) is not MISSING:
+        if (each := read(frame, [holder], Tracked())[holder]) is not MISSING:
             object.__setattr__(each, name, value)
     elif _is_local(frame, name):
         with variables_of(frame) as variables:
@@ -92,13 +125,13 @@ def _is_local(frame: FrameType, name: str) -> bool:
 
 
 def _print_of(value: Any) -> int:
-    if not is_small(value):
+    if not (is_small(value) or isinstance(value, Enum)):
         return hash_of(type(value).__name__)
     return hash_of(value.item() if type(value) is torch.Tensor else value)
 
 
 def _is_blank(value: Any) -> bool:
-    return value is None or value is MISSING or isinstance(value, float | torch.Tensor)
+    return value is None or value is MISSING or isinstance(value, _MEASUREMENTS)
 
 
 def _detached(value: Any) -> object:

@@ -44,6 +44,13 @@ class Way:
         return _paths_in([self.value] if self.value else [])
 
     @cached_property
+    def tested_later(self) -> set[str]:
+        """After a `break`, by the conditions of its own function."""
+        later = _after(self.path, self.loop) if isinstance(self.statement, ast.Break) else ()
+        tests = (getattr(each, "test", None) for each in later if not is_a_report(each))
+        return _paths_in(filter(None, tests))
+
+    @cached_property
     def paths(self) -> set[str]:
         """Those, and what it assigns just before it leaves."""
         last = (each for each in self._last_lines if not hasattr(each, "body"))
