@@ -15,7 +15,8 @@ The agent weighs again any line that was written later. A line that it read as i
 
 **The rest of it.** The first fix kept those lines and the release's time only in memory, so a restart of the agent, or of the coordinator whose orders came first, lost them. An independent model tester showed the second, as core-e4.
 The lines are now in the agent's stored memory. One from an earlier boot is dated by the host's own wall clock, and never within this boot, so a second release always clears it.
-A coordinator that replays a release dates it by its entry's stamp. The last four tests of that file cover these, and each was seen to fail without the fix.
+At first only a coordinator that replayed a release dated it by its entry's stamp. Two independent model testers then showed that one which was paused or lagged took it for new (verdicts-f4, ledger-f4).
+Now all go by the stamp, and line their clock up with its proposer's by the hosts'. The last five tests of that file cover these, and each was seen to fail without the fix.
 
 **Limits.** A backlog's line with no uptime counts as old, and so does one from an earlier boot if the host's clock has since been set back past it. The kernel's stamps can drift from the steady clock,
-and a coordinator's wall clock can be behind, so an old line may need a second release.
+and a coordinator that has just started has heard no host to line its clock up by, so an old line may need a second release.

@@ -10,6 +10,9 @@ spare, and the plan gave it a place. It took a second verdict and a second resta
 **Fix.** While a probe fails to reach a host that is heard, or a host waits to return, three hosts that train knock at each spare. One that most of them cannot reach
 is not ready, and the knocks go on until it answers (`recovery/stranded.py`).
 
+**A hole in that fix.** Only ready spares were knocked at, so one whose agent restarted was placed before its first knock. An independent model tester showed that (verdicts-f3).
+Every spare is now knocked at, and one that joins the pool during a cut waits for its result.
+
 **What was rejected.** Barring the hosts on the verdict's side, since a spare is on it only if it happened to be a witness, and the next refill has no verdict. Probes, since a failed one is
 evidence, and would have changed which side counts as the larger. Knocking all the time, for its cost to every healthy job.
 

@@ -1,12 +1,15 @@
 """A release is of the lines that were written before it, however late the agent hears of it."""
 
 import pytest
+from msgspec.structs import replace
 
 from firstfault.coordinator.decider.core import Decider
 from firstfault.effects import Now
 from firstfault.recovery import records
+from firstfault.recovery.standing import Reason
 from firstfault.wire.messages import Heartbeat
 from tests.agent.driver import JOB, XID_79, Driver, orders
+from tests.decider.site import Site
 
 THEIRS_S = 7_000.0  # how far the coordinator's clock is ahead
 
@@ -122,13 +125,11 @@ def test_a_line_from_before_a_reboot_is_dated_by_its_hosts_own_clock(
     assert counts_after_the_release(after) == counts
 
 
-@pytest.mark.parametrize(
-    ("learns", "age_s"), [("as it is made", 0), ("at a start", 40), ("from a snapshot", 40)]
-)
-def test_a_coordinator_that_has_restarted_still_says_when_a_release_was_made(learns, age_s):
+@pytest.mark.parametrize("learns", ["as it wakes", "at a start", "from a snapshot"])
+def test_a_coordinator_that_learns_of_a_release_late_still_says_when_it_was_made(learns):
     now = Now(500.0, 100 * 10**9)
     decider = Decider("c0", ("c0",), None, now)
-    decider.active = learns == "as it is made"
+    decider.active = learns == "as it wakes"
     for record in (records.Begin(JOB), records.Release(("s0",))):
         entry = records.Entry(record=record, by="c1", wall_ns=60 * 10**9)
         decider.on_chosen(records.encode(entry), now)
@@ -137,4 +138,26 @@ def test_a_coordinator_that_has_restarted_still_says_when_a_release_was_made(lea
         decider.restore(snapshot, now)
     decider.active = True
     (sent,) = decider.on_heartbeat("s0", Heartbeat(1, 0, 0, 0, (), True), Now(501.0, 0))
-    assert sent.message.released_at_s == {"s0": 500.0 - age_s}
+    assert sent.message.released_at_s == {"s0": 460.0}
+
+
+@pytest.mark.parametrize("behind_s", [-3600, 0, 3600])
+def test_a_release_is_dated_alike_whatever_its_proposers_clock_says(behind_s):
+    site = Site.training()
+    beat, now = site._beat, site._now
+    site._beat = lambda host: replace(beat(host), wall_ns=now().wall_ns)
+    other = Decider("c1", ("c1",), None, now())
+    other.active = True
+
+    def others_now(late_s=0):
+        return Now(now().mono_s + late_s, now().wall_ns + (behind_s + late_s) * 10**9)
+
+    other.restore(site._decider.snapshot(), others_now())
+    for _ in range(30):
+        site.wait(0.1)
+        other.on_heartbeat("h0", site._beat("h0"), others_now())
+    site.state.standings.add("spare0", Reason("strike", "a test", now().wall_ns))
+    site._decider.request(records.Release(("spare0",)), "id", "ana", now())
+    site._decider.tick(now())
+    (sent,) = other.on_chosen(site._decider.proposal(now(), 0), others_now(7))
+    assert sent.message.released_at_s == {"spare0": pytest.approx(now().mono_s, abs=0.01)}

@@ -336,3 +336,12 @@ def test_a_start_there_takes_that_spare_only_if_another_coordinator_finds_it_rea
     site.wait(5)
     site.start()
     assert site.state.view.moved == {1: "spare0" if is_healthy else ""}
+
+
+def test_coordinators_do_not_vouch_to_each_other_for_a_spare_that_all_miss():
+    site = Site.training(pp=1, spares=1)
+    site.lose_agent("spare0")
+    roster = site._decider._roster
+    site.wait(roster.timing.settle_s - 0.1)
+    roster.hear_peer("c1", Unheard({}, asks=("spare0",)), site._now().mono_s)
+    assert roster.word_for_peers({}, site.state, site._now().mono_s).ready == {}

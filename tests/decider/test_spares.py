@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from firstfault.effects import Send
 from firstfault.evidence.batch import seal
+from firstfault.recovery import records
 from tests.attribution.scene import dp
 from tests.decider.site import Site
 
@@ -56,6 +57,25 @@ def test_a_spare_behind_a_cut_gets_no_place_until_the_cut_heals():
     site.cut = set()
     site.wait(3)
     assert sorted(site.state.view.moved.values()) == ["spare0", "spare1"]
+
+
+@pytest.mark.parametrize("how", ["its agent restarts", "it is added"])
+def test_nor_does_one_that_becomes_ready_during_the_cut(how):
+    site = Racks.training(pp=1, spares=1)
+    site.cut = {"h1", "spare0", "new"}
+    site.report("h0", probes={"h1": ("silent", 1.0)})
+    site.wait(2)
+    site.break_gpu("h1")
+    if how == "it is added":
+        site._hosts.append("new")
+        site.wait(2)
+        site.ask(records.AddSpares(("new",)))
+    else:
+        site.lose_agent("spare0")
+        site.wait(10)
+        site._hosts.append("spare0")
+    site.wait(10)
+    assert (len(site.state.plans), site.state.view.parked) == (1, (1,))
 
 
 @pytest.mark.parametrize("elastic", [True, False])

@@ -293,7 +293,7 @@ class Entry(Struct, frozen=True, kw_only=True):
     request_id: str = ""  # makes an operator's retry count once
     pace: Pace | None = None
     lost: int = 0  # records that agents had seen and no disk held. The ledger starts anew here
-    # If a disturbance may begin with it: how far a few hosts' clocks are ahead of `wall_ns`'s.
+    # For a release, or if a disturbance may begin with it: how far a few hosts' clocks are ahead.
     clocks_s: dict[str, float] = {}
 
 

@@ -159,7 +159,8 @@ class Roster:
         pool = (h for h in late if h in state.known and h not in state.aside)
         asks = tuple(host for host in pool if not (state.running and host in state.places))
         asked = (host for _, _, word in self._lately_said(now_s) for host in word.asks)
-        ready = {host: self.beats[host].code for host in asked if self._is_ready(host, now_s)}
+        heard = (host for host in asked if host not in late)
+        ready = {host: self.beats[host].code for host in heard if self._is_ready(host, now_s)}
         return Unheard(silent_s, asks, ready)
 
     def _lately_said(self, now_s: float) -> list[tuple[str, float, Unheard]]:

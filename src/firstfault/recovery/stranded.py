@@ -2,7 +2,8 @@
 
 While part of the training network is in doubt, a few hosts that train knock at each spare. No rule
 reads those knocks, so they change no verdict. A spare is *stranded* while most of them get no
-answer, and they go on for as long as one is.
+answer, and they go on for as long as one is. A kernel answers with no agent, so a spare is knocked
+at whether or not it is ready. One that joins the pool meanwhile first waits for its own result.
 """
 
 from collections import Counter
@@ -23,20 +24,29 @@ class StrandedSpares:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._asked_at_s = -inf
+        self._known_by_s: dict[str, float] | None = None  # by spare, while the knocks go on
 
     def look(self, is_cut: bool, doubted: Collection[str], now_s: float) -> list[Send]:
         """Brings `Roster.stranded` up to date. A host that is `doubted` is no witness."""
         state, roster = self._state, self._roster
         if not (state.running and (is_cut or roster.stranded)):
-            roster.stranded = set()
+            roster.stranded, self._known_by_s = set(), None
             return []
         heard, they_train = returns.witnesses(state, roster, now_s)
         sound = [host for host in heard if they_train and host not in doubted]
-        spares = [host for host in state.pool() if roster.is_ready_spare(host, "", now_s)]
+        spares = [host for host in state.pool() if host in roster.beats]
+        earlier = self._known_by_s
+        due_s = -inf if earlier is None else now_s + 2 * roster.timing.settle_s
+        known_by_s = self._known_by_s = {host: (earlier or {}).get(host, due_s) for host in spares}
         beats = [roster.beats[host] for host in sound]
         missed = Counter(host for beat in beats for host in beat.unanswered)
         answered = Counter(host for beat in beats for host in beat.knocked)
-        roster.stranded = {host for host in spares if missed[host] > answered[host]}
+        roster.stranded = {
+            host
+            for host in spares
+            if missed[host] > answered[host] or (now_s < known_by_s[host] and not answered[host])
+            if host in roster.stranded or roster.is_ready_spare(host, "", now_s)
+        }
         if not sound or now_s - self._asked_at_s < roster.timing.settle_s / 2:
             return []
         self._asked_at_s = now_s

@@ -53,7 +53,8 @@ class Bookkeeper:
         record, steady = draft.record, self.steady(now)
         if isinstance(record, records.Ruling):
             record = replace(record, ahead_s=self.host_clocks.ahead_s(steady))
-        if not self.costs.disturbed and isinstance(record, _MAY_DISTURB):
+        may_disturb = not self.costs.disturbed and isinstance(record, _MAY_DISTURB)
+        if may_disturb or isinstance(record, records.Release):
             draft = replace(draft, clocks_s=self.host_clocks.sample_s(steady))
         return replace(draft, record=record, wall_ns=steady.wall_ns, pace=self.pace(now))
 

@@ -164,7 +164,8 @@ class Decider:
             case records.Begin() | records.AddSpares():
                 roster.expect(state.known, now.mono_s)
             case records.Release(hosts=released, automatic=False):
-                self._dispatcher.date_releases(released, now, are_new=self.active)
+                ahead_ns = self._drafter.bookkeeper.host_clocks.apart_ns(entry.clocks_s, now)
+                self._dispatcher.date_releases(released, now, ahead_ns or 0)
             case records.Regroup():
                 self._incidents.regrouped_at_step = roster.step
             case records.Checkpointed():

@@ -70,14 +70,14 @@ class Dispatcher:
     def start_afresh(self, now: Now) -> None:
         """The state has come from a snapshot, so there are no recent orders to amend."""
         self.changed_at_slot = self._state.slot
-        self.date_releases(self._state.released, now, are_new=False)
+        self.date_releases(self._state.released, now)
         self._recent.clear()
         self._recent.append((self._state.slot, self._state.view))
 
-    def date_releases(self, hosts: Iterable[str], now: Now, *, are_new: bool) -> None:
-        """Another's wall clock dates only those that this coordinator was not there to see."""
+    def date_releases(self, hosts: Iterable[str], now: Now, ahead_ns: int = 0) -> None:
+        """By their stamps, since any record may come late. This clock is so far ahead of those."""
         for host in hosts:
-            age_ns = 0 if are_new else max(0, now.wall_ns - self._state.released_at_ns[host])
+            age_ns = max(0, now.wall_ns - ahead_ns - self._state.released_at_ns[host])
             self._released_at_s[host] = now.mono_s - age_ns / 1e9
 
     def hear(self, host: str, beat: Heartbeat) -> None:
