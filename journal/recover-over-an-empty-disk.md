@@ -23,9 +23,7 @@ intact, and c is gone for good. In another, b and c then decided a record that n
 see the same bytes in both, so either `recover` never works, or it loses that record. If an agent that is heard was told of the record,
 `recover` is refused. `test_recover_over_an_old_copy_of_a_disk_loses_nothing` is marked as expected to fail.
 
-A former disk that is mounted again is the same case (ledger-f2, from an independent model tester).
-
-We weighed two more things. Peers could record how far they have seen each other's disks go, but a was away or cut off in the case that
-loses anything, so that only narrows it. It would catch that tester's run, in which a had met b's later life, and we have not built it. And `recover` could always ask for `--absent-lost`. It already is the operator's word that
+So it is if a peer that is up [has met a later start](a-former-disk-looked-whole.md). We weighed one more thing.
+`recover` could always ask for `--absent-lost`. It already is the operator's word that
 the absent cannot return, so that would save no record. It would break the released runbook's step, and teach operators to pass the
 one flag that overrides a loss which is known.

@@ -68,6 +68,33 @@ def test_recover_waits_for_a_disk_to_be_read_and_is_refused_if_its_events_are_no
     assert cluster.commit("c2", b"a")
 
 
+@pytest.mark.parametrize("asked", ["c1", "c2"])
+@pytest.mark.parametrize("is_former", [False, True])
+def test_recover_is_refused_over_a_disk_whose_successor_a_peer_has_met(asked, is_former):
+    def sync_served():
+        for _ in range(2):
+            for node in cluster.nodes.values():
+                node.served = node.latest_served()
+            cluster.run(1)
+
+    cluster = settled(3)
+    sync_served()
+    former = cluster.nodes["c1"].served
+    restart(cluster, "c1")
+    cluster.run(1)
+    sync_served()
+    served = former if is_former else cluster.nodes["c1"].served
+    cluster.crash("c0")
+    restart(cluster, "c1")
+    cluster.nodes["c1"].served = served
+    if is_former:
+        with pytest.raises(CannotRecover, match=r"c1 started on .* an old one"):
+            recover(cluster, asked)
+    else:
+        recover(cluster, asked)
+        assert cluster.commit(asked, b"a")
+
+
 @pytest.mark.xfail(strict=True, raises=Contradiction, reason="an old disk looks like a sound one")
 def test_recover_over_an_old_copy_of_a_disk_loses_nothing():
     cluster = roll_back_beside_an_absent_member()

@@ -269,7 +269,7 @@ class CoordinatorCore:
         if quorum.risk == LOST_RECORDS_RISK and not may_give_up:
             raise CannotRecover(HOSTS_ARE_AHEAD)
         if quorum.risk == LOST_EVENTS_RISK:
-            if not (self.ledger.member.is_whole or absent_lost):
+            if not (self.name in self.ledger.whole_members() or absent_lost):
                 raise CannotRecover(describe_loss([self.name]))
             effects += self.ledger.waive_absent(now)
         elif quorum.risk != LOST_RECORDS_RISK:

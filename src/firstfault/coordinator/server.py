@@ -27,6 +27,7 @@ from firstfault.coordinator.gateway_reports import GatewayReports
 from firstfault.coordinator.ledger_disk import LedgerDisk
 from firstfault.coordinator.ledger_files import DECIDER, LedgerFiles
 from firstfault.coordinator.machine import Alarm, Machine
+from firstfault.coordinator.served_lives import ServedLives
 from firstfault.coordinator.store_disk import StoreDisk
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch
@@ -80,6 +81,7 @@ class Server:
         self._core.ledger.member.files_are_whole = None
         _refuse_a_lone_gap(self._core, me.data, files)
         self._ledger_disk = LedgerDisk(files, self._core, machine, self._carry_out)
+        self._served = ServedLives(me.data, self._core.ledger, self._on_served)
         self._store_disk = StoreDisk(segments, self._core.store, self._on_stored, self._on_loaded)
         network = Network(Peer("coordinator", name), config.credentials, machine.gate)
         self._endpoint = Endpoint(network, config.names)
@@ -161,6 +163,10 @@ class Server:
         else:
             self._carry_out(effects)
 
+    def _on_served(self) -> None:
+        self._core.ledger.wake_at = self._machine.now().mono_s  # its peers are told at once
+        self._settle()
+
     def _on_question(self, question: Question) -> None:
         self._call_server.on_question(question)
 
@@ -235,6 +241,7 @@ class Server:
             for gateway in self._gateways:
                 gateway.send(frame(self._grant))
         self._perform(effects)
+        self._served.review()
         self._call_server.review()
 
     def _perform(self, effects: Sequence[Effect]) -> None:

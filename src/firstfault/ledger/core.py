@@ -113,6 +113,7 @@ class Ledger:
         self._disk_error = self.store_trouble = ""  # its shell sets the latter, for peers to show
         self.hosts_unheard_s = HEARS_HOSTS_S  # and this
         self.seen_by_hosts: Callable[[], int] = lambda: 0  # the most records that one was told of
+        self.served: Lives = {}  # the last `latest_served` that its shell has synced
         self._strangers: Lives = {}  # these lives have another history
         self._write_began_s = self._rewrite_at_s = math.inf
 
@@ -138,6 +139,22 @@ class Ledger:
         """Whom each member's file lists, if it has been heard."""
         heard = {peer: seen.ping.in_file for peer, seen in self._seen.items() if seen.ping.in_file}
         return {self.member.name: self._names_in_file} | heard
+
+    def latest_served(self) -> Lives:
+        """The latest life in which each member has caught up, by its own word."""
+        said = {peer: seen.ping.served.get(peer, 0) for peer, seen in self._seen.items()}
+        said[self.member.name] = self.member.life * self.member.caught_up
+        return self.served | {n: life for n, life in said.items() if life > self.served.get(n, 0)}
+
+    def whole_members(self) -> set[str]:
+        """Less any whose disk is from before a life in which it is known to have caught up."""
+        told = {peer: seen.ping.served for peer, seen in self._seen.items()}
+        told[self.member.name] = self.served
+        return {
+            name
+            for name in self.member.whole_members() & told.keys()
+            if all(lives.get(name, 0) <= told[name].get(name, 0) for lives in told.values())
+        }
 
     def propose(self, value: bytes, now: Now) -> list[Effect]:
         """For slot len(chosen), if `may_propose`. Watch `chosen`: another value may win it."""
@@ -177,7 +194,7 @@ class Ledger:
         If they do, one of them has accepted each record. A host that has seen more shows that a
         disk only looks whole.
         """
-        whole, present = self.member.whole_members(), _present(standings)
+        whole, present = self.whole_members(), _present(standings)
         if len(whole.intersection(present)) + self._members.majority <= len(self._members.names):
             return describe_loss(name for name in present if name not in whole)
         peers = (seen for peer, seen in self._seen.items() if peer in present)
@@ -390,7 +407,7 @@ class Ledger:
             member.covers, self._misses(now_s), member.name in member.settled, self._release,
             self._strangers, self.store_trouble, self._names_in_file,
             self.hosts_unheard_s < HEARS_HOSTS_S, member.is_whole,
-            0 if self.has_quorum(now_s) else member.memory.frontier,
+            0 if self.has_quorum(now_s) else member.memory.frontier, self.served,
         )  # fmt: skip
 
     def _hold_back(self, now: Now, wait_s: float) -> None:

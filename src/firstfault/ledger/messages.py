@@ -117,6 +117,7 @@ class PeerPing(_Body, frozen=True, tag="Ping"):
     hears_hosts: bool = False
     is_whole: bool | None = False  # see `Member.is_whole`
     frontier: int = 0  # as in `ReadAnswer`, but only while it has no quorum
+    served: Lives = {}  # the latest life in which each is known to have caught up, its own included
 
 
 Body = (

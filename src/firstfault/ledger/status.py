@@ -107,7 +107,7 @@ def describe(
 
 def describe_loss(names: Iterable[str]) -> str:
     return (
-        f"{', '.join(names)} started on a new or damaged disk, or on a copy, so records or"
+        f"{', '.join(names)} started on a new or damaged disk, or an old one, so records or"
         f" acknowledged events may be held only by the absent coordinators. {_BRING_BACK}"
     )
 
