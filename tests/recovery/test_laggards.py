@@ -22,7 +22,7 @@ class Site:
         self.heavy, self.untimed = set(), set()  # replicas, wherever they run
         self.rosters = {name: Roster(name, 3, 0.0) for name in ("c0", "c1")}
         self.laggards = {name: Laggards(self.state, each) for name, each in self.rosters.items()}
-        self.slow, self.deaf = set(), set()
+        self.slow, self.deaf, self.slow_s = set(), set(), 1.5
         dp, policy = 4 * per_host, Policy(swap="root")
         job = Job(dp=dp, ranks_per_host=per_host, hosts=HOSTS, spares=spares, policy=policy)
         for roster in self.rosters.values():
@@ -64,7 +64,7 @@ class Site:
     def _computed_s(self, host, replica):
         if replica in self.untimed:
             return 0.0
-        return 1.5 if host in self.slow or replica in self.heavy else 0.5
+        return self.slow_s if host in self.slow else 1.5 if replica in self.heavy else 0.5
 
     def train_until_swapped(self):
         while not self.state.plans:
@@ -195,3 +195,16 @@ def test_a_host_stays_slow_while_a_block_of_its_quick_replicas_is_timed():
             times = (Timed(f"h{r // 2}", r, 0, 1.5 if r == 0 else 0.5) for r in block)
             speeds.take_round(times, 2.0)
     assert set(speeds.slow) == {"h0"}
+
+
+@pytest.mark.parametrize("heavy", [{1}, set()], ids=["it lasts", "it passes"])
+@pytest.mark.parametrize(("slow_s", "named"), [(1.5, ["h1"]), (3.0, ["h1", "s0"])])
+def test_after_heavy_work_only_a_host_that_is_slower_still_is_named(heavy, slow_s, named):
+    site = swapped_h1(heavy=1)
+    site.train(20)
+    site.heavy = heavy
+    site.train(15)
+    site.slow, site.slow_s = {"s0"}, slow_s
+    site.train(30)
+    assert [host for host, _ in site.incidents] == named
+    assert list(site.state.aside) == site.drained == named[1:]

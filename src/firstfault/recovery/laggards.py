@@ -9,7 +9,8 @@
 | Has such a verdict with no plan, and has lost its place | Its verdict closes as replaced |
 
 If the host that takes over a slow one's place keeps up, that confirms the verdict. If it is slow
-from the start, the work is the cause. Then the first is released, and that place gets only notes.
+from the start, the work is the cause. Then the first is released, and from then on a host in that
+place is held against the pace that the work set.
 
 Each coordinator times the hosts itself, and may have missed steps. So it overturns what the ledger
 says of a host only with steps that came after that record, and names only a host that it hears.
@@ -133,13 +134,9 @@ class Laggards:
             return None
         slow = self._speeds.slow if len(self._speeds.slow) <= MAX_NAMED else {}
         found: dict[str, Slowness | Upsets] = {
-            **{host: seen for host, seen in slow.items() if self._is_heard(host, now)},
+            **{host: seen for host, seen in slow.items() if self._counts(seen, now)},
             **{seen.host: seen for seen in self._flaky(now)},
-            **{
-                seen.host: seen
-                for seen in self._crawling()
-                if slowdown(seen) and self._is_heard(seen.host, now)
-            },
+            **{seen.host: seen for seen in self._crawling() if self._counts(seen, now)},
         }
         unswapped = [each for each in self._incidents("slow", "flaky") if not each.closing]
         named = {host for each in (*unswapped, *state.held()) for host in each.verdict.hosts}
@@ -163,7 +160,7 @@ class Laggards:
 
     def _confirmation(self, incident: Incident) -> Record | None:
         state, (host,) = self._state, incident.verdict.hosts
-        if not incident.is_unconfirmed or incident.cleared:
+        if not _is_in_doubt(incident):
             return None
         successor = state.view.holder(state.job, state.topology.place(incident.verdict.ranks[0]))
         if successor in ("", host) or not self._is_up_to_speed(successor):
@@ -171,19 +168,26 @@ class Laggards:
         reason = f"{successor} keeps up in the same place"
         return records.Close((records.Closing(incident.number, "confirmed", reason),))
 
-    def _is_heard(self, host: str, now: Now) -> bool:
-        return self._roster.silent_s(host, now.mono_s) <= self._roster.patience_s
+    def _counts(self, seen: Slowness, now: Now) -> bool:
+        is_heard = self._roster.silent_s(seen.host, now.mono_s) <= self._roster.patience_s
+        return is_heard and slowdown(seen) is not None and not self._is_its_work(seen)
+
+    def _is_its_work(self, seen: Slowness) -> bool:
+        """Whether this place has been about as slow before, under two hosts in a row."""
+        work = max((each.work_ratio for each in self._swapped_at(seen.host)), default=0.0)
+        return (found := slowdown(seen)) is not None and found.ratio < NAMED_RATIO * work
 
     def _name(self, seen: Slowness | Upsets, now: Now) -> Record | None:
         if isinstance(seen, Upsets):
             return self._rule(seen, now)
-        if not _is_worth_naming(seen):
+        if not _is_worth_naming(seen) or (found := slowdown(seen)) is None:
             return None
-        if (earlier := self._predecessor(seen.host)) is None:
+        earlier = next(self._swapped_at(seen.host), None)
+        if earlier is None or not _is_in_doubt(earlier):
             return self._rule(seen, now)
-        if earlier.cleared:
-            return None
-        return records.Release(earlier.verdict.hosts, automatic=True, incident=earlier.number)
+        return records.Release(
+            earlier.verdict.hosts, automatic=True, incident=earlier.number, work_ratio=found.ratio
+        )
 
     def _rule(self, seen: Slowness | Upsets, now: Now) -> Record | None:
         state = self._state
@@ -224,7 +228,8 @@ class Laggards:
         return plan if swap_s < self._keeping_s(seen, step_s, HORIZON_S + named_s) else None
 
     def _very_slow(self) -> set[str]:
-        return {host for host, seen in self._speeds.slow.items() if _is_worth_naming(seen)}
+        slow = (seen for seen in self._speeds.slow.values() if not self._is_its_work(seen))
+        return {seen.host for seen in slow if _is_worth_naming(seen)}
 
     def _keeping_s(self, seen: Slowness | Upsets, step_s: float, horizon_s: float) -> float:
         """In seconds of one replica's training, like the cost of a swap."""
@@ -287,17 +292,16 @@ class Laggards:
             if incident.verdict.findings[0].trouble in troubles:
                 yield incident
 
-    def _predecessor(self, host: str) -> Incident | None:
-        """The incident in which this place lost a slow holder, if none has kept up there since."""
-        place = self._state.places[host]
-        ranks = self._state.topology.ranks_at(place)
-        swapped = (each for each in self._incidents("slow") if each.plan)
-        latest = next((each for each in swapped if ranks[0] in each.verdict.ranks), None)
-        return latest if latest and latest.is_unconfirmed else None
+    def _swapped_at(self, host: str) -> Iterator[Incident]:
+        """The incidents in which its place lost a slow holder, latest first."""
+        rank = self._state.topology.ranks_at(self._state.places[host])[0]
+        return (e for e in self._incidents("slow") if e.plan and rank in e.verdict.ranks)
 
     def _is_up_to_speed(self, host: str) -> bool:
         """A coordinator that has just started has seen nothing against it yet."""
         state = self._state
+        if (seen := self._speeds.slow.get(host)) and self._is_its_work(seen):
+            return True
         replicas = state.replicas_on([host]).difference(state.view.parked)
         return bool(replicas) and all(
             replica not in state.unproven and self._speeds.has_kept_up(host, replica)
@@ -312,6 +316,11 @@ def _is_another(record: records.SitOut, last: _Upset) -> bool:
     """
     came_back = record.replicas == last.record.replicas and UNFORMED not in record.reason
     return bool(last.out_ns) or came_back
+
+
+def _is_in_doubt(incident: Incident) -> bool:
+    """Whether nothing has yet shown if the host that it swapped was slow, or its work."""
+    return incident.is_unconfirmed and not incident.work_ratio
 
 
 def _is_worth_naming(seen: Slowness) -> bool:

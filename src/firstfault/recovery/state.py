@@ -43,6 +43,7 @@ class Incident(Struct):
     closing: Closing | None = None  # the latest
     cleared_by: int | None = None  # the incident that showed the last of its hosts to be sound
     cleared: frozenset[str] = frozenset()  # those that have been shown to be so far
+    work_ratio: float = 0.0  # if its slow host's successor was slow too, how many times
     restarted: bool = False  # a plan has ended processes that it named, without answering it
     trained: frozenset[int] = frozenset()  # ranks that failed, and have trained since its plan
 
@@ -265,7 +266,7 @@ class JobState:
                 self.removed |= frozenset(record.hosts)
             case records.Release(incident=int(number)):
                 self.standings.withdraw(record.hosts, number)
-                self.incidents[number - 1].cleared = frozenset(record.hosts)
+                self.incidents[number - 1].work_ratio = record.work_ratio
             case records.Release():
                 self.standings.release(record.hosts)
                 if not record.automatic:
