@@ -221,6 +221,8 @@ class Server:
         core, now_s = self._core, self._machine.now().mono_s
         if not (urgent.is_whole and self._ledger_disk.is_whole):
             urgent = replace(urgent, is_whole=False, unrepaired=(core.name,))
+        if core.caught_up and core.ledger.served.get(core.name, 0) < core.ledger.member.life:
+            urgent = replace(urgent, unrepaired=(core.name,))  # its disk may still look old
         has_quorum = core.ledger.has_quorum(now_s)
         return (urgent, *self._reports.current(core.members.names, core.lives, now_s, has_quorum))
 
