@@ -14,9 +14,15 @@ reads, so the loader is loaded there: to the round's start for a round that is p
 in, which always has a batch, and to its last batch otherwise. A dropped attempt at a round's first
 batch goes back to that start too. It used to go back to the end of the round before.
 
+A tester broke the first version twice (training-f7 and training-f8). A `StatefulDataLoader` gave the
+load to the iterator of the round just passed, so `zip` began a new pass: the test's checkpoints had
+all fallen at a pass's start. That iterator is now handed out again. And a sampler that resets only
+at its first item showed a round's start as the end of the pass before. A round's start has a batch,
+so if its iterator ends at once, a new one is made.
+
 It costs one more `state_dict` for each loop with one loader in `own=`, and under `zip` one more copy
-of that state for each replica. It does not cover one call of `steps` that is kept in a variable for
-all rounds.
+of that state for each replica. If one call of `steps` is kept in a variable for all rounds
+(training-f10), the loader is loaded as `zip` asks for its iterator.
 
 **Tests.** `test_a_restart_finds_the_round_that_a_zip_over_the_only_own_loader_has_come_to`, an
 expected failure until now, and

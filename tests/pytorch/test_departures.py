@@ -306,6 +306,15 @@ def by_an_attribute_of_the_step_before(steps, ran):
     return trainer.score
 
 
+def by_an_item_of_the_step_before(steps, ran):
+    state = {"score": 9.0, "model": object()}
+    for step in steps():
+        state["score"] = 2.0 - step
+        if state["score"] < 1.5:
+            break
+    return state["score"]
+
+
 def by_a_numpy_flag(steps, ran):
     done = False
     for step in steps():
@@ -356,6 +365,7 @@ def from_an_inner_for_as_the_end_does(steps, ran):
         by_a_computed_flag,
         by_an_attribute_that_a_method_sets,
         by_an_attribute_of_the_step_before,
+        by_an_item_of_the_step_before,
         by_a_numpy_flag,
         by_a_member_of_an_enum,
         by_a_flag_on_the_line_of_its_if,

@@ -428,30 +428,43 @@ def test_a_restart_finds_the_round_that_a_zip_over_the_only_own_loader_has_come_
     assert done.status == 0 and all(note["epoch"] == note["step"] // 8 for note in done.notes)
 
 
-@pytest.mark.parametrize("kind", ["generator", "torchdata"])
+@pytest.mark.parametrize("kind", ["generator", "torchdata", "sampler"])
 @pytest.mark.parametrize(
-    ("fault", "at"),
-    [("pause", 0), ("pause", 10), ("kill", 10), ("kill", 14), ("kill all", 11), ("kill all", 23)],
+    ("fault", "at", "size"),
+    [
+        ("pause", 0, 5),
+        ("pause", 10, 5),
+        ("kill", 10, 5),
+        ("kill", 14, 5),
+        ("kill all", 11, 5),
+        ("kill all", 11, 3),
+    ],
 )
-def test_each_round_of_a_zip_over_the_only_own_loader_reads_its_own_pass(job, kind, fault, at):
-    if kind == "torchdata":
+def test_each_round_of_a_zip_over_the_only_own_loader_reads_its_own_pass(
+    job, kind, fault, at, size
+):
+    if kind != "generator":
         pytest.importorskip("torchdata")
     done = job(
         """
-        kind, fault, at = sys.argv[1], sys.argv[2], int(sys.argv[3])
+        kind, fault, at, size = *sys.argv[1:3], *map(int, sys.argv[3:])
 
         class Loader(firstfault.torch.Counts):
             def __iter__(self):
-                while self.at < 5:
+                while self.at < size:
                     self.at += 1
                     yield self.at - 1
                 self.at = 0
 
-        loader = Loader(at=0)
+        own = loader = Loader(at=0)
         if kind == "torchdata":
             from torchdata.stateful_dataloader import StatefulDataLoader
-            loader = StatefulDataLoader(range(5))
-        job.track(model, optimizer, counts, own=[loader])
+            own = loader = StatefulDataLoader(range(size))
+        if kind == "sampler":
+            from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
+            own = StatefulDistributedSampler(range(size), 1, 0, shuffle=False)
+            loader = torch.utils.data.DataLoader(range(size), sampler=own)
+        job.track(model, optimizer, counts, own=[own])
         for epoch in range(1000):
             for item, step in zip(loader, job.steps(math.inf)):
                 with step:
@@ -461,7 +474,7 @@ def test_each_round_of_a_zip_over_the_only_own_loader_reads_its_own_pass(job, ki
                             die_once()
                         elif job.replica == 1:
                             time.sleep(6) if fault == "pause" else die_once()
-                    model(torch.ones(2)).sum().backward()
+                    model(torch.ones(2) + job.replica).sum().backward()
                 if step.committed:
                     note(read=[epoch, int(item)])
                 if until_whole(step, after=at + 6):
@@ -470,12 +483,13 @@ def test_each_round_of_a_zip_over_the_only_own_loader_reads_its_own_pass(job, ki
         kind,
         fault,
         at,
+        size,
     )
     assert done.status == 0
     by_step = {(note["replica"], note["step"]): note for note in done.notes}  # after any rollback
     for replica in (0, 1):
         read = [by_step[key]["read"] for key in sorted(by_step) if key[0] == replica]
-        assert len(read) > at and read == [list(divmod(each, 5)) for each in range(len(read))]
+        assert len(read) > at and read == [list(divmod(each, size)) for each in range(len(read))]
 
 
 @pytest.mark.xfail(strict=True, reason="the weights that gave the earlier scores are gone")

@@ -134,3 +134,28 @@ def test_a_tracked_loader_keeps_the_scripts_own_sampler():
     loader = LOADERS["weighted"]()
     Own([loader])
     assert loader.batch_sampler.sampler is loader.sampler
+
+
+@pytest.mark.parametrize("is_tracked", [True, False])
+def test_a_load_does_not_set_back_a_generator_that_the_script_draws_from_too(is_tracked):
+    generator = torch.Generator().manual_seed(0)
+    loader = with_a_sampler(data.RandomSampler, range(12), generator=generator)()
+    own, batches, drawn = Own([generator] * is_tracked + [loader]), for_ever(loader), set()
+    for number in range(8):
+        if number == 4:
+            state = own.dump()
+            next(batches)
+            own.restore(state)
+        next(batches)
+        drawn.add(torch.rand((), generator=generator).item())
+    assert len(drawn) == 8
+
+
+def test_a_pass_keeps_its_order_though_another_loader_reads_the_same_sampler():
+    own, batches = Own([loader := LOADERS["subset"]()]), for_ever(loader)
+    used = list(islice(batches, 5))
+    list(data.DataLoader(range(12), sampler=loader.sampler))
+    state = own.dump()
+    next(batches)
+    own.restore(state)
+    assert sorted([*used, *islice(batches, 7)]) == list(range(12))

@@ -5,37 +5,56 @@ iterator takes its order from the sampler, so none may be made before the script
 """
 
 import copy
-from collections.abc import Callable, Iterator
+import sys
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from functools import cache, wraps
 from itertools import islice
+from traceback import walk_stack
 from typing import Any
 from weakref import WeakKeyDictionary
 
 import torch
 from torch.utils.data import BatchSampler, RandomSampler, SubsetRandomSampler, WeightedRandomSampler
 
+from firstfault.torch import digests
+
 _ORDER = "what the pass was drawn from"
 _RANDOM = RandomSampler, SubsetRandomSampler, WeightedRandomSampler
 
 
 class _Draw:
-    """What one of PyTorch's random samplers has drawn its pass from. They have no state."""
+    """What a loader's pass was drawn from, by one of PyTorch's samplers that have no state."""
 
-    def __init__(self) -> None:
+    def __init__(self, loader: Any, tracked: Collection[object]) -> None:
+        self._indices = id(loader._index_sampler)
+        self._tracked = set(map(id, tracked))
+        self._known: set[bytes] = set()  # digests of the sources that this process has drawn from
         self.source: torch.Tensor | None = None  # the generator's state at the first item
         self.is_loaded = False  # the next pass is to be drawn from that again
         self.is_making = self.has_drawn = False  # an iterator, which may begin a pass many times
 
+    def is_asked(self) -> bool:
+        """Another loader may have the same sampler."""
+        frames = (frame for frame, _ in walk_stack(sys._getframe()))
+        readers = (each.f_locals["self"] for each in frames if each.f_code.co_name == "_next_index")
+        return self.is_making or any(id(each._index_sampler) == self._indices for each in readers)
+
     def items(self, sampler: Any, plain: Callable[[Any], Iterator[int]]) -> Iterator[int]:
-        generator, is_loaded = sampler.generator or torch.default_generator, self.is_loaded
-        now = generator.get_state()
-        self.source = self.source if is_loaded else now
-        self.is_loaded, self.has_drawn = is_loaded and self.is_making, True
-        generator.set_state(self.source)
-        first = list(islice(items := plain(sampler), 1))
-        if is_loaded and generator is torch.default_generator:
-            generator.set_state(now)  # the script draws from it too
+        given, is_loaded = sampler.generator, self.is_loaded
+        source = self.source if is_loaded else (given or torch.default_generator).get_state()
+        self.source, self.is_loaded, self.has_drawn = source, is_loaded and self.is_making, True
+        is_known = (digest := digests.of_tree(source)) in self._known
+        self._known.add(digest)
+        if is_loaded and given and not (is_known or id(given) in self._tracked):
+            given.set_state(source)  # a new process's, whose later passes follow from this one
+        elif is_loaded and given:
+            sampler = copy.copy(sampler)  # the script may have drawn from its generator since
+            sampler.generator = torch.Generator().set_state(source)
+        with torch.random.fork_rng([], enabled=is_loaded and not given):
+            if is_loaded and not given:
+                torch.set_rng_state(source)
+            first = list(islice(items := plain(sampler), 1))
         yield from first
         yield from items
 
@@ -49,7 +68,7 @@ class _Draw:
             self.is_making, self.is_loaded = False, self.is_loaded and not self.has_drawn
 
 
-_DRAWS: WeakKeyDictionary[Any, _Draw] = WeakKeyDictionary()  # by sampler
+_DRAWS: WeakKeyDictionary[Any, list[_Draw]] = WeakKeyDictionary()  # by sampler
 
 
 @cache
@@ -58,8 +77,9 @@ def _follow_draws(kind: Any) -> None:
 
     @wraps(plain)
     def iterate(sampler: Any) -> Iterator[int]:
-        draw = _DRAWS.get(sampler) if type(sampler) is kind else None
-        return draw.items(sampler, plain) if draw else plain(sampler)
+        draws = _DRAWS.get(sampler, []) if type(sampler) is kind else []
+        draw = next((each for each in draws if each.is_asked()), None)
+        yield from draw.items(sampler, plain) if draw else plain(sampler)
 
     kind.__iter__ = iterate
 
@@ -67,8 +87,8 @@ def _follow_draws(kind: Any) -> None:
 def state_of(loader: Any) -> Any:
     made = loader._iterator
     waiting = vars(loader).get("next_iter_state") if made is None else _unread_state(made)
-    state, sampler = waiting or loader.state_dict(), _sampler_of(loader)
-    draw = _DRAWS.get(sampler) if type(sampler) in _RANDOM and not waiting else None
+    state = waiting or loader.state_dict()
+    draw = None if waiting else vars(loader).get("firstfault_draw")
     return state | {_ORDER: draw.source} if draw and draw.source is not None else state
 
 
@@ -88,19 +108,26 @@ def load_with_its_iterator(loader: Any, state: Any) -> None:
         loader._iterator = held
 
 
-def mend_loads(loader: Any) -> None:
+def hand_out_again(loader: Any, is_so: bool) -> None:
+    """Whether its next `iter` gives the iterator that it has."""
+    if loader._iterator is not None and "_initial_iter_for_state_dict" in vars(loader):
+        loader._initial_iter_for_state_dict = is_so
+
+
+def mend_loads(loader: Any, tracked: Collection[object]) -> None:
     """So that an iterator which is made from a state has that state, and goes on from it.
 
     `StatefulDistributedSampler` takes up a new or loaded place only at its first item. Until then
     it reports the pass before, and if no item is read, a load moves the pass after.
     """
-    if not hasattr(loader, "next_iter_state"):
+    if not hasattr(loader, "next_iter_state") or hasattr(loader, "firstfault_draw"):
         return
-    sampler, draw = _sampler_of(loader), _Draw()
+    sampler, draw = _sampler_of(loader), _Draw(loader, tracked)
+    loader.firstfault_draw = draw
     kind: Any = type(sampler)
     if kind in _RANDOM:
         _follow_draws(kind)
-        draw = _DRAWS.setdefault(sampler, draw)
+        _DRAWS.setdefault(sampler, []).append(draw)
     is_late, plain, is_ours = hasattr(sampler, "next_yielded"), loader._get_iterator, False
 
     def make() -> Any:

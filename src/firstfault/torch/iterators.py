@@ -38,7 +38,7 @@ class Source:
         self._resume: tuple[Callable[[], bool], Callable[[], None]] | None = None
         self._as_left = b""  # while that is set, its digest after the latest load or item
         self._unshown: tuple[bytes, Any] | None = None  # its digest after a load, and that state
-        self.is_in_use = False
+        self.is_in_use = self.is_at_a_start = False
         plain = self._plain_iter = kind.__iter__
 
         @wraps(plain)
@@ -96,6 +96,9 @@ class Source:
                 made = made if follows else self._plain_iter(self._iterable)
                 # At the end of a pass, a `zip` must still come to its call of `steps`.
                 item = later if (later := self._first_of(made)) is not _END else item
+            if item is _END and self.is_at_a_start:
+                item = self._first_of(made := self._plain_iter(self._iterable))
+            self.is_at_a_start = False
             self._as_left = self._digest() if self._resume else b""
             self._unshown = None
             if item is _END:

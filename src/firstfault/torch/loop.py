@@ -12,6 +12,8 @@ run in all of them, and no process is ever more than one loop behind the job.
 """
 
 import copy
+from collections import OrderedDict
+from collections.abc import Iterator
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 
@@ -47,6 +49,10 @@ class _OrEarlier(dict[str, float]):
 
     def __missing__(self, name: str) -> float:
         return self._earlier[name]
+
+    def __reduce__(self) -> tuple[type, tuple[()], None, None, Iterator[tuple[str, float]]]:
+        """The script may keep it in its state, which must be plain."""
+        return OrderedDict, (), None, None, iter(self.items())
 
 
 class Loop:
@@ -435,7 +441,9 @@ class Loop:
         if self._noted_since != self._since:  # a batch has counted that it knew nothing of
             self._noted_since, own.top, own.late, own.lap = self._since, b"", {}, None
         latest = own.first if self._lacks_a_batch else self._latest_own
-        latest = own.lap.start if own.lap and own.lap.start else latest
+        start = own.lap.start if own.lap else b""
+        latest = start or latest
         if has_read or latest != self._restored:
             own.rewind(latest)
+            own.expect_an_item(bool(start))
         self._restored = latest

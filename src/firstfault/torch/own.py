@@ -46,7 +46,7 @@ class Own:
         self._as_left: list[bytes] | None = None  # digests, as the loop before it ended
         for each in objects:
             if isinstance(each, DataLoader):
-                dataloaders.mend_loads(each)
+                dataloaders.mend_loads(each, objects)
         self._sources = [iterators.source_of(each) for each in objects]
         self.has_one_loader = sum(isinstance(each, Iterable) for each in objects) == 1
         self._given = [Given([each]) for each in objects]
@@ -94,6 +94,26 @@ class Own:
             self._load(index, data)
             if source := self._sources[index]:
                 source.loaded_back(partial(self._load, index, data))
+
+    def restore_for_iter(self, data: bytes) -> None:
+        """Until `read_on`, `iter` goes on from there, though it would begin a new pass."""
+        self.restore(data)
+        for index, each in enumerate(self.objects):
+            if isinstance(each, DataLoader):
+                dataloaders.hand_out_again(each, True)
+            elif source := self._sources[index]:
+                self._load(index, data)
+                source.loaded_back(None)
+
+    def read_on(self) -> None:
+        for each in self.objects:
+            if isinstance(each, DataLoader):
+                dataloaders.hand_out_again(each, False)
+
+    def expect_an_item(self, is_so: bool) -> None:
+        """After a load to a lap's start, which may look just like the end of the pass before."""
+        for source in filter(None, self._sources):
+            source.is_at_a_start = is_so
 
     def rewind(self, data: bytes) -> None:
         """For an attempt that does not count, to before the lines that led to it."""

@@ -87,7 +87,7 @@ class Passage:
         self._alone: Loop | None = None  # one that it has left, and its twins have not
         self._call: Call | None = None  # the latest, as it was made
         self._lap_start = b""  # own state as the latest `for` began
-        self._lap_to_pass: Call | None = None
+        self._lap_to_pass: Marks | None = None
         self._tracked: list[object] = []
         self._total = self._number = self._phase = 0  # of the latest loop
         self._phases = Phases()
@@ -118,9 +118,8 @@ class Passage:
 
     def steps(self, frame: FrameType, total: int, manual: bool) -> Steps:
         call = Call.at(frame, total, self._phases.begun, self._tracked)
-        if self.start and self.is_tracking and self.start.load_for_lap(call):
-            self._lap_to_pass = call
-        return Steps(partial(self._steps, call, manual), self._note_lap)
+        self._load_for_lap(call)
+        return Steps(partial(self._steps, call, manual), partial(self._note_lap, call))
 
     def phases(self, phases: Iterable[T]) -> Iterator[T]:
         if self.is_tracking:
@@ -130,8 +129,15 @@ class Passage:
         finally:
             self._pass_edge()
 
-    def _note_lap(self) -> None:
+    def _load_for_lap(self, call: Call) -> None:
+        is_earlier = self.start and self.is_tracking and self.start.load_for_lap(call)
+        self._lap_to_pass = call.rounds if is_earlier else None
+
+    def _note_lap(self, made: Call) -> None:
         if self.is_tracking and self._point.state.own.has_one_loader:
+            # One call may be iterated in every round.
+            if self.start and (rounds := marks_at(_caller(), self._tracked)) != made.rounds:
+                self._load_for_lap(replace(made, rounds=rounds))
             with suppress(RefusalError, NotPlainError):  # the loop's start says so
                 self._lap_start = self._point.state.own.dump()
 
@@ -244,7 +250,7 @@ class Passage:
         rounds = marks_at(_caller(), self._tracked)
         call = replace(made, phase=self._phases.begun, rounds=rounds)
         lap = self._take_lap(rounds)
-        is_an_earlier_lap = made is self._lap_to_pass and made.rounds == rounds
+        is_an_earlier_lap = self._lap_to_pass == rounds
         is_alike = (call.total, call.phase) == (self._total, self._phase)
         before, alone, self._call, self._alone = self._call, self._alone, made, None
         if alone and made == before and call.phase == self._phase:

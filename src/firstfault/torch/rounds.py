@@ -88,11 +88,12 @@ def variables_of(frame: FrameType) -> Iterator[dict[str, Any]]:
 
 
 def look_up(path: str, variables: Mapping[str, Any], globals_: Mapping[str, Any]) -> Any:
-    """The value of a name such as `counts.done`, found without running any of the script's code."""
+    """The value of a name such as `counts.done` or `state.[done]`. It runs no script's code."""
     name, *attributes = path.split(".")
     value = variables.get(name, globals_.get(name, MISSING))
     for attribute in attributes:
-        value = attributes_of(value).get(attribute, MISSING)
+        holder = value if type(value) is dict and attribute[0] == "[" else attributes_of(value)
+        value = holder.get(attribute.strip("[]"), MISSING)
     return value
 
 

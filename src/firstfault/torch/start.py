@@ -53,6 +53,7 @@ class Start:
         self._has_passed = self._has_passed_a_call = False
         self._late: dict[int, bytes] = {}
         self._late_lap: Lap | None = None
+        self._has_loaded_for_lap = False
         self._first_lap: Call | None = None  # the job's latest call, if it passed that as a lap
         self.knows_replicas = False  # the script has asked how many there are
         # Each rank has gone by the view at its own start, and the replica may have sat out between.
@@ -146,7 +147,10 @@ class Start:
         is_under_way = reads_on and not is_before and not self._late_lap
         with suppress(ValueError):
             if wanted.start and (is_before or name == wanted.name):
-                own.restore(course.own[self._runtime.replica][1] if is_under_way else wanted.start)
+                _, after = course.own[self._runtime.replica]
+                own.restore_for_iter(after if is_under_way else wanted.start)
+                self._has_loaded_for_lap = True
+                own.expect_an_item(not is_under_way)
         return is_before
 
     def departure(self) -> Departure | None:
@@ -181,6 +185,9 @@ class Start:
 
     def place(self, call: Call, is_an_earlier_lap: bool) -> Call | None:
         """The call to enter, or None if the job has it behind it."""
+        if self._has_loaded_for_lap:
+            self._has_loaded_for_lap = False
+            self._point.state.own.read_on()
         if not (self._first_lap and self._first_lap.line == call.line):
             self._first_lap, placed = None, self._place(call)
             if not (placed and is_an_earlier_lap and self._is_at_latest):

@@ -7,6 +7,7 @@ own, and so is one that began with another name or number there than in the job,
 
 from collections.abc import Iterable, Mapping, Sequence
 from enum import Enum, EnumType
+from operator import itemgetter
 from types import FrameType
 from typing import Any, NamedTuple
 
@@ -86,7 +87,7 @@ def take(
     entry: Entry,
 ) -> None:
     """Gives the frame the job's values. Those not in `began_with` are alike in all twins."""
-    for path, value in theirs.items():
+    for path, value in sorted(theirs.items(), key=itemgetter(0)):  # a dict before its items
         if path not in ours or _print_of(own := ours[path]) == _print_of(value):
             continue
         began = began_with.get(path)
@@ -100,7 +101,10 @@ def take(
 def _assign(frame: FrameType, path: str, value: Any) -> None:
     holder, _, name = path.rpartition(".")
     if holder:
-        if (each := read(frame, [holder], Tracked())[holder]) is not MISSING:
+        each = read(frame, [holder], Tracked())[holder]
+        if type(each) is dict:
+            each[name.strip("[]")] = value
+        elif each is not MISSING and name[0] != "[":
             object.__setattr__(each, name, value)
     elif _is_local(frame, name):
         with variables_of(frame) as variables:

@@ -156,7 +156,15 @@ def _after(path: str, loop: ast.For) -> Iterator[ast.stmt]:
 
 
 def _paths_in(roots: Iterable[ast.AST]) -> set[str]:
-    return {path for root in roots for node in ast.walk(root) if (path := path_of(node))}
+    return {path for root in roots for node in ast.walk(root) if (path := _path_of(node))}
+
+
+def _path_of(node: ast.AST) -> str | None:
+    """Also of a dict's item, such as `state["done"]`."""
+    if not isinstance(node, ast.Subscript):
+        return path_of(node)
+    key, holder = getattr(node.slice, "value", None), _path_of(node.value)
+    return f"{holder}.[{key}]" if holder and type(key) is str and key.isidentifier() else None
 
 
 def _has_a_call(root: ast.AST) -> bool:
