@@ -12,7 +12,8 @@ starts from the folder's latest complete checkpoint of that job, and tells the l
 such a plan, so this loads no fenced rank's work.
 
 **Test.** `test_a_restart_loads_a_checkpoint_that_the_ledger_missed_only_if_its_plan_allows` in `tests/rank/test_folder.py`, one in
-`tests/recovery/test_planner.py`, and the case, which failed before. The audit's `restores` lets only such a plan begin later.
+`tests/recovery/test_planner.py`, and the case, which failed before. The audit's `restores` lets only such a plan begin later, and only
+from a step that it saw applied before the plan. Our first version took any later step, which a reader found too loose.
 
 **What stays.** If a replica's hosts are all still silent, it may be training behind a cut, so the plan names one checkpoint as before.
 That goes back too far only if no agent that is heard knew of the later one.

@@ -150,7 +150,10 @@ def removals(record: Record) -> Iterator[str]:
 
 
 def restores(record: Record) -> Iterator[str]:
-    """A full restart goes on from exactly its plan's checkpoint, and loses none of the ledger's."""
+    """A full restart goes on from its plan's checkpoint, and loses none of the ledger's.
+
+    One that allows a later checkpoint may go on only from a step that was applied before it.
+    """
     recorded = 0
     for entry in record.entries if record.job.get("elastic") else ():
         if entry.record["type"] == "Checkpointed":
@@ -160,8 +163,9 @@ def restores(record: Record) -> Iterator[str]:
             if step < recorded:
                 yield f"epoch {epoch} loads step {step}, though the ledger holds step {recorded}"
             steps = [n["step"] for n in record.of("step") if n["generation"] == epoch]
-            first = min(steps, default=step + 1)
-            if first != step + 1 and not (entry.plan.get("or_later") and first > step):
+            before = (n["step"] for n in record.of("step") if n["at_s"] < entry.at_s)
+            latest = max([step, *before]) if entry.plan.get("or_later") else step
+            if not step < min(steps, default=step + 1) <= latest + 1:
                 yield f"epoch {epoch} was to load step {step}, and began with step {min(steps)}"
 
 

@@ -152,6 +152,10 @@ LIES = {
     ),
     "restores: the ledger holds step 5": lambda d: d.record(3, "Checkpointed", checkpoint=[0, 5]),
     "restores: began with step 1": lambda d: d.plan(4, restore=[0, 5]),
+    "restores: began with step 51": lambda d: (
+        d.plan(4, or_later=True),
+        [n.update(step=n["step"] + 50) for n in d.notes if n["kind"] == "step" and n["epoch"] == 2],
+    ),
     "paused: epoch 1": lambda d: d.entry(1).update(record={"type": "Pause"}),
     "starts: twice": lambda d: d.add("rank_start"),
     "starts: no plan": lambda d: d.add("rank_start", generation=1),
