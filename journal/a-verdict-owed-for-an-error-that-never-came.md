@@ -8,6 +8,6 @@ when the run ended.
 **Cause.** The checker. That error strikes at the next step, and the simulator drops it at a full restart. No rank
 raised, and the 60.4 s were the rest of the run.
 
-**Fix.** Its clock stops at that restart, as a crash's does.
+**Fix.** Its clock stops at that restart, if no step came between.
 
 **Test.** `tests/virtual/regressions/error-that-a-full-restart-forestalls.toml`, which failed before.

@@ -63,8 +63,9 @@ def _overtaken_s(run: Run, hit: Injected) -> float:
             if ended and made.at_s > hit.at_s - ORDER_S:
                 return made.at_s
         elif isinstance(hit.fault, faults.CommonCause) and hit.fault.mode == "raise":
-            if plan.scope == "full" and made.at_s > hit.at_s:  # it does not outlive that
-                return made.at_s
+            has_struck = any(hit.at_s <= step.at_s < made.at_s for step in run.steps)
+            if plan.scope == "full" and made.at_s > hit.at_s and not has_struck:
+                return made.at_s  # it does not outlive that
         elif made.at_s > hit.at_s and not _struck(run, hit, made.at_s):
             return made.at_s
     return math.inf
