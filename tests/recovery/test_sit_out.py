@@ -104,6 +104,25 @@ def test_a_new_process_goes_by_its_twins_history_and_may_warm_up():
     assert site.after() == (1,)
 
 
+def test_a_joiner_gets_twice_as_long_after_each_try_that_a_stop_has_ended():
+    site = Site()
+    site.record(records.SitOut((1,), "a test"))
+    for limit_s in (4.0, 8.0, 16.0, 4.0):
+        site.record(records.Admit((1,), at_once=True))
+        site.after(20.0)
+        for rank in range(8):
+            site.rank(rank, FURTHER)
+        site.rank(2, HERE, "idle", for_s=limit_s - 0.1, needed_s=1.0)
+        assert site.after() == ()
+        site.rank(2, HERE, "idle", for_s=limit_s, needed_s=1.0)
+        assert site.after() == (1,)
+        record = site.model.next_record()
+        if limit_s == 16.0:
+            site.record(records.Healed((1,)))
+        site.record(record)
+        site.rank(2, FURTHER)
+
+
 def test_a_wait_on_a_stage_that_moves_is_no_stop_however_long():
     site = Site()
     site.rank(3, HERE, "inside", for_s=500.0)

@@ -98,6 +98,7 @@ class JobState:
         self.stopped: set[int] = set()  # parked replicas that wait for `resume`
         self.healing_retries: Counter[int] = Counter()  # in a row, by replica
         self.failed_starts: Counter[int] = Counter()  # likewise, whoever was blamed
+        self.vain_joins: Counter[int] = Counter()  # likewise, ended by a stop before any step
         self.planned = 0  # `slot` at the latest plan, or at the job's start
         self.resumed = 0  # `slot` at the latest `resume`
         self.retried = 0  # likewise, of one that ended no pause, and so asks for another try
@@ -227,6 +228,8 @@ class JobState:
             case records.Return():
                 self.standings.bring_back(record.hosts, entry.wall_ns)
             case records.SitOut():
+                if not record.upset:
+                    self.vain_joins.update(self.unproven.intersection(record.replicas))
                 self.sitting.update(dict.fromkeys(record.replicas, record))
                 self.unproven.update(record.replicas)
                 self._next_view(True, healing=_with(self.view.healing, record.replicas))
@@ -338,7 +341,7 @@ class JobState:
         self.added = {host: None for host in self.added if host not in own}
         self.unproven, self.sitting = set(range(record.job.dp)), {}
         self.untrained, self.planned = set(self.unproven), self.slot
-        self.healing_retries, self.failed_starts = Counter(), Counter()
+        self.healing_retries, self.failed_starts, self.vain_joins = Counter(), Counter(), Counter()
 
     def _rule(self, record: records.Ruling, wall_ns: int) -> None:
         incident = Incident(
@@ -431,6 +434,7 @@ class JobState:
     def _stop_sitting(self, replicas: tuple[int, ...]) -> None:
         for replica in replicas:
             self.sitting.pop(replica, None)
+            del self.vain_joins[replica]
 
     def _next_view(self, at_once: bool, **changes: object) -> None:
         number = self.view.number + 1

@@ -15,6 +15,7 @@ What a rank *needed* is the longest of what its own latest steps took and what i
 taken at the same point, so a pause that all replicas share drops nobody. A rank that waits in an
 operation may be waiting for one that moves. So a wait inside a replica counts only when all that it
 leads to have stopped, and a wait across replicas only when no other replica could be its cause.
+No twin shows what loading the state needs, so a joiner gets twice as long after each try in vain.
 
 Replicas sit out all together or not at all, and only if `min_replicas` others hold the state.
 Hearing a heartbeat takes constant time. Only the replicas that have a late rank are looked at.
@@ -37,6 +38,7 @@ from firstfault.wire.messages import Duty, Heartbeat, Late
 LOOK_EVERY_S = 0.02  # at most, however many heartbeats bring news
 REST_S_PER_HOST = 3e-5  # with a late rank; several times what a look spends on it
 REASONS_GIVEN = 3
+MAX_DOUBLINGS = 6  # past the stall limit, where a verdict takes over
 ENDED = "a process has ended"
 UNFORMED = "the group across replicas does not form with it"
 
@@ -296,7 +298,8 @@ class SitOuts:
             state, duty = self._state, part.duty
             if duty.generation == state.view.lineage and duty.replica in state.unproven:
                 needed_s = max(widened_s(needed_s, steps=1), limits.warm_up_s)  # the job's first
-        return still_s >= limits.stopped_s(needed_s)
+        doublings = min(self._state.vain_joins[part.duty.replica], MAX_DOUBLINGS)
+        return still_s >= limits.stopped_s(needed_s) * (1 << doublings)
 
     def _is_held_up(self, part: Part, late: Late) -> bool:
         limit_s = self._limits.late_s(self._twins.needed_s(part, late))
