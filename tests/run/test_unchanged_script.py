@@ -62,16 +62,18 @@ def test_four_agents_name_the_host_and_restart_the_job(run, tmp_path, fault, vic
 
 @pytest.mark.parametrize(
     ("trouble", "said"),
-    [("raise KeyError('labels')", "KeyError: 'labels'"), ("time.sleep(600)", "never entered")],
-    ids=["exception", "hang"],
+    [
+        ("raise KeyError('labels')", "KeyError: 'labels'"),
+        ("time.sleep(600)", "never entered"),
+        ("import atexit; atexit.register(time.sleep, 600); {}['labels']", "KeyError: 'labels'"),
+    ],
+    ids=["exception", "hang", "exception and no exit"],
 )
 def test_it_sees_the_collectives_that_ddp_issues_from_cpp(run, tmp_path, trouble, said):
     script = tmp_path / "ddp.py"
     script.write_text(DDP.format(trouble=trouble))
 
-    # On a busy machine, a rank that has raised can take longer than this to exit.
-    timer = ["--collective-timeout=4"] * ("sleep" in trouble)
-    job = run("--local-hosts=3", "--spares=1", *timer, "--max-restarts=3", script)
+    job = run("--local-hosts=3", "--spares=1", "--collective-timeout=4", "--max-restarts=3", script)
 
     assert job.wait() == 0
     told = [line for line in job.output.splitlines() if line.startswith("[firstfault]")]

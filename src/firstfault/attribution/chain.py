@@ -28,6 +28,7 @@ def finding(case: Case, claim: Claim) -> Finding:
     waiting -= sum(case.graph.node_of[rank] in waits for rank in claim.ranks)  # the odd ones out
     chain = [
         *map(_clipped, claim.links),
+        *_raised(case.facts, claim),
         *_stack(case.facts, claim),
         *_wait_links(case, claim, behind),
     ]
@@ -59,6 +60,15 @@ def finding(case: Case, claim: Claim) -> Finding:
         failure=claim.failure,
         proof=claim.proof,
     )
+
+
+def _raised(facts: Facts, claim: Claim) -> list[Link]:
+    for rank in claim.ranks:
+        snapshot = facts.snapshots.get(host := facts.host(rank))
+        if snapshot and (line := snapshot.raised.get(rank)):
+            text = f"rank {rank} has neither moved nor exited since it raised: {line}"
+            return [Link("stack", host, text, facts.cite(host), rank)]
+    return []
 
 
 def _stack(facts: Facts, claim: Claim) -> list[Link]:

@@ -121,3 +121,5 @@ class Snapshot(Struct, frozen=True, array_like=True, gc=False):
     # The Python stack of one rank that has stalled and waits on nobody, innermost frame first.
     stacks: dict[int, tuple[str, ...]] = {}
     watched_s: float | None = None  # since this agent started; it knows of no earlier pause
+    # The exception that one such rank printed after its last move, as when it is slow to exit.
+    raised: dict[int, str] = {}

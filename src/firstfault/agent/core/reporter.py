@@ -9,12 +9,14 @@ asks until a report has said that nothing is stalled. Until then its heartbeats 
 stall to tell of. A followed host that is only waiting or moving takes its turn (see `pace`).
 """
 
+from collections.abc import Iterator
 from math import inf
 
 from firstfault.agent.core.contract import Inventory
 from firstfault.agent.core.pace import Pace
 from firstfault.agent.core.ports import Ports
 from firstfault.agent.core.probes import Prober
+from firstfault.agent.core.process import Process
 from firstfault.agent.core.recorder import Recorder
 from firstfault.agent.core.stillness import COALESCE_S, PAST_S, Pauses, Stillness
 from firstfault.agent.core.supervisor import Supervisor
@@ -33,6 +35,7 @@ _TEXTS = {
     "moving": "positions",
     "probe": "probe results",
 }
+MAX_RAISED_CHARS = 300
 
 
 class Reporter:
@@ -249,15 +252,27 @@ class Reporter:
             noted=self.noted,
             stacks=self._stacks(),
             watched_s=now_s - self._started_at_s,
+            raised=self._raised(),
         )
 
     def _stacks(self) -> dict[int, tuple[str, ...]]:
+        for process in self._idle():
+            moved_at_s = process.progress.moved_at_s
+            stack = self._inventory.stack(process.rank, process.generation, moved_at_s)
+            return {process.rank: stack} if stack else {}
+        return {}
+
+    def _raised(self) -> dict[int, str]:
+        for process in self._idle():
+            if (error := process.words.error(process.progress.moved_at_s)) and error.site:
+                return {process.rank: error.line[:MAX_RAISED_CHARS]}
+        return {}
+
+    def _idle(self) -> Iterator[Process]:
         for process in self._supervisor.current:
             at = process.progress
             if process.stall and not (process.ended or at.pending or at.state == "finished"):
-                stack = self._inventory.stack(process.rank, process.generation, at.moved_at_s)
-                return {process.rank: stack} if stack else {}
-        return {}
+                yield process
 
     def _learn(self, number: int, regroup: int, epoch: int, now_s: float) -> None:
         self.view = max(self.view, number)
