@@ -117,3 +117,12 @@ def test_a_position_fits_the_board_however_many_channels_are_used(tmp_path):
     for number in range(1000):
         tracker.complete(tracker.begin([Part(f"{number:0200}@0>1", "send")]))
     assert f"{999:0200}@0>1" in board.read().done
+
+
+def test_a_failure_that_both_the_sweep_and_the_waiter_see_keeps_its_operation(tracker, published):
+    first, second = (tracker.begin([Part("dp", "allreduce")]) for _ in range(2))
+    for call in (first, second):
+        tracker.fail(call)
+        tracker.block(call)
+        tracker.fail(call)
+    assert (published[-1].state, pending(published)) == ("failed", [("dp", 1)])

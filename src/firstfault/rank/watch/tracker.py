@@ -193,10 +193,11 @@ class Tracker:
                 return
             self._open.pop(call, None)
             self._queued.discard(call)
-            if self._state == "failed":  # the first failure is the one that says whom it waited on
-                self._blocking.pop(call, None)
-            else:
+            # The first failure is the one that says whom it waited on. Two threads may tell of it.
+            if self._state != "failed":
                 self._blocking = {call: None} | self._blocking
+            elif call is not next(iter(self._blocking), None):
+                self._blocking.pop(call, None)
             call.failed, call.poll, call.has_started = True, None, None
             self._state, self._allowed_s, self._failed_at_s = "failed", 0.0, self._clock()
             self._report()
