@@ -286,3 +286,17 @@ def test_a_successor_does_not_renew_the_allowance_of_a_rank_that_has_published_n
     second.do("on_message", "c0", orders())
     second.wait(1.0)
     assert [position.still_s for position in second.snapshots()[0].positions] == [30.0, 30.0]
+
+
+@pytest.mark.parametrize("starved", [True, False])
+def test_passes_that_a_starved_agent_missed_are_not_one_long_pass(starved):
+    driver = Driver.training()
+    for count in range(1, 5):
+        if starved:
+            driver.now_s += 4
+        else:
+            driver.wait(4)
+        driver.publish(0, computed_s=3.5 * count)
+        driver.do("on_progress")
+    driver.wait(1)
+    assert bool(driver.beat.duties[0].long_passes_s) == (not starved)

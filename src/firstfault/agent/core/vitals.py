@@ -44,7 +44,8 @@ class Vitals:
         self._supervisor, self._pauses = supervisor, pauses
         self._ranks: dict[Process, _Rank] = {}
         self._lulls: dict[int, tuple[Lull, ...]] = {}  # by replica
-        self.wake_at = inf
+        self.wake_at = self._looked_at_s = inf
+        self._missed_s = 0.0  # for how long this agent was paused between its latest two looks
         self.has_news = False
         self.set_job(Job(hosts=()))
 
@@ -56,6 +57,8 @@ class Vitals:
     def complete(self, duties: tuple[Duty, ...], now_s: float) -> tuple[Duty, ...]:
         """Looks at every rank, and adds what it finds to the duties."""
         self.wake_at, self.has_news = inf, False
+        since_s, self._looked_at_s = min(self._looked_at_s, now_s), now_s
+        self._missed_s = now_s - since_s - self._pauses.awake_s(since_s, now_s)
         current = self._supervisor.current
         if not self._job.elastic or not current:
             return duties
@@ -106,7 +109,8 @@ class Vitals:
     def _follow(self, rank: _Rank, at: Progress, replica: int, now_s: float) -> None:
         before, rank.at = rank.at, at
         if at.computed_s > before.computed_s:
-            rank.passes_s.append(at.computed_s - before.computed_s)
+            # Any number of passes may have ended while it was not looking.
+            rank.passes_s.append(max(0.0, at.computed_s - before.computed_s - self._missed_s))
         if at.moved_at_s != before.moved_at_s:
             still_s = self._pauses.awake_s(before.moved_at_s, at.moved_at_s)
             doing, needed_s = self._doing(before), rank.rhythm.needed_s(before)
