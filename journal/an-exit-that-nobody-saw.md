@@ -15,3 +15,7 @@ by the watcher leaves the same traces as a kill of both, which is the usual way 
 
 **Test.** `test_a_rank_whose_waiter_was_killed_is_judged_by_its_status` in `tests/agent/test_exits.py`, seen to
 fail without the fix. It replaces an expected failure that gave the core the very input of a kill.
+
+**Also considered.** With no strike for an unknown status, a host that kills both processes again and again would never be set
+aside where the kernel's log cannot be read. Taking such an exit for a finish would report success for a rank that was killed as it
+saved. Wrapping `os._exit` would take a lock in signal handlers, where it is often called. None was built.
