@@ -15,5 +15,9 @@ such a plan, so this loads no fenced rank's work.
 `tests/recovery/test_planner.py`, and the case, which failed before. The audit's `restores` lets only such a plan begin later, and only
 from a step that it saw applied before the plan. Our first version took any later step, which a reader found too loose.
 
-**What stays.** If a replica's hosts are all still silent, it may be training behind a cut, so the plan names one checkpoint as before.
-That goes back too far only if no agent that is heard knew of the later one.
+**Hosts that boot apart.** Another tester (training-g4) had the first host back force the full restart, while the rest were silent. A
+step needs the vote of every replica that trains, so one of those being dead is enough, and the others may be silent.
+`test_or_after_one_whose_other_hosts_are_not_back_yet` and that case show it.
+
+**What stays.** If no host of the job ever returns, nothing shows that its ranks have ended, so a plan on spares names one checkpoint as
+before. Later ones stay in the folder until their steps are done again.

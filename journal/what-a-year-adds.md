@@ -6,7 +6,8 @@
 can record. [The figures](../docs/performance.md#the-ledger) show nothing that would end it. The worst is the first start on new
 code, which replays every record, so an upgrade that stops all coordinators is an outage of that length. Incidents were
 measured apart, on 80 hosts. At full size a bundle is about 0.3 MB, so 5,000 incidents with up to three bundles each come to
-under 5 GB. That is an estimate, and so is the reading of it that each start does. Deleting volumes would break the promise
+under 5 GB. That is an estimate. A start checks such volumes at 0.7 s of CPU for each GB, in 54 MiB of memory (one run on 1 GB, from
+memory), so it takes a few seconds and the disk's time to read them. Deleting volumes would break the promise
 that every verdict can be replayed, and an empty disk could no longer catch up.
 
 **Checkpoints with no coordinator.** A writer that is cut off cannot tell an outage from its own replacement. In the second case

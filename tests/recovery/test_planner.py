@@ -63,6 +63,14 @@ def test_a_later_checkpoint_may_be_loaded_only_after_a_reboot_that_ended_every_r
     assert (plan.scope, cluster.state.view.or_later) == ("full", or_later)
 
 
+@pytest.mark.parametrize("silent", [(), ("h2", "h3")])
+def test_or_after_one_whose_other_hosts_are_not_back_yet(silent):
+    cluster = Cluster(2, dp=2, elastic=True, min_replicas=2, policy=Policy(max_full_restarts=3))
+    lost = verdict("h0", trouble="lost")
+    plan = cluster.fail(lost, dead=(0,), is_heard=lambda host: host not in silent)
+    assert (plan.scope, plan.or_later) == ("full", bool(silent))
+
+
 def test_enough_spares_move_the_whole_replica_and_only_the_root_is_quarantined():
     cluster = Cluster(spares=2)
     plan = cluster.fail(verdict("h3"))

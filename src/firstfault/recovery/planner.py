@@ -285,10 +285,17 @@ class Planner:
         spares = [host for host in self._supply.spares if host not in unfit]
         return Placement(self._topology, holders, self._barred, spares, immovable)
 
+    def _none_trains(self) -> bool:
+        """Hosts boot in their own time. One that is silent can commit no step without the rest."""
+        state, supply, members = self._state, self._supply, set(self._view.members(self._job))
+        silent = state.replicas_on(host for host in state.places if not supply.is_heard(host))
+        alive = (members | state.sitting.keys()).difference(supply.dead)
+        is_blocked = not (members - state.unproven).isdisjoint(supply.dead)
+        return not alive or (is_blocked and alive <= silent)
+
     def _may_have_saved_unheard(self, verdicts: Iterable[Verdict]) -> bool:
         has_rebooted = any(f.trouble == "lost" for each in verdicts for f in each.findings)
-        with_state = {*self._view.members(self._job), *self._state.sitting}
-        have_ended = has_rebooted and with_state.issubset(self._supply.dead)
+        have_ended = has_rebooted and self._none_trains()
         # A lineage that has not trained has yet to tell what it found.
         is_untold = self._view.or_later and not self._state.has_trained
         return self._job.elastic and (have_ended or is_untold)

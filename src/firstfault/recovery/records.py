@@ -69,7 +69,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     vacant: tuple[int, ...] = ()  # those of a `stopped` plan's that do only wait for a host
     false_start: bool = False  # the last plan's ranks could not meet, so this is no further restart
     # Hosts have rebooted, so a later checkpoint than `restore` may never have been told of. And
-    # every replica had ended, so any in the folder is of a step from before this plan.
+    # no replica could train on, so any in the folder is of a step from before this plan.
     or_later: bool = False
 
 

@@ -325,6 +325,7 @@ class Roster:
             unfit={host for host in resting if self.is_unfit(host, state.job.code, state)},
             unready={host for host in resting if not self.beats[host].healthy},
             dead=self._dead_replicas(state),
+            is_heard=lambda host: self.silent_s(host, now_s) <= self.patience_s,
         )
 
     def _dead_replicas(self, state: JobState) -> set[int]:
