@@ -7,7 +7,7 @@ and never keeps the host from being healthy. Either of these shows that:
 - since the port went down, every rank that talks to other hosts has gone on doing so.
 
 One group's traffic may have a port of its own. So for as long as a step may take, a port counts
-again if a rank stalls in a channel that has not gone on since.
+again if a rank stalls in a channel that has not gone on since, and is timed from that stall.
 """
 
 import re
@@ -98,7 +98,9 @@ class Ports:
             return self.job is not None
         has_gone_on = port.since.has_gone_on(processes, self.job)
         waiting = port.since.waiting_on_the_untried(processes, self.job)
-        if any(process.stall for process in waiting):
+        if stalls_at_s := [process.progress.moved_at_s for process in waiting if process.stall]:
+            if not port.counts:  # it held nothing up until then
+                port.down_at_s = max(port.down_at_s, min(stalls_at_s))
             port.passed_at_s = None
         elif has_gone_on and port.counts:
             port.passed_at_s = now_s
