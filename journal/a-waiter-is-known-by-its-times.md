@@ -14,6 +14,7 @@ another host must be shown to have been late. Words now only add to this: they c
 On seven real torchrun jobs, the three waiters were no longer convicted, and the four culprits still were.
 
 **A wrong first version** cleared one of two hosts that had raised the same error, and so convicted the other. An existing test showed it.
+The check that mended that took a third host's caught error for such a rival, and convicted the waiter again (tools-f2). A rank that went on to wait is none.
 
 **Cost.** The only host that logs steps is a candidate, and no more, if it works alone for a while and then raises `ValueError` or the like.
 

@@ -7,10 +7,13 @@ operations out of order.
 
 **Cause.** The watcher published the oldest wait of any thread, so the hung rank seemed to wait.
 
-**Fix.** A thread is *aside* if the main thread communicates more than it does, or has since it began to. Its operations are listed behind
-the script's own, and are the rank's wait only while the main thread waits in `threading`, as for a future's result. Its time-out does not
-make the rank a victim. To ignore all other threads was rejected, since some scripts train in one.
+**Fix.** The operations of `async_save`'s thread are listed behind the script's own. They are the rank's wait only while the main thread waits in
+`threading`, as for the future's result, and their time-out does not make the rank a victim.
 
-**Limits.** A main thread that polls for such a thread looks idle. That thread's operations still count as moves. Elastic scripts are as before.
+**A first fix made a worse bug,** which another independent model tester found (tools-f1). It set aside any thread that communicated less than the
+main one. A script that received in a thread, and waited for it in a `SimpleQueue` or in asyncio, then looked hung, and its host was named.
+Nothing shows all the ways in which a script may depend on a thread, so every other thread's wait is the rank's again.
 
-**Test.** `tests/run/test_threads.py`. The script failed before the fix.
+**What is open.** A saving thread of the script's own still hides a hang, for that reason. Elastic scripts are as before.
+
+**Test.** `tests/run/test_threads.py`, in which the open part is an expected failure. Both scripts failed before their fixes.

@@ -281,6 +281,24 @@ def test_the_only_host_that_logs_steps_stands_still_and_raises(tmp_path, words, 
     assert judged(tmp_path, files) == ("attributed" if named else "ambiguous", (SOUND,))
 
 
+@pytest.mark.parametrize("by", [0, None])
+def test_an_error_that_a_third_host_caught_does_not_hide_the_waiters_times(tmp_path, by):
+    endings = {
+        0: raised("KeyError: 'lr'", by) + lost_a_peer(0),
+        1: ends_at("09:02:40", 1, *raised("RuntimeError: cannot go on", 2)),
+    }
+    assert judged(tmp_path, logs(endings, lost_a_peer))[0] != "attributed"
+
+
+@pytest.mark.parametrize(
+    ("error", "hosts"),
+    [("EOFError", {BROKEN}), ("zmq.ZMQError: no", {BROKEN}), ("KeyError: 1", {SOUND, BROKEN})],
+)
+def test_an_error_that_a_dead_peer_can_cause_convicts_nobody_beside_one(tmp_path, error, hosts):
+    files = logs({1: dies(error, 1), 2: torchrun(2, 0, -9, at="09:00:50")})
+    assert set(judged(tmp_path, files)[1]) == hosts
+
+
 def test_a_word_of_a_wait_that_the_job_stepped_on_from_excuses_nothing(tmp_path):
     files, name = logs({2: dies("KeyError: 1")}), f"{BROKEN}/train.log"
     files[name] = ["metrics upload timed out", *files[name]]

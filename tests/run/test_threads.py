@@ -10,6 +10,7 @@ pytestmark = [needs_torch, pytest.mark.job]
 BESIDE = """
 import threading
 from concurrent.futures import ThreadPoolExecutor
+import torch.distributed.checkpoint as dcp
 
 dist.init_process_group("gloo")
 saving, seen = dist.new_group(), __file__ + ".seen"
@@ -21,18 +22,25 @@ def until(find):
         time.sleep(0.02)
 
 def waits():
-    return [op.name for op in published().pending]
+    return [op.channel[:3] for op in published().pending]
 
-def save():
-    if RANK == 1:
-        until(lambda: os.path.exists(seen))
-    dist.broadcast(torch.ones(1), 1, group=saving)
+def be_late():
+    until(lambda: RANK == 0 or os.path.exists(seen))
+
+class Storage(dcp.FileSystemWriter):
+    def prepare_local_plan(self, plan):
+        be_late()
+        return super().prepare_local_plan(plan)
 
 def tell_when(expected):
     threading.Thread(target=lambda: (until(lambda: waits() == expected), open(seen, "w"))).start()
 
 before = published().enqueued
-saved = ThreadPoolExecutor().submit(save)
+if "OWN" in globals():
+    saved = ThreadPoolExecutor().submit(lambda: (be_late(), dist.barrier(group=saving)))
+else:
+    storage = Storage(__file__ + ".saved")
+    saved = dcp.async_save({"a": torch.ones(1)}, storage_writer=storage, process_group=saving)
 if RANK == 0:
     until(lambda: published().enqueued > before)
 """
@@ -40,25 +48,37 @@ THEN = {
     "works": """
 if RANK == 0:
     time.sleep(0.3)
-    assert waits() == []
+    found = waits()
     open(seen, "w")
+    assert found == []
 """,
     "communicates": """
-tell_when(["allreduce", "broadcast"]) if RANK == 0 else until(lambda: os.path.exists(seen))
+tell_when(["pg0", "pg1"]) if RANK == 0 else until(lambda: os.path.exists(seen))
 dist.all_reduce(torch.ones(1))
 """,
     "waits for it": """
 if RANK == 0:
-    tell_when(["broadcast"])
+    tell_when(["pg1"])
 """,
 }
 
 
 @pytest.mark.parametrize("script_then", THEN)
-def test_another_threads_wait_is_the_ranks_only_if_the_script_waits_for_it(
+def test_a_saving_threads_wait_is_the_ranks_only_if_the_script_waits_for_it(
     run, tmp_path, script_then
 ):
     text = PRELUDE + BESIDE + THEN[script_then] + "saved.result()\ndist.barrier()"
+    assert run("--nproc-per-node=2", script(tmp_path, text)).wait() == 0
+
+
+def test_any_other_threads_wait_is_the_ranks_however_the_script_waits_for_it(run, tmp_path):
+    text = PRELUDE + "OWN = True" + BESIDE + THEN["works"].replace("[]", '["pg1"]')
+    assert run("--nproc-per-node=2", script(tmp_path, text + "saved.result()")).wait() == 0
+
+
+@pytest.mark.xfail(strict=True, reason="nothing shows that the script does not depend on it")
+def test_the_wait_of_a_saving_thread_of_the_scripts_own_is_not_the_ranks(run, tmp_path):
+    text = PRELUDE + "OWN = True" + BESIDE + THEN["works"] + "saved.result()"
     assert run("--nproc-per-node=2", script(tmp_path, text)).wait() == 0
 
 
@@ -105,6 +125,19 @@ dist.barrier()
 assert [list(channels.members(each)) for each in published().done] == [[RANK % 2, RANK % 2 + 2]]
 """
     assert run("--nproc-per-node=4", script(tmp_path, PRELUDE + text)).wait() == 0
+
+
+def test_our_own_timer_ends_the_wait_for_a_second_world(run, tmp_path):
+    text = """
+dist.init_process_group("gloo")
+dist.barrier()
+dist.destroy_process_group()
+time.sleep(600 * (RANK == 1))
+dist.init_process_group("gloo", f"file://{__file__}.store", rank=RANK, world_size=3)
+"""
+    job = run("--local-hosts=3", "--collective-timeout=5", script(tmp_path, PRELUDE + text))
+    assert job.wait() == 1
+    assert [line.split()[2:4] for line in job.told("Verdict")] == [["attributed", "node1:"]]
 
 
 def test_the_wait_for_a_second_world_is_seen(run, tmp_path):

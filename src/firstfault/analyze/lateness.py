@@ -7,7 +7,7 @@ have arrived by then. Each host is timed from its own last step, by its own cloc
 import re
 
 from firstfault.analyze.identities import Line
-from firstfault.analyze.stories import TIMED_OUT, Stories
+from firstfault.analyze.stories import TIMED_OUT, Stories, Story
 
 SLOW_STEP_FACTOR = 2  # of the longest of its latest steps
 EXIT_S = 2.0  # for a process to end, and its launcher to say so
@@ -15,25 +15,37 @@ EXIT_S = 2.0  # for a process to end, and its launcher to say so
 # What Python or the system raises, and no script would for a wait. A missing file may be a peer's.
 _OF_ITS_OWN = re.compile(
     r"\b(?:Key|Index|Type|Attribute|Name|UnboundLocal|Import|ModuleNotFound|ZeroDivision|Overflow"
-    r"|FloatingPoint|Unicode\w+|Memory|Recursion|NotImplemented|Syntax|EOF)Error\b|\[Errno (?!2\])"
+    r"|FloatingPoint|Unicode\w+|Memory|Recursion|NotImplemented|Syntax)Error\b|\[Errno (?!2\])"
 )
+
+
+def may_come_of_a_peer(error: Line) -> bool:
+    return error.kind == "exception" and not _OF_ITS_OWN.search(error.note.text)
 
 
 def may_have_waited(stories: Stories, error: Line) -> bool:
     """A kill is seldom a script's own, so it takes a host that is shown to have been late."""
     host, is_a_kill = error.who.host, error.kind == "killed"
-    if not is_a_kill and (error.kind != "exception" or _OF_ITS_OWN.search(error.note.text)):
+    if not (is_a_kill or may_come_of_a_peer(error)):
         return False
     step, stood_s = _last_step(stories, host), _stood_s(stories, host)
     if step is None or stood_s is None or step.note.apart_s is None:
         return False
     if stood_s <= SLOW_STEP_FACTOR * step.note.apart_s + EXIT_S:
         return False
-    errors = (story.own_error for story in stories.all.values() if story.who.host != host)
-    if not is_a_kill and any(each and each.kind == "exception" for each in errors):
+    others = (story for story in stories.all.values() if story.who.host != host)
+    if not is_a_kill and any(_ended_by_raising(stories, story) for story in others):
         return False  # they may share a cause, and neither convicts
     late = {_was_late(stories, other, stood_s) for other in stories.job_logs if other != host}
     return True in late or (None in late and not is_a_kill)
+
+
+def _ended_by_raising(stories: Stories, story: Story) -> bool:
+    """One that went on to wait had caught it. An error with no rank may be any of its host's."""
+    if story.blocked or not (error := story.own_error) or error.kind != "exception":
+        return False
+    ranks = [stories.of_rank.get(rank) for rank in stories.layout.ranks_on(story.who.host)]
+    return story.who.is_a_process or not (ranks and all(each and each.lived_on for each in ranks))
 
 
 def _was_late(stories: Stories, host: str, for_s: float) -> bool | None:

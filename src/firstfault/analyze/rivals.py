@@ -12,6 +12,7 @@ from dataclasses import replace
 
 from msgspec import structs
 
+from firstfault.analyze import lateness
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.records import Record
 from firstfault.analyze.stories import Stories
@@ -24,14 +25,17 @@ _OF_THE_JOB = frozenset(
     | {"collective_mismatch", "dataloader_killed", "illegal_address", "cuda_error", "gpu_app_fault"}
 )
 _CLASS = re.compile(r"[A-Z][A-Za-z]*?(?:Error|Exception)")  # ranks may print theirs into one line
+_OF_A_CHECK = re.compile(r"\b(?:Value|Assertion|FileNotFound)Error\b")
 _GENERAL = frozenset(("RuntimeError", "ValueError"))
 
 
 def settle(stories: Stories, faults: Sequence[Record], silent: Collection[str]) -> list[Record]:
     """The faults, less those that another explains. Those that may share a cause are marked."""
+    dead = {r.host for r in faults if _is_dead(r)}.union(silent)
+    faults = [r for r in faults if not (dead - {r.host} and _may_be_a_loss(r))]
     causes = {record.host for record in faults if not _may_follow(record)}.union(silent)
     faults = [r for r in faults if r.host in causes or not causes]
-    proven = {r.host for r in faults if r.line.kind not in _OF_THE_JOB and not _may_follow(r)}
+    proven = {record.host for record in faults if _is_dead(record)}
     raised = [record for record in faults if record.host not in proven]
     if not raised:
         return list(faults)
@@ -42,6 +46,17 @@ def settle(stories: Stories, faults: Sequence[Record], silent: Collection[str]) 
     alike = ALIKE if folded or _are_alike(raised) else UNALIKE
     kept = [record for record in faults if record.host in proven]
     return kept + [replace(record, shared=alike) for record in (*raised, *others)]
+
+
+def _may_be_a_loss(record: Record) -> bool:
+    """Of a peer, in any library and its own words. A bad value or a missing file is none."""
+    return lateness.may_come_of_a_peer(record.line) and not _OF_A_CHECK.search(
+        record.line.note.text
+    )
+
+
+def _is_dead(record: Record) -> bool:
+    return record.line.kind not in _OF_THE_JOB and not _may_follow(record)
 
 
 def _may_follow(record: Record) -> bool:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from firstfault.attribution.bundle import FIRST_CERTIFIED_RULES, Bundle
 from firstfault.attribution.verdict import Witness
 from firstfault.evidence.events import SYMPTOM_ROLES, Event
-from firstfault.evidence.positions import Position
+from firstfault.evidence.positions import UNWATCHED_S, Position
 from firstfault.job.spec import SETTLED_FACTOR, Timing
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
@@ -71,6 +71,10 @@ def lone_donor(topology: Topology, view: View) -> int | None:
         return None
     places = {place for replica in view.members(job) for place in topology.places_of(replica)}
     return places.pop() if len(places) == 1 else None
+
+
+def _awaits_a_world(at: Position) -> bool:
+    return at.state == "running" and any(op.name == "init_process_group" for op in at.pending[:1])
 
 
 class Facts:
@@ -145,8 +149,16 @@ class Facts:
         reported = [position for position in self.unordered if position]
         if any(p.state == "failed" and p.still_s >= self.timeout_s(p) for p in reported):
             self.unordered = [replace(each, allowed_s=0.0, usual_s=0.0) for each in reported]
-            for position in filter(None, self.unordered):
-                self.positions[position.rank] = position
+        elif any(_awaits_a_world(p) and p.still_s >= self.timeout_s(p) for p in reported):
+            # One that has left its world has leave to do anything, until the next is overdue.
+            self.unordered = [
+                replace(each, allowed_s=0.0) if each.allowed_s >= UNWATCHED_S else each
+                for each in reported
+            ]
+        else:
+            return
+        for position in filter(None, self.unordered):
+            self.positions[position.rank] = position
 
     def _generations(self) -> list[int]:
         """By rank."""

@@ -18,7 +18,7 @@ from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.verdict import Finding, Proof, Verdict, Witness
 from firstfault.evidence.events import Event
 from firstfault.evidence.laggards import Upsets
-from firstfault.evidence.positions import Op, Position, Probe, Snapshot
+from firstfault.evidence.positions import UNWATCHED_S, Op, Position, Probe, Snapshot
 from firstfault.job import channels
 from firstfault.job.spec import MAX_STALL_LIMIT_S
 from firstfault.job.topology import Topology
@@ -128,6 +128,8 @@ def _stall(finding: Finding, proof: Proof, evidence: Evidence) -> None:
     for report in reports.values():
         named = [position for position in report.positions if position.rank in finding.ranks]
         allowance = 0.0 if finding.trouble == "starting" or _gave_up(evidence) else 1.0
+        if all(p.allowed_s >= UNWATCHED_S for p in named) and _awaited_a_world(proof, evidence):
+            allowance = 0.0
         covering = [p for p in named if p.still_s - allowance * p.allowed_s >= proof.window_s]
         require(covering, "no rank was still for the whole window")
         root = max(covering, key=lambda position: position.still_s - position.allowed_s)
@@ -144,6 +146,12 @@ def _is_left_behind(waiter: Position, evidence: Evidence) -> bool:
     """A wait across replicas ends with its view."""
     across = Topology(evidence.job).spans_replicas(waiter.pending[0].channel)
     return across and waiter.view < evidence.view.regroup
+
+
+def _awaited_a_world(proof: Proof, evidence: Evidence) -> bool:
+    """A rank between two worlds has no leave to hold up the second."""
+    waiter = evidence.witness(proof.waiter, "waiter") if proof.waiter else None
+    return waiter is not None and any(op.name == "init_process_group" for op in waiter.pending)
 
 
 def _gave_up(evidence: Evidence) -> bool:

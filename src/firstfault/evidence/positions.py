@@ -21,6 +21,8 @@ RankState = Literal[
     "terminated",  # ended by a SIGTERM that the agent did not send
     "finished",  # exited with status 0
 ]
+# A rank that has left its process group blocks nobody, however long it then takes.
+UNWATCHED_S = 365 * 86_400.0
 
 
 class Op(Struct, frozen=True, array_like=True, gc=False):

@@ -9,7 +9,7 @@ at start-up, which waits for the script to import torch, and then installs `inte
     groups      names its channel, and knows the time-out that the script gave its group
     cpu, cuda   see it start and end, for a backend whose `wait` blocks and for NCCL
     batch       operations that end together: a coalesced call, or a replayed CUDA graph
-    threads     tells the script's own operations from those of a thread beside it
+    threads     tells the script's own operations from those of `async_save`'s thread
     tracker     turns all that, and the hints of `firstfault.watch`, into a position
     publisher   decides which of a rank's processes writes that position
 """

@@ -1,37 +1,32 @@
-"""Tells a script's own operations from those of a thread that works beside it.
+"""Tells a script's own operations from those of the thread that `async_save` starts.
 
-A thread that saves a checkpoint may wait for a slow peer while the script trains on, or hangs.
-Its wait is then no wait of the rank's. A script may also do all its training in a thread, so one
-is *aside* only if the main thread communicates more than it does, or has since it began to.
+That thread may wait for a slow peer while the script trains on, or hangs. Its wait is then no wait
+of the rank's, and is *aside*. Any other thread may be one that the script depends on, in ways that
+cannot be seen, so its waits are the rank's.
 """
 
+import itertools
 import os
 import sys
 import threading
 import traceback
 
 _OF_A_LOADER = os.path.join("torch", "utils", "data", "")
+_OF_A_CHECKPOINT = os.path.join("torch", "distributed", "checkpoint", "")
+_OF_A_POOL = os.path.join("concurrent", "futures", "thread.py")
 
 
 class Threads:
     def __init__(self) -> None:
         self._main = threading.main_thread().ident
-        self._by_main = 0
-        self._own = threading.local()
 
     def is_aside(self) -> bool:
-        """Called as this thread issues an operation. PyTorch's own threads work for the script."""
-        if (thread := threading.get_ident()) == self._main:
-            self._by_main += 1
+        """Called as this thread issues an operation. A pool must have called PyTorch directly."""
+        if threading.get_ident() == self._main:
             return False
-        own = vars(self._own)
-        if not own:
-            named = (each.name for each in threading.enumerate() if each.ident == thread)
-            is_foreign = next(named, "Dummy-").startswith("Dummy-")
-            own.update(is_foreign=is_foreign, main_had=self._by_main, count=0)
-        own["count"] += 1
-        is_led = self._by_main > own["main_had"] or self._by_main >= own["count"]
-        return bool(is_led and not own["is_foreign"])
+        files = [frame.f_code.co_filename for frame, _ in traceback.walk_stack(sys._getframe())]
+        pairs = itertools.pairwise(files)
+        return any(_OF_A_CHECKPOINT in own and by.endswith(_OF_A_POOL) for own, by in pairs)
 
     def main_awaits_a_thread(self) -> bool:
         """As in a future's `result`. A data loader's threads do not communicate."""

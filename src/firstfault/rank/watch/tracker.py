@@ -25,7 +25,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from firstfault.evidence.positions import Op, RankState
+from firstfault.evidence.positions import UNWATCHED_S, Op, RankState
 from firstfault.job.view import Checkpoint
 from firstfault.rank.board import SLOT_BYTES
 from firstfault.rank.progress import Progress
@@ -36,8 +36,6 @@ QUEUED_AFTER_S = 0.25  # younger operations are spared the question, and it is t
 # A position must fit its slot however many channels a script uses, so the oldest are left out.
 MAX_DONE_BYTES = SLOT_BYTES // 2
 DONE_ENTRY_BYTES = 12  # beside the channel's name: MessagePack's longest string header and integer
-# A rank that has left its process group blocks nobody, however long it then takes.
-UNWATCHED_S = 365 * 86_400.0
 
 
 class Part(NamedTuple):
