@@ -13,3 +13,4 @@ So a real hang in either is named that much later. No twin waits for a warm-up.
 
 **Test.** `test_the_start_up_time_out_covers_building_the_model_and_a_warm_up`. It was not run
 without the fix; the tester's cases in `tests/bugs/` failed there.
+`test_a_hang_in_a_warm_up_is_named_once_its_allowance_has_run_out` shows that a real one is named.

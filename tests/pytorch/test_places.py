@@ -643,3 +643,24 @@ def test_data_is_not_read_twice_by_an_untracked_counter_beside_step_batch(job):
     """)
     read = [note["row"] for note in done.notes if note["replica"] == 1]
     assert "RefusalError" in done.output or read == list(range(len(read)))
+
+
+def test_a_hang_in_a_warm_up_is_named_once_its_allowance_has_run_out(job):
+    done = job(
+        """
+        from firstfault.torch.interlude import Interlude
+        Interlude.starting = lambda runtime: Interlude(runtime, 5)  # and not 300 s
+        job.track(model, optimizer, counts)
+        for step in job.steps(math.inf):
+            with step:
+                if (step.number, job.replica) == (3, 1):
+                    die_once()
+                if job.generation == 1:
+                    time.sleep(3600)
+                model(torch.ones(2)).sum().backward()
+            if until_whole(step, after=2):
+                break
+        """,
+        flags=["--collective-timeout=10", "--spares=2"],
+    )
+    assert done.status == 0 and "spare" in done.told("Verdict")[1]

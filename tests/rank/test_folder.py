@@ -4,6 +4,7 @@ import errno
 import shutil
 import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -382,3 +383,14 @@ def test_checkpoints_that_a_restart_went_back_past_stay_until_the_job_has_come_a
     assert kept(tmp_path) == ["lineage-0/step-90", "lineage-1/step-60"]
     second.save(90).prune(Checkpoint(1, 90), keep=1)
     assert kept(tmp_path) == ["lineage-1/step-90"]
+
+
+def test_a_rank_that_wakes_to_find_its_origin_pruned_does_not_fail_the_job(tmp_path):
+    Lineage(tmp_path, 1).save(10)
+    job = Lineage(tmp_path, 1, **restart(1, restore=Checkpoint(0, 10)))
+    with ExitStack() as files:
+        opened = job.ranks[1].open(job.view, job.origin, files)
+        job.save(20).prune(Checkpoint(1, 20), keep=1)
+        assert opened.read() == b"1 10"
+    with pytest.raises(Fenced, match="trained on"):
+        job.read()

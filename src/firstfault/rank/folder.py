@@ -20,10 +20,10 @@ Any method may raise OSError. `tests/rank/folder_model.py` tries these acts in e
 
 import re
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from itertools import islice
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 import msgspec
 import xxhash
@@ -94,11 +94,22 @@ class Folder:
         return own.origin
 
     def read(self, view: View, origin: Checkpoint, read: Stream) -> None:
+        with ExitStack() as files:
+            read(self.open(view, origin, files))
+
+    def open(self, view: View, origin: Checkpoint, files: ExitStack) -> BinaryIO:
+        """This rank's shard, which stays open in `files`."""
         copies = self._copies(view, origin)
         for copy in copies:
-            with suppress(Unreadable), self._disk.opened(f"{copy}/shard-{self._shard}") as file:
-                read(file)
-                return
+            with suppress(Unreadable):
+                return files.enter_context(self._disk.opened(f"{copy}/shard-{self._shard}"))
+        found = self._look()
+        if any(
+            lineage.epoch >= view.lineage and found.is_complete(Checkpoint(lineage.number, step))
+            for lineage in found.of_job(view)
+            for step in lineage.steps
+        ):
+            raise Fenced("the job has trained on without this rank, and pruned what it began from")
         holding = next((copy for copy in copies if self._disk.names(copy)), copies[0])
         raise Unusable(
             f"shard {self._shard} of {self.root / holding} is missing or damaged; "

@@ -14,8 +14,9 @@ Each `view` is the one that the rank acts in. Only `show` may be called off the 
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
@@ -60,6 +61,9 @@ class Checkpoints:
         self.job_name = f"job{runtime.driver.view.ledger}-{runtime.driver.view.first_epoch}"
         self._job_number = 0  # in the folder, as last seen
         self._origin: Checkpoint | None = None
+        # Its shard stays open, since twins may train on and prune it while this rank is paused.
+        self._opened: tuple[BinaryIO, int] | None = None
+        self._files = ExitStack()
         self._saved_step: int | None = None
         self._begun_step: int | None = None  # of the latest save
         self._has_claimed = self._is_shared = False
@@ -94,7 +98,12 @@ class Checkpoints:
             return
         with self._starting(view):
             try:
-                self._folder.read(view, self._origin, read)
+                if self._opened is None:
+                    file = self._folder.open(view, self._origin, self._files)
+                    self._opened = file, file.tell()
+                file, start = self._opened
+                file.seek(start)
+                read(file)
             except (RuntimeError, ValueError, KeyError, TypeError) as error:
                 if is_of_the_host(error):
                     raise
@@ -103,6 +112,10 @@ class Checkpoints:
                     "tracks; run the script that wrote it, or give this job a new folder "
                     f"({' '.join(str(error).split())})"
                 ) from None
+
+    def close_origin(self) -> None:
+        self._opened = None
+        self._files.close()
 
     def note_shared(self, view: View, step: int, means: dict[str, float]) -> None:
         """What twins shared just after a checkpoint's step is averaged only in the next one."""

@@ -52,6 +52,7 @@ class Start:
         self._is_at_latest = self._has_met_latest = self._has_passed_untrained = False
         self._has_passed = self._has_passed_a_call = False
         self._late: dict[int, bytes] = {}
+        self._late_at_origin = Late()
         self._late_lap: Lap | None = None
         self._has_loaded_for_lap = False
         self._first_lap: Call | None = None  # the job's latest call, if it passed that as a lap
@@ -62,6 +63,7 @@ class Start:
             view = self._driver.view
             with checkpoints.on_storage():
                 self._step = checkpoints.first_step(view)
+                self._late_at_origin = checkpoints.late_at_origin()  # before it may be pruned
                 checkpoints.read(view, self._read_course)
             self._is_rerun = checkpoints.is_rerun
             course = point.course
@@ -270,6 +272,7 @@ class Start:
             point.metrics = {}  # what it has shared so far is of loops that it passed
             if self._has_checkpoint and self._loaded != self._digest():
                 self._read(point.state.read)
+        self._checkpoints.close_origin()
         # At an unknown line it may be the same loop, edited, whose set-up has just run again.
         is_next_round = is_next and self._search is not None and self._search.knows_line()
         movers = point.state.own.moved() if is_next_round else frozenset()
@@ -431,7 +434,7 @@ class Start:
         if replica not in course.own:
             return
         if self._driver.restores:
-            late = self._checkpoints.late_at_origin()
+            late = self._late_at_origin
             if not late.own:
                 late = Late(course.own_late.get(replica, {}), lap=course.late_laps.get(replica))
         else:
