@@ -16,4 +16,5 @@ An object that is read through a method of its own still gives that one item twi
 the replica dies within the lines after its loop's first step.
 
 **Test.** `test_a_stream_that_each_phase_opens_and_reads_ahead_goes_on_from_its_place`, which fails
-without the fix.
+without the fix. `test_a_source_that_is_opened_and_read_ahead_by_its_own_method_goes_on_from_its_place`
+is an expected failure.

@@ -664,3 +664,29 @@ def test_a_hang_in_a_warm_up_is_named_once_its_allowance_has_run_out(job):
         flags=["--collective-timeout=10", "--spares=2"],
     )
     assert done.status == 0 and "spare" in done.told("Verdict")[1]
+
+
+@pytest.mark.xfail(strict=True, reason="nothing sees that item being read")
+def test_a_source_that_is_opened_and_read_ahead_by_its_own_method_goes_on_from_its_place(job):
+    done = job("""
+        class Source(firstfault.torch.Counts):
+            def draw(self):
+                self.at += 1
+                return self.at - 1
+
+        job.track(model, optimizer, counts, own=[source := Source(at=0)])
+        source.at = 1000
+        item = source.draw()
+        for step in job.steps(math.inf):
+            with step:
+                if (step.number, job.replica) == (3, 1):
+                    die_once()
+                model(torch.ones(2)).sum().backward()
+            if step.committed:
+                note(item=item)
+                item = source.draw()
+            if until_whole(step, after=2):
+                break
+    """)
+    read = [note["item"] for note in done.notes if note["replica"] == 1]
+    assert done.status == 0 and read == list(range(1000, 1000 + len(read)))
