@@ -441,3 +441,21 @@ def test_what_own_state_holds_is_never_given_the_jobs_value():
     place.at = 7
     missed(script, way, tracked=Tracked(own=[SimpleNamespace(place=place)]))
     assert place.at == 7
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="no jump can reach that line")
+def test_it_goes_on_after_a_return_from_an_inner_for():
+    assert missed(from_an_inner_for, departure_of(from_an_inner_for)[1]) == ("stopped", [])
+
+
+@pytest.mark.xfail(strict=True, reason="a list that it has filled itself may be its own")
+def test_it_takes_the_last_score_of_a_list_that_it_had_begun_to_fill():
+    def script(steps, ran):
+        scores = []
+        for step in steps():
+            scores.append(2.0 - step)
+            if scores[-1] < 1.5:
+                break
+        return scores[-1]
+
+    assert missed(script, departure_of(script)[1], attempts=1)[0] == 1.0

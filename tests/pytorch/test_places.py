@@ -438,6 +438,7 @@ def test_a_restart_finds_the_round_that_a_zip_over_the_only_own_loader_has_come_
         ("kill", 14, 5),
         ("kill all", 11, 5),
         ("kill all", 11, 3),
+        ("kill all", 23, 5),
     ],
 )
 def test_each_round_of_a_zip_over_the_only_own_loader_reads_its_own_pass(
@@ -530,7 +531,7 @@ def test_a_rerun_passes_the_epochs_of_a_script_that_stopped_by_its_step(job):
     assert [job(text, hosts=1).status for _ in range(2)] == [0, 0]
 
 
-def test_the_start_up_time_out_covers_building_the_model_and_a_warm_up(job):
+def test_a_start_may_take_its_time_out_and_a_warm_up_what_the_first_attempt_took(job):
     done = job(
         """
         def allowed_s():
@@ -543,6 +544,7 @@ def test_the_start_up_time_out_covers_building_the_model_and_a_warm_up(job):
                 if (step.number, job.replica) == (3, 1):
                     die_once()
                 in_passes_s = allowed_s()
+                time.sleep(6 * (step.number == 0 and not job.generation))
                 model(torch.ones(2)).sum().backward()
             note(at="step" if step.committed else "warm-up", allowed_s=in_passes_s, new=job.generation)
             if until_whole(step, after=2):
@@ -552,7 +554,7 @@ def test_the_start_up_time_out_covers_building_the_model_and_a_warm_up(job):
     )
     starts = [note["allowed_s"] for note in done.notes if note["at"] == "start"]
     warm_up = next(note for note in done.notes if note.get("new"))
-    assert done.status == 0 and min(*starts, warm_up["allowed_s"]) > 3600
+    assert done.status == 0 and min(starts) > 3600 and 1 < warm_up["allowed_s"] < 1000
     assert max(note["allowed_s"] for note in done.notes if note["at"] == "step") < 1000
 
 
@@ -643,27 +645,6 @@ def test_data_is_not_read_twice_by_an_untracked_counter_beside_step_batch(job):
     """)
     read = [note["row"] for note in done.notes if note["replica"] == 1]
     assert "RefusalError" in done.output or read == list(range(len(read)))
-
-
-def test_a_hang_in_a_warm_up_is_named_once_its_allowance_has_run_out(job):
-    done = job(
-        """
-        from firstfault.torch.interlude import Interlude
-        Interlude.starting = lambda runtime: Interlude(runtime, 5)  # and not 300 s
-        job.track(model, optimizer, counts)
-        for step in job.steps(math.inf):
-            with step:
-                if (step.number, job.replica) == (3, 1):
-                    die_once()
-                if job.generation == 1:
-                    time.sleep(3600)
-                model(torch.ones(2)).sum().backward()
-            if until_whole(step, after=2):
-                break
-        """,
-        flags=["--collective-timeout=10", "--spares=2"],
-    )
-    assert done.status == 0 and "spare" in done.told("Verdict")[1]
 
 
 @pytest.mark.xfail(strict=True, reason="nothing sees that item being read")

@@ -58,6 +58,7 @@ class Course(Struct):
     ending: Ending = "break"  # how, if it has
     save_at: int = 0  # a step that is saved, to show a rerun that the job went on after a `break`
     left_early: list[int] = []  # format 2's, in place of `calls`: totals that were not reached
+    first_passes_s: float = 0.0  # the longest that this rank's have taken in a loop's first attempt
     check_until: int = 0  # twins compare digests in each step before this one
     # For each replica: the last step at which it differed, and how often in a row it had.
     differed: dict[int, tuple[int, int]] = {}

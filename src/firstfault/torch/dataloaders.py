@@ -56,7 +56,20 @@ class _Draw:
                 torch.set_rng_state(source)
             first = list(islice(items := plain(sampler), 1))
         yield from first
-        yield from items
+        copied = sampler.generator is not given
+        yield from self._in_place_of(given, sampler.generator, items) if copied else items
+
+    def _in_place_of(self, given: Any, copied: Any, items: Iterator[int]) -> Iterator[int]:
+        """Once the copy has come to the loaded place, its draws move the script's generator."""
+        while True:
+            if is_caught_up := not self.is_making:
+                copied.set_state(given.get_state())
+            item = next(items, None)
+            if is_caught_up:
+                given.set_state(copied.get_state())
+            if item is None:
+                return
+            yield item
 
     @contextmanager
     def making(self, source: torch.Tensor | None) -> Iterator[None]:

@@ -11,7 +11,8 @@ from contextlib import ExitStack
 from firstfault.rank.driver.core import RESEND_S
 from firstfault.torch.runtime import Runtime
 
-START_UP_S = 300.0  # at least, for building the model, and again for compiling it
+START_UP_S = 300.0  # at least, for building the model
+WARM_UP_FACTOR = 1.5  # times what the job's own first attempt took, as to compile the model
 AFTERWARDS_S = 86_400.0
 
 
@@ -23,8 +24,12 @@ class Interlude:
 
     @classmethod
     def starting(cls, runtime: Runtime) -> "Interlude":
-        """From `join` to the first loop, or for a warm-up."""
+        """From `join` to the first loop."""
         return cls(runtime, max(START_UP_S, 2 * runtime.job.timing.resync_s))
+
+    @classmethod
+    def warming_up(cls, runtime: Runtime, first_passes_s: float) -> "Interlude":
+        return cls(runtime, WARM_UP_FACTOR * first_passes_s)
 
     @classmethod
     def after(cls, loop: int, runtime: Runtime, is_saved: bool) -> "Interlude":

@@ -12,6 +12,7 @@ run in all of them, and no process is ever more than one loop behind the job.
 """
 
 import copy
+import time
 from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, nullcontext
@@ -79,6 +80,7 @@ class Loop:
         self._has_offered = False
         self._is_torn = False  # from an offer until its answer has been acted on in full
         self._is_warm = self._is_first_attempt = self._was_alone = False
+        self._began_s = 0.0  # the latest attempt
         self._restored: bytes | None = None  # the own state that was last put back
         self._noted_since = self._since  # as of the latest top
         self.is_over = False  # the job has left this loop, or an operator has stopped it
@@ -135,6 +137,7 @@ class Loop:
             point.averager.expect(parameters)
         batches = course.deal({*course.dealt, replica} if point.holds_state else {replica})
         self._runtime.position.begin_passes()
+        self._began_s = time.monotonic()
         self._step = Step(
             course.step, batches, replica, self._exits.look_away, self._reduce, self._end
         )
@@ -240,6 +243,9 @@ class Loop:
         state.settle(whole=False)  # early sums wait on twins, which is no part of computing
         runtime.position.end_passes()
         state.settle()
+        if self._is_first_attempt:
+            took_s = time.monotonic() - self._began_s
+            point.course.first_passes_s = max(point.course.first_passes_s, took_s)
         point.await_copy()
         with self._looking_at_weights():
             state.note_early_changes()

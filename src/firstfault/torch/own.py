@@ -100,6 +100,7 @@ class Own:
         self.restore(data)
         for index, each in enumerate(self.objects):
             if isinstance(each, DataLoader):
+                self._load(index, data)  # its iterator may have that state, and another order
                 dataloaders.hand_out_again(each, True)
             elif source := self._sources[index]:
                 self._load(index, data)

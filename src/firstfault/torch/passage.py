@@ -342,7 +342,7 @@ class Passage:
             self._replay.end()
         else:
             self._replay.begin(is_warming_up=True)
-            self._pause = Interlude.starting(self._runtime)
+            self._pause = Interlude.warming_up(self._runtime, self._point.course.first_passes_s)
         return step
 
     def _leave(self) -> None:

@@ -341,6 +341,7 @@ class Start:
         course = self._point.course = replace(agreed, own=own, own_loop=told.own_loop)
         course.own_step, course.own_first = told.own_step, told.own_first
         course.own_ahead, course.shared_last = told.own_ahead, told.shared_last
+        course.first_passes_s = max(course.first_passes_s, told.first_passes_s)
         course.own_lap, course.laps, course.own_shared = told.own_lap, told.laps, told.own_shared
         course.tallies, course.first_exports = told.tallies, told.first_exports
         if told.loop == agreed.loop:

@@ -164,7 +164,11 @@ def _path_of(node: ast.AST) -> str | None:
     if not isinstance(node, ast.Subscript):
         return path_of(node)
     key, holder = getattr(node.slice, "value", None), _path_of(node.value)
-    return f"{holder}.[{key}]" if holder and type(key) is str and key.isidentifier() else None
+    return (
+        f"{holder}.[{key}]"
+        if holder and type(key) is str and key and set(key).isdisjoint(".[]")
+        else None
+    )
 
 
 def _has_a_call(root: ast.AST) -> bool:

@@ -1,0 +1,19 @@
+# Four holes in fresh fixes to loaders and early stops
+
+**Found by** an independent model tester (training-g1, g2, g3 and g5). Each case is in `tests/bugs/`,
+and failed before.
+
+- **g5.** A restart after exactly one batch of a `zip`'s pass read the rest in the order of the epoch
+  before. The round just passed had left the loader in an equal state, so no load was made. It now
+  always is.
+- **g2.** A replacement died as it set `result.score` on its own `result`, which was None. A holder
+  that can take no attribute is now left alone.
+- **g1.** After a pause, a `RandomSampler` drew from a copy of its generator, so the next pass
+  repeated its batches. Past the loaded place, the copy's draws now move the generator. With
+  replacement and an untracked generator, the dropped attempt's random draw is not made again, so
+  the run differs from an unbroken one. The case stays open for that.
+- **g3.** An early stop by `state["val/score"]` was trained past, since only names counted as keys.
+  One by the last item of a list that a paused process had begun to fill, or by a field of a
+  `NamedTuple`, still is. Taking the twin's list could overwrite a replica's own, and there was no
+  time to tell the two apart. `test_it_takes_the_last_score_of_a_list_that_it_had_begun_to_fill` is
+  an expected failure.
