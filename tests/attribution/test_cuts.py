@@ -146,9 +146,19 @@ def test_a_port_convicts_a_host_that_loads_if_the_script_has_used_the_network(co
     scene = Scene()
     scene.job = replace(scene.job, elastic=False)
     scene.report(2, state="loading", still_s=0.0, port_down_s=LONG)
-    scene.report(0, state="loading", still_s=0.0, probes={"h2": ("silent", LONG)})
+    for rank in (0, 4):
+        scene.report(rank, state="loading", still_s=0.0, probes={"h2": ("silent", LONG + PING)})
     verdict = scene.verdict(communicates=communicates)
     assert (verdict and verdict.hosts) == named
+
+
+def test_an_unused_port_does_not_age_a_short_cut_of_a_host_that_loads():
+    scene = Scene()
+    scene.job = replace(scene.job, elastic=False)
+    scene.report(2, state="loading", still_s=0.0, port_down_s=LONG)
+    for rank in (0, 4):
+        scene.report(rank, state="loading", still_s=0.0, probes={"h2": ("silent", 1.0)})
+    assert scene.verdict(communicates=True) is None
 
 
 @pytest.mark.parametrize(("silent_s", "answer"), [(2.0, ("attributed", "h3")), (SHORT, None)])

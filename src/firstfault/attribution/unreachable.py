@@ -40,10 +40,13 @@ def ports(case: Case) -> None:
         if down_s is None or host in case.blamed or not facts.is_running(host):
             continue
         waits = (p.pending and p.still_s >= facts.timing.settle_s for p in facts.positions_on(host))
-        if not (_must_yet_meet(case, host) or _is_needed(case, host) or any(waits)):
+        holds_up = _is_needed(case, host) or any(waits)
+        if not (holds_up or _must_yet_meet(case, host)):
             case.want_ages.add(host)  # a host that only computes for long is not held up by a port
             continue
         case.want_witnesses.add(host)
+        if not (holds_up or facts.job.elastic):
+            down_s = 0.0  # no traffic has shown whether that port is used, so only probes time it
         responds = case.reach.responds(host)
         if responds or not (case.reach.probes.get(host) or facts.is_older):
             # It may have another way to its peers, which the job may use. Only a stop shows not.

@@ -7,9 +7,14 @@ training link flaps for 6 s, under a stall limit of 20 s. It is named, swapped a
 --start is core-g2 (V2, V10): every host logs that an unused port is down as the job starts, and
 only h1's training port dies. All three hosts are named, and the job is held.
 
+--load is core-g3 (V6, V10, B13): an unchanged script is loading after a restart when h1's unused
+port goes down. 14 s later h1 is cut off for 3 s, with a limit of 10 s, while no rank needs it.
+It is named, and the whole job is restarted again.
+
 --control: no unused port goes down.
 """
 
+import signal
 import sys
 import time
 from pathlib import Path
@@ -56,4 +61,25 @@ def start(s, control):
     return s.named() != ["h1"], f"{rules(s)}; {s.brief()}"
 
 
-main(start if "--start" in sys.argv else flap)
+def load(s, control):
+    s.build(n=1, dp=3, pp=1, spares=2, elastic=False, policy="max_full_restarts = 3").up()
+    go = s.root / "go"
+    s.order("all", "await", path=str(go), when="import", new=True)
+    s.signal(s.ranks("h0"), signal.SIGKILL)
+    s.need(until(lambda: len(s.journal("obeyed")) == 3 and s.plans(), 60), "no restart")
+    began = now()
+    if not control:
+        s.kernel("h1", UNUSED)
+    time.sleep(14)
+    s.need(not rules(s, began), "a verdict came before the cut")
+    s.isolate("flap", ["h1"], "train")
+    s.say("the link is down")
+    time.sleep(3)
+    s.heal("flap")
+    time.sleep(3)
+    go.touch()
+    s.need(until(lambda: rules(s, began) or s.journal("step", began), 60), "it did not train")
+    return s.named(began), f"{rules(s, began)}; {len(s.plans(began))} more plans"
+
+
+main(start if "--start" in sys.argv else load if "--load" in sys.argv else flap)
