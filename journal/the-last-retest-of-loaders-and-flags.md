@@ -7,7 +7,8 @@ and failed before.
   before. The round just passed had left the loader in an equal state, so no load was made. It now
   always is.
 - **g2.** A replacement died as it set `result.score` on its own `result`, which was None. A holder
-  that can take no attribute is now left alone.
+  that can take no attribute is now left alone. The first version took a dataclass with slots for
+  one (training-g6).
 - **g1.** After a pause, a `RandomSampler` drew from a copy of its generator, so the next pass
   repeated its batches. Past the loaded place, the copy's draws now move the generator. With
   replacement and an untracked generator, the dropped attempt's random draw is not made again, so

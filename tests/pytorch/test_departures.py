@@ -2,6 +2,7 @@
 
 import sys
 from contextlib import nullcontext
+from dataclasses import dataclass
 from enum import Enum
 from types import SimpleNamespace
 
@@ -315,6 +316,20 @@ def by_an_item_of_the_step_before(steps, ran):
     return state["score"]
 
 
+@dataclass(slots=True)
+class Slotted:
+    score: float
+
+
+def by_a_slot(steps, ran):
+    result = Slotted(9.0)
+    for step in steps():
+        result.score = 2.0 - step
+        if result.score < 1.5:
+            break
+    return result.score
+
+
 def by_a_numpy_flag(steps, ran):
     done = False
     for step in steps():
@@ -366,6 +381,7 @@ def from_an_inner_for_as_the_end_does(steps, ran):
         by_an_attribute_that_a_method_sets,
         by_an_attribute_of_the_step_before,
         by_an_item_of_the_step_before,
+        by_a_slot,
         by_a_numpy_flag,
         by_a_member_of_an_enum,
         by_a_flag_on_the_line_of_its_if,

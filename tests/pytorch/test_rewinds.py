@@ -1,5 +1,6 @@
 """Loaders and samplers whose own `load_state_dict` would lose their place."""
 
+import gc
 from itertools import chain, islice, repeat
 
 import pytest
@@ -12,6 +13,13 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
 
 from firstfault.torch.own import Own
+
+
+@pytest.fixture(autouse=True)
+def no_workers_left():
+    """Or the next test's would be forked with them, and collect them."""
+    yield
+    gc.collect()
 
 
 class Stream(data.IterableDataset):
@@ -70,6 +78,8 @@ def test_each_pass_is_whole_though_new_processes_take_it_up(kind, workers):
         own.restore(state)
         used += islice(for_ever(loader), count)
         state = own.dump()
+        del own, loader
+        gc.collect()  # a new process inherits no workers
     assert sorted(used[:12]) == sorted(used[12:]) == list(range(12))
     assert (used[:12] == used[12:]) == (kind == "stream")
 

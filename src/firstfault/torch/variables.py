@@ -104,7 +104,7 @@ def _assign(frame: FrameType, path: str, value: Any) -> None:
         each = read(frame, [holder], Tracked())[holder]
         if type(each) is dict:
             each[name.strip("[]")] = value
-        elif name[0] != "[" and hasattr(each, "__dict__"):
+        elif name[0] != "[" and (name in attributes_of(each) or hasattr(each, "__dict__")):
             object.__setattr__(each, name, value)
     elif _is_local(frame, name):
         with variables_of(frame) as variables:
