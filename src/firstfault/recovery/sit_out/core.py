@@ -227,6 +227,7 @@ class SitOuts:
         late_ones = (
             part.duty
             for part, late in waiting
+            if part.duty.view >= state.view.regroup  # or it waits for those that have left since
             if heard.still_s(part, late)
             >= limits.late_s(limits.warm_up_s if late.needed_s is None else late.needed_s)
         )
