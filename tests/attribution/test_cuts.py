@@ -152,6 +152,15 @@ def test_a_port_convicts_a_host_that_loads_if_the_script_has_used_the_network(co
     assert (verdict and verdict.hosts) == named
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_port_convicts_a_host_that_loads_though_only_one_other_can_probe_it():
+    scene = Scene()
+    scene.job = replace(scene.job, elastic=False)
+    scene.report(2, state="loading", still_s=0.0, port_down_s=LONG)
+    scene.report(0, state="loading", still_s=0.0, probes={"h2": ("silent", LONG)})
+    assert scene.verdict(communicates=True)
+
+
 def test_an_unused_port_does_not_age_a_short_cut_of_a_host_that_loads():
     scene = Scene()
     scene.job = replace(scene.job, elastic=False)
