@@ -374,3 +374,19 @@ storm.
 |---|---|---|---|
 | 4,000 ranks (`tp` 8, `pp` 4, `dp` 125) | 300 s | 184 s | 0.2 GB |
 | 24,576 ranks (`tp` 8, `pp` 16, `dp` 192) | 60 s | 287 s | 0.8 GB |
+
+## Batches beside the fixes under rules version 5
+
+The machine was busy, so each batch was cut off at about the size given. Every run that failed was read.
+
+| Commit | What ran | Result |
+|---|---|---|
+| `6aa9781` | The 354 `fixed` scripts | All passed but verdicts-12, whose set-up showed [a regression](a-dead-port-is-taken-for-a-hang.md) |
+| `6aa9781` | `everything`, 400 from 301000000 | Six were late, and one [named a sound host](a-ready-rank-that-was-owed-the-word.md) |
+| `6aa9781` | `attribution`, 600 from 302000000 | One did harm |
+| `d461836` | `tests/bugs/core-b/soak.py unchanged 3301 420 --arp`: an unchanged script, with cuts of the training network | No violation in 36 faults |
+| `5013999` | `everything`, 200 from 303000000, and `attribution`, 200 from 304000000 | One of each was late, as on `6aa9781`. The second was ambiguous too |
+| `62d301c` | `everything`, 200 from 305000000, and `attribution`, 300 from 306000000 | None failed |
+| `9379561` | The audit's `changing` and `unchanged`, seed 330107 | No violation in 331 failures |
+
+The seeds that still fail are in `tests/virtual/known-wrong/`, but for 302000487, which is `parked-for-a-dead-agent` again.

@@ -59,6 +59,16 @@ def test_a_spare_behind_a_cut_gets_no_place_until_the_cut_heals():
     assert sorted(site.state.view.moved.values()) == ["spare0", "spare1"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing probes an idle spare")
+def test_nor_does_one_behind_a_cut_that_takes_only_spares():
+    site = Racks.training(pp=1, spares=2)
+    site.cut = {"spare0"}
+    site.wait(20)
+    site.break_gpu("h1")
+    site.wait(5)
+    assert "spare0" not in site.state.view.moved.values()
+
+
 @pytest.mark.parametrize("how", ["its agent restarts", "it is added"])
 def test_nor_does_one_that_becomes_ready_during_the_cut(how):
     site = Racks.training(pp=1, spares=1)

@@ -71,6 +71,16 @@ def test_or_after_one_whose_other_hosts_are_not_back_yet(silent):
     assert (plan.scope, plan.or_later) == ("full", bool(silent))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="silent ranks may still train")
+def test_or_after_one_whose_hosts_never_return():
+    cluster = Cluster(spares=4, dp=2, elastic=True, policy=Policy(max_full_restarts=3))
+    gone = ("h0", "h1", "h2", "h3")
+    plan = cluster.fail(verdict(*gone, trouble="absent"), is_heard=lambda host: host not in gone)
+    if plan.scope != "full":
+        raise RuntimeError("the set-up gave no full restart")
+    assert plan.or_later
+
+
 def test_enough_spares_move_the_whole_replica_and_only_the_root_is_quarantined():
     cluster = Cluster(spares=2)
     plan = cluster.fail(verdict("h3"))

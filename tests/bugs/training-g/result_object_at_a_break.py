@@ -3,7 +3,7 @@ and is a dataclass. A replacement that passes an ended epoch is given `result.sc
 of an AttributeError in the library, and so does each after it.
 
 --named: `result` is a NamedTuple, which also ends the epochs. Replica 1 is paused over the last step, and trains on.
---key: the same with `state["val/score"]`. --list: with `scores[-1]`.
+--slots: a dataclass with slots. --key: the same with `state["val/score"]`. --list: with `scores[-1]`.
 --control: no fault.
 """
 
@@ -14,6 +14,7 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "training"))
 from trial import Run, conclude, need, notes, script
 
 KINDS = {
+    "--slots": ("result = Slotted(9.0)", "result.score = score", "result.score < 0.5"),
     "--named": ("result = Named(9.0)", "result = Named(score)", "result.score < 0.5"),
     "--key": (
         "state = {'val/score': 9.0}",
@@ -26,6 +27,7 @@ kind = next((KINDS[each] for each in sys.argv if each in KINDS), None)
 TOP = """
     import dataclasses, typing
     Result = dataclasses.make_dataclass("Result", ["score"])
+    Slotted = dataclasses.make_dataclass("Slotted", ["score"], slots=True)
     Named = typing.NamedTuple("Named", [("score", float)])
     job, model = firstfault.torch.join("checkpoints"), build()
     job.track(model, torch.optim.SGD(model.parameters(), 0.01))

@@ -1,0 +1,14 @@
+"""core-b/soak.py, in shapes whose hosts serve several replicas. It takes the same arguments."""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "core-b"))
+from kit import main  # isort: skip
+import load
+import soak
+
+load.SHAPES["ddp"] = {"dp": 6, "pp": 1, "per_host": 2, "spares": 1}
+load.SHAPES["straddle"] = {"dp": 4, "pp": 3, "per_host": 2, "spares": 1}
+
+main(soak.scenario, limit_s=float(sys.argv[3]) + 600)
