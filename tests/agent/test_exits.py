@@ -31,7 +31,7 @@ TELLS_OF_EXITS = tuple(map(int, os.uname().release.split(".")[:2])) >= (6, 15)
 def test_a_rank_whose_waiter_was_killed_is_judged_by_its_status(tmp_path, rank, status):
     if rank == "shell" and not TELLS_OF_EXITS:
         pytest.skip("needs Linux 6.15")
-    program = ("sh", "-c", SHELL) if rank == "shell" else (sys.executable, "-c", PYTHON)
+    program = ("sh", "-c", SHELL) if "shell" in rank else (sys.executable, "-c", PYTHON)
     command = (*program, str(tmp_path / "status"))
 
     async def scenario():
@@ -60,6 +60,11 @@ def test_a_rank_whose_waiter_was_killed_is_judged_by_its_status(tmp_path, rank, 
                 assert not cluster.faults()
 
     uvloop.run(scenario())
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="nobody is left to take its status")
+def test_so_is_a_clean_exit_of_one_that_is_not_python_while_no_agent_runs(tmp_path):
+    test_a_rank_whose_waiter_was_killed_is_judged_by_its_status(tmp_path, "shell, with no agent", 0)
 
 
 def runs(process):

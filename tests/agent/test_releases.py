@@ -63,6 +63,11 @@ def test_an_agent_that_was_down(stamp, counts):
     assert counts_after_the_release(driver) == counts
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one from before it reads the same")
+def test_a_line_with_no_uptime_that_came_after_the_release_while_it_was_down():
+    test_an_agent_that_was_down("", counts=True)
+
+
 def test_what_a_paused_agent_reads_as_it_wakes_is_not_new():
     driver = spare(was_broken=False)
     driver.now_s = 200.0

@@ -111,3 +111,17 @@ def test_a_search_does_not_go_on_without_stores_that_are_only_busy(monkeypatch):
     busy = ("c0", "c1")
     with pytest.raises(TimeoutError):
         asyncio.run(search())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a verdict may be waiting")
+def test_a_search_that_no_majority_answers_does_not_say_that_there_is_no_copy(monkeypatch):
+    monkeypatch.setattr(poster, "SEARCH_S", 0.01)
+    locations = {name: Location(name, 1, 2, (3,), (4,)) for name in NAMES}
+    network = SimpleNamespace(link=lambda *_, **__: SimpleNamespace(send=len))
+
+    async def search():
+        config = SimpleNamespace(names=NAMES, locations=locations)
+        return await Poster(config, network).copies("h0", 1, ["a line"])
+
+    with pytest.raises(TimeoutError):
+        asyncio.run(search())

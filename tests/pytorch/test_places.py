@@ -352,6 +352,27 @@ def test_what_a_replacement_shares_in_its_warm_up_is_dropped(job):
     assert done.status == 0 and done.notes and not any(note["shared"] for note in done.notes)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a warm-up's weights are untrained")
+def test_a_guard_on_the_gradient_does_not_end_a_replacements_loop(job):
+    done = job("""
+        job.track(model, optimizer, counts)
+        for step in job.steps(math.inf):
+            with step:
+                if (step.number, job.replica) == (3, 1):
+                    die_once()
+                (model(torch.zeros(2)) - 100).square().sum().backward()
+                step.reduce()
+                if (step.number or job.generation) and model.bias.grad.abs().item() > 150:
+                    note(diverged=True)
+                    break
+                model.bias.data.fill_(100)
+            notes = open("notes").read() if os.path.exists("notes") else ""
+            if until_whole(step, after=2) or "diverged" in notes:
+                break
+    """)
+    assert not done.notes
+
+
 def test_a_hang_in_taking_the_state_for_a_checkpoint_is_named(job):
     done = job(
         """
