@@ -593,3 +593,12 @@ def test_only_this_jobs_mismatches_clear_a_host(scene, this_job, named):
         bundles.Precedent(n, each, this_job, True) for n, each in enumerate(earlier, 1)
     )
     assert scene.verdict(precedents=precedents).hosts == named
+
+
+def test_ranks_whose_gpus_fail_alike_get_a_moment_for_the_record_that_explains_them(scene):
+    for rank in (0, 2, 4):
+        scene.fault(rank, "device", own_words=True)
+    assert scene.verdict(ended_s={"h0": 0.05, "h2": 0.01, "h4": 0.01}) is None
+    assert scene.verdict(ended_s={"h0": 1.1, "h2": 1.0, "h4": 0.01}).outcome == "unattributed"
+    scene.fault(1, "device")
+    assert scene.answer() == ("attributed", "h1")

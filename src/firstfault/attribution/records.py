@@ -75,7 +75,7 @@ def deaths(case: Case) -> None:
             ranks = sorted({rank for event in events for rank in _ranks(case, event)})
             is_known = cause == "exception" and signature in case.facts.bundle.shared
             if is_known or _is_shared(case, cause, ranks):
-                case.claim(job_wide_claim(case, events[0], ranks))
+                _judge_shared(case, events, ranks, cause)
                 continue
             for linked in _linked(case, events) if cause == "device" else ():
                 case.claim(_linked_claim(case, linked))
@@ -83,6 +83,15 @@ def deaths(case: Case) -> None:
             for event in events:
                 if event.host not in case.blamed:
                     _judge_death(case, event, cause)
+
+
+def _judge_shared(case: Case, events: Sequence[Event], ranks: list[int], cause: str) -> None:
+    """The host whose device is the cause may be the last to tell of its rank's death."""
+    known_s = max(case.facts.bundle.ended_s.get(event.host, inf) for event in events)
+    if cause == "device" and known_s < LINK_MOMENT_S:
+        case.suspect(case.facts.hosts(ranks), "their GPUs failed alike, perhaps by another's")
+    else:
+        case.claim(job_wide_claim(case, events[0], ranks))
 
 
 def _linked(case: Case, events: Sequence[Event]) -> list[list[Event]]:
