@@ -12,9 +12,6 @@ had stalled, and was forgotten when the job ended.
 as lost until the job is heard again, and the job's end charges it. A coordinator that has heard no rank since it
 started cannot time that, so its report gives goodput as "at most".
 
-**Cost.** While every agent is down and the ranks train on, goodput reads too low, under a cause that says so.
-
-**What is open.** If the job is stopped with `--now` just then, that stays so (tools-f4). Its last record is written while no host is heard, so it is
-the very record of a job whose hosts lost power, and agents that return after a job's end tell no ledger of its steps.
+**It made another bug.** Ranks may train on unheard, so that time is [now given as a range](unheard-time-was-charged-as-lost.md).
 
 **Test.** `test_time_in_which_no_rank_is_heard_is_no_training` and the test after it, in `tests/operator/test_screens.py`.

@@ -14,8 +14,8 @@ was considered, but it cannot date what came before the verdict.
 
 **Cost.** Nine bytes in a heartbeat, and a new field with a default in a verdict's record.
 
-**Limits.** A clock that is set between an error and the verdict, or after it, still misplaces that
-error. So does one that the proposer never heard. A posted line that is no fatal record is taken to
+**Limits.** A clock that is set has [its own entry](a-hosts-clock-that-was-set.md). One that the proposer
+never heard still misplaces its errors. A posted line that is no fatal record is taken to
 be on its host's clock.
 
 **Test.** `test_no_clock_gives_an_error_to_the_wrong_incident` in `tests/operator/test_screens.py`.

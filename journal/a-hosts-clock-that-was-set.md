@@ -1,15 +1,27 @@
 # A host's clock that was set
 
-**Found by** the developers, by reading. **It is open.**
+**Found by** the developers, by reading, and then shown on real processes (tools-clock). **Part of it is open.**
 
-**How it shows.** `why` gives an error to an incident that it came before, or leaves one unexplained, if the host's clock was set between the error and
+**How it showed.** `why` gave an error to an incident that it came before, or left one unexplained, if the host's clock was set between the error and
 the verdict. No verdict or plan depends on it.
 
-**Why the reader cannot mend it.** An event has the host's wall time, and a verdict has that clock's distance at one moment. An error from 50 s
-before the fault, on a clock that was then set back a minute, is stored exactly as one from 10 s after it. Its `slot` shows only that the agent had
-yet to hear of the verdict, which also holds for an agent that is cut off. Its hybrid stamp is the wall time.
+**Cause.** An event has the host's wall time, and a verdict had that clock's distance at one moment.
 
-**What it would take.** Each event would say how far the clock has been set since the boot, which the agent must remember across its own restarts.
-That changes every stored event, and was not built.
+**Fix.** An agent notices when its wall clock jumps against its monotonic one, and its heartbeats say after which event that was. Each coordinator keeps
+what it had measured of the clock before, until the next epoch. A verdict records those readings for the hosts that have any, and each error is dated by
+its own. A coordinator that started after an agent's only jump takes the agent's word for its size. Stored events are unchanged.
 
-**Test.** `test_an_error_from_before_its_hosts_clock_was_set_back_is_not_the_faults` in `tests/operator/test_screens.py`, expected to fail.
+**Rejected.** Each event could say how far the clock had been set, by the agent's own count. But to an agent, a machine that was stopped and then had its
+clock put right looks just like a clock that was slow, so errors from before the stop would have moved. The count would also be lost with a diskless host's reboot.
+
+**Tried and undone.** An event's `slot` was used to show that it came after a verdict or a closing. Most agents are never told of a closing, so errors from
+after it were then given to the incident.
+
+**What is open.** A clock that is set after the verdict, within its epoch: no later record tells of it. And one whose earlier reading nobody has, because the
+proposer started after it was set, and the agent has restarted or seen a second jump since. A record for each jump would mend both. It would let a host's
+clock write to the ledger, which is never trimmed, and was not built.
+
+**Cost.** 12 bytes in a heartbeat, and a new field with a default in a verdict's record.
+
+**Test.** `tests/operator/test_set_clocks.py`, seen to fail without the fix, with expected failures for the rest. It replaces an expected failure whose
+ledger held nothing that any reader could have told the two cases apart by.

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from firstfault.attribution import bundle, rules
+from firstfault.cli import screens
 from firstfault.config.cluster import load_config
 from firstfault.coordinator.api import goodput, hosts, incidents
 from firstfault.coordinator.api.history import History
@@ -462,6 +463,44 @@ def test_time_in_which_no_rank_is_heard_is_no_training(dead_s, lost_s):
         assert report.goodput == pytest.approx(1 - lost_s / (99 + dead_s))
 
 
+@pytest.mark.parametrize("has_verdict", [False, True])
+@pytest.mark.parametrize(("heard_s", "said"), [(0, "100.00%"), (50, "75.38%"), (100, None)])
+def test_time_in_which_no_host_is_heard_is_not_known_to_be_lost(heard_s, said, has_verdict):
+    """The last step is at 100 s. Hosts say for `heard_s` more that they stand. The end is at 200 s."""
+    history, proposer, scene = History(), Proposer(), Scene()
+    trained_for_100_s(history, proposer)
+    if has_verdict:
+        scene.fault(2, "device")
+        ruling = records.Ruling(scene.verdict(), bundle.encode(scene.bundle()), held="paused")
+        proposer.proposes(ruling, 100.5, history)
+    duty = Duty(0, 0, "training", history.state.view.number, 100, stepped_s=heard_s)
+    proposer.bookkeeper.hear(Heartbeat(1, 2, 1, 0, (duty,), True), 100.0 + heard_s)
+    now = proposer.at(200.0)
+    live = replace(proposer.decider.live(now), stalled=("h0",))
+    during = goodput.report(history, live, now.wall_ns, None)
+    proposer.proposes(records.End("stopped"), now.mono_s, history)
+    for report in (during, goodput.report(history, None, now.wall_ns + 50 * S, None)):
+        assert report.unmeasured == bool(said)
+        shown = f"between 50.25% and {said}" if said else "50.25%"
+        assert screens.report(report)[0].startswith(f"Goodput {shown} over")
+        assert report.brief == {0: "up to 99.0 s", 50: "49.0 s to 99.0 s", 100: "99.0 s"}[heard_s]
+
+
+@pytest.mark.parametrize("reason", ["stopped", "finished"])
+def test_a_job_that_ends_as_a_replica_heals_is_not_charged_for_the_others_steps(reason):
+    history, proposer, scene = History(), Proposer(), Scene()
+    trained_for_100_s(history, proposer)
+    scene.fault(2, "device")
+    plan = records.Plan(epoch=1, scope="partial", trigger="failure", reason="", replicas=(1,),
+                        moves={2: "spare0"}, incidents=(1,))  # fmt: skip
+    ruling = records.Ruling(scene.verdict(), bundle.encode(scene.bundle()), plan)
+    proposer.proposes(ruling, 101.0, history)
+    for step in range(101, 160):
+        proposer.hears(step, step + 2.0)
+    proposer.proposes(records.End(reason), 161.5, history)
+    assert goodput.Figures(history, None, 0).of_incident(1).lost_s == pytest.approx(2)
+
+
 def test_nor_is_it_known_to_be_once_the_coordinators_have_restarted_too():
     history, restarted = History(), Proposer()
     for value in trained_for_100_s(history, Proposer()):
@@ -470,11 +509,3 @@ def test_nor_is_it_known_to_be_once_the_coordinators_have_restarted_too():
     assert goodput.report(history, restarted.decider.live(now), now.wall_ns, None).unmeasured == 1
     restarted.proposes(records.End("stopped"), 200.0, history)
     assert goodput.report(history, None, now.wall_ns, None).unmeasured == 1
-
-
-@pytest.mark.xfail(strict=True, reason="a host's clock is measured once, at the verdict")
-def test_an_error_from_before_its_hosts_clock_was_set_back_is_not_the_faults():
-    ledger = begun()
-    rule(ledger, 2, 200 * S)
-    earlier = Event("h0", 7, "bulk", 1, 1, 3750 * S, 3750 * S, 0, 0, "symptom", "abort", "at 150 s")
-    assert not folded(ledger).courses[0].spans(earlier)

@@ -185,16 +185,18 @@ def hosts(rows: Iterable[HostRow], *, long: bool) -> list[str]:
 def report(found: Report) -> list[str]:
     if not found.trained_s:
         return ["No job has trained in this period."]
-    bound = "at most " if found.unmeasured or not found.counts_redone else ""
     lines = [
-        f"Goodput {bound}{found.goodput:.2%} over {words.seconds(found.trained_s)} of training, "
+        f"Goodput {found.goodput_brief} over {words.seconds(found.trained_s)} of training, "
         f"from {stamp(found.from_ns)} to {stamp(found.to_ns)}.",
         f"Lost: {found.brief}. "
         f"Dropped: {words.count(found.replica_steps_dropped, 'replica-step')}.",
     ]
     if found.unmeasured:
         unknown = words.count(found.unmeasured, "disturbance")
-        lines.append(f"That leaves out {unknown}, whose cost was not recorded.")
+        lines.append(f"The cost of {unknown} is not known.")
+    if found.unheard_s:
+        unheard = words.seconds(found.unheard_s)
+        lines.append(f"For {unheard} no training host was heard, so the job may have trained.")
     if not found.counts_redone:
         lines.append("That leaves out any work that the script redid, since it reports no steps.")
     if found.causes:

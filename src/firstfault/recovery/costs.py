@@ -11,6 +11,7 @@ by the first step after its replicas train again. The charges that are open in a
 loss equally. A replica that is parked costs the others no time once they have stepped without it,
 so then its charge only counts the steps that it misses. A slow host is also charged for the steps
 by which it was named. A job that is ended as it stands still, with no verdict, is charged for that.
+If its hosts were not heard at the end, it may have trained, so that part of a loss is marked.
 Nothing is decided on these figures. See journal/what-an-incident-cost.md.
 """
 
@@ -36,6 +37,7 @@ class Charge(Struct):
     replicas: set[int]  # that are out on its account
     incident: int | None = None
     lost_s: float = 0.0
+    unheard_s: float = 0.0  # of `lost_s`, in which the job may have trained unheard
     steps: int = 0  # that the job gained, or went back, while this charge paid
     margin_s: float = 0.0  # by which `lost_s` may be off, since those steps' own times varied
     usual_s: float = 0.0  # the step without its slow host, which has made the usual one too long
@@ -83,7 +85,7 @@ class Costs:
         if isinstance(record, records.Begin | records.End):
             if isinstance(record, records.End) and record.reason != "finished":
                 self._charge_last_stall(entry)
-            self._end_job(entry.wall_ns)
+            self._end_job(pace, entry.wall_ns)
             if isinstance(record, records.Begin) and state.running and state.view.parked:
                 charge = self._open("parked", entry.wall_ns, state.view.parked)
                 charge.measured = entry.format >= FIRST_STAMPED_FORMAT
@@ -120,9 +122,9 @@ class Costs:
     def so_far(self, pace: Pace | None, now_ns: int) -> list[Charge]:
         """Copies of the open charges, brought up to a coordinator's own sight of the job."""
         copies = [replace(charge) for charge in self.open]
-        if pace := pace if pace and self._is_later(pace) else self._pace:
+        if pace:
             self._count(pace, copies, set())
-            self._share(self._overdue_s(pace, now_ns), copies, now_ns)
+        self._share_overdue(pace, copies, now_ns)
         return copies
 
     def _is_later(self, pace: Pace) -> bool:
@@ -166,6 +168,14 @@ class Costs:
         known = self._usual or pace
         learned_s = (known and known.step_s) or self._state.job.timing.step_s
         return min((each.usual_s for each in self._paying if each.usual_s), default=learned_s)
+
+    def _share_overdue(self, pace: Pace | None, charges: list[Charge], now_ns: int) -> None:
+        """The time since the latest step that is known. Up to `pace`, all has been counted."""
+        if latest := pace if pace and self._is_later(pace) else self._pace:
+            overdue_s = self._overdue_s(latest, now_ns)
+            unheard_s = min(overdue_s, pace.unheard_s) if pace else overdue_s
+            for charge in (payers := self._share(overdue_s, charges, now_ns)):
+                charge.unheard_s = unheard_s / len(payers)
 
     def _overdue_s(self, pace: Pace, now_ns: int) -> float:
         expected_s = self._usual_s(pace) if pace.step else 0.0
@@ -253,6 +263,7 @@ class Costs:
             charge.lost_s = max(
                 0.0, (end.wall_ns - pace.at_ns) / 1e9 - pace.step_s * bool(pace.step)
             )
+            charge.unheard_s = min(charge.lost_s, pace.unheard_s)
         charge.measured = pace is not None
 
     def _open(self, cause: str, wall_ns: int, replicas: Iterable[int]) -> Charge:
@@ -261,9 +272,8 @@ class Costs:
         self.open.append(charge)
         return charge
 
-    def _end_job(self, wall_ns: int) -> None:
-        if self._pace:
-            self._share(self._overdue_s(self._pace, wall_ns), self.open, wall_ns)
+    def _end_job(self, pace: Pace | None, wall_ns: int) -> None:
+        self._share_overdue(pace, self.open, wall_ns)
         for charge in self.open:
             charge.settled = True
         self.open, self._paying, self._pace, self._usual = [], [], None, None

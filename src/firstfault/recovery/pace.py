@@ -32,6 +32,7 @@ class Pacer:
         self._disturbed_s = 0.0  # steps that began before this are not usual ones
         self._resumed_s = 0.0  # when a script with no steps last moved after standing still
         self._moving_at_s = 0.0  # when a host last said that a rank moves, or has leave not to
+        self.heard_at_s = 0.0  # a host that trains, whatever it said
 
     def hear(self, beat: Heartbeat, view: View, disturbed: bool, now_s: float) -> None:
         seen = self._seen
@@ -61,6 +62,7 @@ class Pacer:
         last, times_s = self._seen[-1], self._usual_s
         limit_s = OUTLIER * median(times_s) if times_s else 0.0
         usual_s = [each for each in times_s if each <= limit_s]
+        patience_s, unheard_s = heartbeat_s + STOOD_STILL_S, now.mono_s - self.heard_at_s
         return Pace(
             last.lineage,
             last.step,
@@ -69,7 +71,8 @@ class Pacer:
             spread_s=stdev(usual_s) if len(usual_s) > 1 else 0.0,
             samples=len(usual_s),
             ran_s=0.0 if last.step else last.at_s - self._resumed_s,
-            stands=now.mono_s - self._moving_at_s > heartbeat_s + STOOD_STILL_S,
+            stands=now.mono_s - self._moving_at_s > patience_s,
+            unheard_s=unheard_s if unheard_s > patience_s else 0.0,
         )
 
     def step_times(self, now: Now) -> tuple[StepTime, ...]:

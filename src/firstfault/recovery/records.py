@@ -87,6 +87,14 @@ class Begin(_Record, frozen=True):
     fresh: bool = False  # from step 0, whatever the checkpoint folder holds
 
 
+class Reading(Struct, frozen=True, array_like=True):
+    """How far a host's clock was ahead of an entry's, for one agent's events past this `order`."""
+
+    incarnation: int
+    after: int
+    ahead_s: float
+
+
 class Ruling(_Record, frozen=True):
     """A verdict, with its evidence. Incidents are numbered from 1 in ledger order."""
 
@@ -100,6 +108,7 @@ class Ruling(_Record, frozen=True):
         Closing, ...
     ] = ()  # its own, if it needs no plan; of a held one that it narrows
     ahead_s: dict[str, float] = {}  # hosts' clocks, of the entry's, where they are far from it
+    readings: dict[str, tuple[Reading, ...]] = {}  # of those set in this epoch, oldest first
 
 
 class Replan(_Record, frozen=True):
@@ -281,6 +290,7 @@ class Pace(Struct, frozen=True, array_like=True):
     samples: int = 0  # how many they were
     ran_s: float = 0.0  # with no steps: for how long up to `at_ns` the job had kept moving
     stands: bool = False  # for a while now, no rank has been heard to move
+    unheard_s: float = 0.0  # for so long no host that trains has been heard, so it may have moved
 
 
 class Entry(Struct, frozen=True, kw_only=True):

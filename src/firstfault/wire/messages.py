@@ -9,6 +9,7 @@ from typing import Literal, Self
 from msgspec import Struct
 from msgspec.structs import replace
 
+from firstfault.evidence.clock import Setting
 from firstfault.evidence.events import Lane
 from firstfault.evidence.positions import Probe
 from firstfault.job import hostlist
@@ -116,6 +117,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     mark: int = 0  # `Orders.mark` at `slot`; 0 if it is not known
     listed: int = 0  # the `digest` of the coordinators that it is sent to, if a file lists them
     wall_ns: int = 0  # by the host's clock, which dates its events
+    setting: Setting = Setting()  # of that clock
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

@@ -111,6 +111,7 @@ class Pulse:
             knocked=self._knocker.answered,
             mark=self.mark,
             wall_ns=now.wall_ns,
+            setting=self._recorder.setting(now),
         )
         return [Broadcast(self._recorder.coordinators, self._numbered_if_calm(heartbeat))]
 

@@ -20,7 +20,7 @@ from firstfault.agent.core.outbox import Outbox
 from firstfault.agent.core.pace import Pace
 from firstfault.effects import Now
 from firstfault.evidence.batch import Batch, seal, unseal
-from firstfault.evidence.clock import HybridClock
+from firstfault.evidence.clock import NOTABLE_NS, HybridClock, Setting
 from firstfault.evidence.events import Event, Fault, Lane, Role
 from firstfault.evidence.positions import Snapshot
 from firstfault.wire.members import Members
@@ -73,6 +73,8 @@ class Recorder:
         self._order = 0
         self.skipped = Counter[str]()  # by what became of them; no event gives these yet
         self.clock = HybridClock()
+        self._setting = Setting()
+        self._zero_ns: int | None = None  # the wall clock at the monotonic one's 0, in that setting
         self.slot = 0
         self.epoch = 0
         self.faults: deque[Event] = deque(maxlen=MAX_RELAYED_FAULTS)
@@ -87,6 +89,16 @@ class Recorder:
     def urgent_is_full(self) -> bool:
         """If so, only faults may be added. Their number is bounded by the host's ranks."""
         return self._urgent.outbox.full
+
+    def setting(self, now: Now) -> Setting:
+        """Notes whether the wall clock has jumped, so that earlier events can still be dated."""
+        zero_ns = now.wall_ns - int(now.mono_s * 1e9)
+        if self._zero_ns is None:
+            self._zero_ns = zero_ns
+        elif abs(by_ns := zero_ns - self._zero_ns) > NOTABLE_NS:
+            self._setting = Setting(self._setting.number + 1, self._order, by_ns / 1e9)
+            self._zero_ns = zero_ns
+        return self._setting
 
     def inherit(self, spooled: Iterable[Batch], now: Now) -> None:
         """Takes over what an earlier incarnation left unacknowledged."""
@@ -110,6 +122,7 @@ class Recorder:
             self.skipped[SPOOL_FULL] += 1
             return
         stream.seq += 1
+        self.setting(now)
         self._order += 1
         event = Event(
             self._host, self.incarnation, "bulk", stream.seq, self._order,
@@ -134,6 +147,7 @@ class Recorder:
     ) -> None:
         stream = self._urgent
         stream.seq += 1
+        self.setting(now)
         self._order += 1
         event = Event(
             self._host, self.incarnation, "urgent", stream.seq, self._order,

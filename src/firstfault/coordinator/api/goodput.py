@@ -53,6 +53,7 @@ def _part_since(charge: Charge, since_ns: int) -> Charge | None:
         charge,
         lost_s=(least_s + most_s) / 2,
         margin_s=(most_s - least_s) / 2 + min(charge.margin_s, within_s),
+        unheard_s=min(charge.unheard_s, (least_s + most_s) / 2),
         dropped=round(charge.dropped * share),
         dropped_s=charge.dropped_s * share,
     )
@@ -61,7 +62,7 @@ def _part_since(charge: Charge, since_ns: int) -> Charge | None:
 def _unruled_stall(history: History, live: Live | None, now_ns: int) -> list[Charge]:
     """The ledger has no charge for a stall until its verdict, which may wait for a quorum.
 
-    A job that is not heard gets none at all. That time counts as lost until it is heard again.
+    A job that is not heard gets none at all. It may be training, so that time is marked.
     """
     if not live or live.moving or history.costs.disturbed or not history.state.running:
         return []
@@ -73,7 +74,8 @@ def _unruled_stall(history: History, live: Live | None, now_ns: int) -> list[Cha
         return []
     cause = "unheard" if live.moving is None else "unruled"
     lost_s = (now_ns - pace.at_ns) / 1e9 - pace.step_s
-    return [Charge(cause, pace.at_ns, set(), lost_s=lost_s, paid_ns=now_ns)] * (lost_s > 0)
+    charge = Charge(cause, pace.at_ns, set(), lost_s=lost_s, paid_ns=now_ns)
+    return [replace(charge, unheard_s=min(lost_s, pace.unheard_s))] * (lost_s > 0)
 
 
 def _cost(charge: Charge) -> Cost:
@@ -85,8 +87,9 @@ def _cost(charge: Charge) -> Cost:
         shared=charge.shared,
         counts_redone=charge.counts_redone,
         margin_s=round(charge.margin_s, 3),
+        unheard_s=_unheard_s([charge]),
     )
-    brief = "" if cost.lost_s is None else words.lost(cost.lost_s, cost.margin_s)
+    brief = "" if cost.lost_s is None else words.lost(cost.lost_s, cost.margin_s, cost.unheard_s)
     return replace(cost, brief=brief, text=words.cost_line(cost))
 
 
@@ -100,6 +103,11 @@ def report(history: History, live: Live | None, now_ns: int, last_s: float | Non
     trained_s = sum(end - start for start, end in spans) / 1e9
     total = _share("all", charges)
     wasted_s = total.lost_s + sum(charge.dropped_s for charge in charges)
+    least, most = (
+        round(max(0.0, 1 - each_s / trained_s), 6) if trained_s else 1.0
+        for each_s in (wasted_s, wasted_s - _unheard_s(charges))
+    )
+    has_floor = all(charge.measured and charge.counts_redone for charge in charges)
 
     by_cause, by_host = defaultdict(list), defaultdict(list)
     for charge in charges:
@@ -122,12 +130,14 @@ def report(history: History, live: Live | None, now_ns: int, last_s: float | Non
         from_ns=spans[0][0] if spans else now_ns,
         to_ns=now_ns,
         trained_s=round(trained_s, 3),
-        goodput=round(max(0.0, 1 - wasted_s / trained_s), 6) if trained_s else 1.0,
+        goodput=least,
         lost_s=total.lost_s,
         margin_s=_margin_s(charges),
+        unheard_s=_unheard_s(charges),
         brief=total.brief,
+        goodput_brief=words.goodput(least, most, has_floor),
         replica_steps_dropped=total.replica_steps_dropped,
-        unmeasured=sum(not charge.measured for charge in charges),
+        unmeasured=sum(not each.measured or _unheard_s([each]) > 0 for each in charges),
         counts_redone=all(charge.counts_redone for charge in charges),
         causes=tuple(sorted(causes, key=lambda share: (-share.lost_s, share.cause))),
         hosts=tuple(offender.host for offender in offenders),
@@ -144,10 +154,15 @@ def report(history: History, live: Live | None, now_ns: int, last_s: float | Non
 def _share(cause: str, charges: list[Charge]) -> Share:
     lost_s = sum((round(max(0.0, each.lost_s), 3) for each in charges if each.measured), 0.0)
     dropped, label = sum(each.dropped for each in charges), advice.CAUSES.get(cause, cause)
-    brief = words.lost(round(lost_s, 3), _margin_s(charges))
+    brief = words.lost(round(lost_s, 3), _margin_s(charges), _unheard_s(charges))
     if charges and not any(each.measured for each in charges):
         brief = "unknown"
     return Share(cause, len(charges), round(lost_s, 3), dropped, label, brief)
+
+
+def _unheard_s(charges: list[Charge]) -> float:
+    parts_s = (min(each.unheard_s, each.lost_s) for each in charges if each.measured)
+    return round(sum((round(max(0.0, part_s), 3) for part_s in parts_s), 0.0), 3)
 
 
 def _margin_s(charges: list[Charge]) -> float:

@@ -33,7 +33,7 @@ class Course(Struct):
     topology: Topology
     view: View  # in which it arose
     began_ns: int  # its trouble
-    ahead_s: dict[str, float]  # as in its ruling
+    clocks: spans.Clocks
     sat_out_wall_ns: int | None = None  # when the others went on without its replica, if earlier
     sat_out_because: str = ""
     planned_wall_ns: int | None = None
@@ -53,7 +53,7 @@ class Course(Struct):
 
     def spans(self, event: Event) -> bool:
         """Whether it was logged in this incident's epoch, while the trouble lasted."""
-        at_ns = spans.at_ns(event, self.ahead_s)
+        at_ns = self.clocks.at_ns(event)
         is_later = self.over_ns is not None and at_ns > self.over_ns + spans.SKEW_NS
         return event.epoch == self.arose_in and at_ns >= self.began_ns and not is_later
 
@@ -119,10 +119,8 @@ class History:
         entry, state = records.decode(value), self.state
         record, slot, aside = entry.record, state.slot, dict(state.aside)
         if isinstance(record, records.Ruling):
-            began_ns = spans.began_ns(record, entry.wall_ns)
-            self.courses.append(
-                Course(state.topology, state.view, began_ns, record.ahead_s, *self._sat_out(record))
-            )
+            dated = spans.began_ns(record, entry.wall_ns), spans.Clocks.of(record)
+            self.courses.append(Course(state.topology, state.view, *dated, *self._sat_out(record)))
             self.to_follow_up.add(len(self.courses))
         if plan := records.plan_of(record):
             self.plans.update({slot: plan} if entry.request_id else {})

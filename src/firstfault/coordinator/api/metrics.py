@@ -74,6 +74,8 @@ def _gauges(reports: Reports) -> Iterator[Metric]:
     yield GaugeMetricFamily("firstfault_goodput", "As in `firstfault report`.", report.goodput)
     # Gauges, because the cost of an incident that is still open can also fall.
     yield GaugeMetricFamily("firstfault_lost_seconds", "Over the whole ledger.", report.lost_s)
+    about = "Of the lost seconds, those in which the job may have trained unheard."
+    yield GaugeMetricFamily("firstfault_unheard_seconds", about, report.unheard_s)
     dropped = report.replica_steps_dropped
     yield GaugeMetricFamily("firstfault_replica_steps_dropped", "Over the whole ledger.", dropped)
     about = "How long each stage of the response to the latest incident took."

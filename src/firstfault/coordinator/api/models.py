@@ -47,7 +47,8 @@ class Cost(Struct, frozen=True):
     shared: bool = False  # it is an equal share of what overlapping disturbances cost
     counts_redone: bool = True  # not for a script with no steps, whose redone work is unseen
     margin_s: float = 0.0  # by which `lost_s` may be off, going by how much the usual steps vary
-    brief: str = ""  # those two in words
+    unheard_s: float = 0.0  # of `lost_s`, with no training host heard. The job may have trained
+    brief: str = ""  # those three in words
     text: str = ""  # all of it in words
 
 
@@ -222,9 +223,11 @@ class Report(Struct, frozen=True, kw_only=True):
     goodput: float  # the share of that which was neither lost nor missed by a replica
     lost_s: float
     margin_s: float = 0.0  # as in `Cost`
+    unheard_s: float = 0.0  # likewise. It counts against `goodput`, which may so be too low
     brief: str = ""  # likewise
+    goodput_brief: str = ""  # `goodput` in words, as a bound or a range if it is not known
     replica_steps_dropped: int
-    unmeasured: int  # disturbances whose cost was not recorded, which count as nothing
+    unmeasured: int  # disturbances of unknown cost: they have `unheard_s`, or count as nothing
     counts_redone: bool = True  # as in `Cost`. If not, or with any unmeasured, goodput is a bound
     causes: tuple[Share, ...]  # worst first
     hosts: tuple[str, ...]  # with incidents, worst first: by their number, then by their cost

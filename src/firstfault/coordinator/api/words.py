@@ -35,18 +35,27 @@ def replicas(values: Sequence[int]) -> str:
     return f"replica{'' if len(values) == 1 else 's'} {numbers(values)}"
 
 
-def lost(lost_s: float, margin_s: float) -> str:
+def lost(lost_s: float, margin_s: float, unheard_s: float = 0.0) -> str:
     """A loss that the steps' own variation could hide is given as a bound."""
+    if unheard_s:
+        least_s = lost_s - unheard_s - margin_s
+        return f"{seconds(least_s) if least_s > 0 else 'up'} to {seconds(lost_s + margin_s)}"
     if lost_s < margin_s:
         return f"under {seconds(lost_s + margin_s)}"
     is_rough = margin_s > lost_s * ROUGH_SHARE
     return f"{seconds(lost_s)} ± {seconds(margin_s)}" if is_rough else seconds(lost_s)
 
 
+def goodput(least: float, most: float, has_floor: bool) -> str:
+    if not has_floor:
+        return f"at most {most:.2%}"
+    return f"{least:.2%}" if least == most else f"between {least:.2%} and {most:.2%}"
+
+
 def cost_line(cost: Cost) -> str:
     if cost.lost_s is None:
         return "not measured by the release that recorded it"
-    parts = [f"{lost(cost.lost_s, cost.margin_s)} lost"]
+    parts = [f"{lost(cost.lost_s, cost.margin_s, cost.unheard_s)} lost"]
     if cost.replica_steps_dropped:
         parts.append(f"{count(cost.replica_steps_dropped, 'replica-step')} dropped")
     text = " and ".join(parts) + ("" if cost.settled else " so far")

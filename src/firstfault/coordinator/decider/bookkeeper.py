@@ -25,8 +25,17 @@ class Bookkeeper:
         self._began_at: Now | None = None  # the disturbance that is under way
         self._apart_ns: int | None = None  # this clock, then, from that of its first record
 
-    def hear(self, beat: Heartbeat, now_s: float) -> None:
-        self.pacer.hear(beat, self._state.view, self.costs.disturbed, now_s)
+    def hear(self, beat: Heartbeat, now_s: float, host: str = "") -> None:
+        state = self._state
+        self.pacer.hear(beat, state.view, self.costs.disturbed, now_s)
+        replicas = [duty.replica for duty in beat.duties] or state.replicas_on([host])
+        if any(map(state.view.trains, replicas)):
+            self.pacer.heard_at_s = now_s
+
+    def hear_clock(self, host: str, beat: Heartbeat, now_s: float) -> None:
+        """Of a heartbeat that was not held up here."""
+        if beat.wall_ns:
+            self.host_clocks.hear(host, beat.wall_ns, now_s, beat.incarnation, beat.setting)
 
     def jumped_ns(self, now: Now) -> int:
         """How far this machine's clock is from the one by which the disturbance began.
@@ -52,7 +61,8 @@ class Bookkeeper:
     def stamped(self, draft: Entry, now: Now) -> Entry:
         record, steady = draft.record, self.steady(now)
         if isinstance(record, records.Ruling):
-            record = replace(record, ahead_s=self.host_clocks.ahead_s(steady))
+            ahead_s, readings = self.host_clocks.ahead_s(steady), self.host_clocks.readings(steady)
+            record = replace(record, ahead_s=ahead_s, readings=readings)
         may_disturb = not self.costs.disturbed and isinstance(record, _MAY_DISTURB)
         if may_disturb or isinstance(record, records.Release):
             draft = replace(draft, clocks_s=self.host_clocks.sample_s(steady))
@@ -69,6 +79,8 @@ class Bookkeeper:
         self.costs.forget_settled()
         if isinstance(entry.record, records.Begin):
             self.pacer = Pacer()
+        if records.plan_of(entry.record) or isinstance(entry.record, records.Begin):
+            self.host_clocks.forget_earlier_settings()
 
     def next_record(self, now: Now) -> Record | None:
         """A rejoin has a record of its own. Other disturbances end with a step, which has none."""

@@ -88,7 +88,7 @@ class Decider:
         previous = self._roster.hear(host, beat, state.view.lineage, now_s)
         if not self._roster.may_be_backlog(host, now_s):
             self._roster.motion.hear(beat, state.job, state.view, now_s)
-            self._drafter.bookkeeper.host_clocks.hear(host, beat.wall_ns, now_s)
+            self._drafter.bookkeeper.hear_clock(host, beat, now_s)
         self._outlook.hear(host, beat, now_s)
         self._dispatcher.hear(host, beat)
         if previous is None or beat.reported != previous.reported or beat.reported == 0:
@@ -108,7 +108,7 @@ class Decider:
             self._drafter.upkeep.volunteers[host] = None
         if self._drafter.sit_outs.hear(host, beat, now_s):
             self.wake_at = min(self.wake_at, self._look_at_s)
-        self._drafter.bookkeeper.hear(beat, now_s)
+        self._drafter.bookkeeper.hear(beat, now_s, host)
         if self._drafter.stopwatch.running:
             self._drafter.stopwatch.on_heartbeat(beat, now_s)
         return self._dispatcher.catch_up(host, beat, now_s) if self.active else []

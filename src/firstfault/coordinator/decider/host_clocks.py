@@ -2,7 +2,8 @@
 
 Two coordinators line their own clocks up by the hosts', since either may be gone when it matters.
 Nothing is decided on it. Time in transit only ever makes a clock look slow, so a host's is taken to
-have gone back only once it has looked so for a while.
+have gone back only once it has looked so for a while, or if its agent says that it was set. What it
+read before it was set is kept until the next epoch, since errors were dated by it.
 """
 
 from collections.abc import Mapping
@@ -10,22 +11,33 @@ from heapq import nlargest
 from statistics import median_low
 
 from firstfault.effects import Now
+from firstfault.evidence.clock import NOTABLE_NS, Setting
+from firstfault.recovery.records import Reading
 
-NOTABLE_NS = 5 * 10**8
 BELIEVED_AFTER_S = 5.0
 SAMPLED_HOSTS = 7
+MAX_SETTINGS = 8  # of one host
+NEVER_SET = Setting()
 
 
 class HostClocks:
     def __init__(self) -> None:
         self._zeros: dict[str, tuple[int, float]] = {}  # its time at our monotonic 0, and when seen
         self._late_since_s: dict[str, float] = {}
+        # By host, and then by agent and number, oldest first: the setting's `after`, and its zero.
+        self._settings: dict[str, dict[tuple[int, int], tuple[int, int]]] = {}
 
-    def hear(self, host: str, wall_ns: int, now_s: float) -> None:
-        if not wall_ns:
-            return
+    def hear(
+        self,
+        host: str,
+        wall_ns: int,
+        now_s: float,
+        incarnation: int = 0,
+        setting: Setting = NEVER_SET,
+    ) -> None:
         zero_ns, known = wall_ns - int(now_s * 1e9), self._zeros.get(host)
-        is_late = known and zero_ns < known[0] - NOTABLE_NS
+        is_new = self._note_setting(host, incarnation, setting, zero_ns)
+        is_late = known and zero_ns < known[0] - NOTABLE_NS and not (is_new and setting.number)
         if not is_late or now_s - self._late_since_s.setdefault(host, now_s) >= BELIEVED_AFTER_S:
             self._zeros[host] = zero_ns, now_s
             self._late_since_s.pop(host, None)
@@ -33,6 +45,25 @@ class HostClocks:
     def ahead_s(self, now: Now) -> dict[str, float]:
         gaps_ns = ((host, self._ahead_ns(host, now)) for host in self._zeros)
         return {host: round(gap / 1e9, 3) for host, gap in gaps_ns if abs(gap) > NOTABLE_NS}
+
+    def readings(self, now: Now) -> dict[str, tuple[Reading, ...]]:
+        """For each host whose clock has read otherwise than it does now."""
+        found, own_ns = {}, now.wall_ns - int(now.mono_s * 1e9)
+        for host, settings in self._settings.items():
+            if len(settings) > 1:
+                *earlier, last = ((agent, *each) for (agent, _), each in settings.items())
+                zero_ns = self._zeros[host][0]
+                if any(abs(each[2] - zero_ns) > NOTABLE_NS for each in earlier):
+                    found[host] = tuple(
+                        Reading(agent, after, round((ns - own_ns) / 1e9, 3))
+                        for agent, after, ns in (*earlier, (*last[:2], zero_ns))
+                    )
+        return found
+
+    def forget_earlier_settings(self) -> None:
+        for settings in self._settings.values():
+            while len(settings) > 1:
+                del settings[next(iter(settings))]
 
     def sample_s(self, now: Now) -> dict[str, float]:
         """The same for a few hosts that were heard last, however near their clocks are."""
@@ -44,6 +75,20 @@ class HostClocks:
         known = [host for host in sample_s if host in self._zeros]
         gaps_ns = [int(sample_s[host] * 1e9) - self._ahead_ns(host, now) for host in known]
         return median_low(gaps_ns) if gaps_ns else None
+
+    def _note_setting(self, host: str, agent: int, setting: Setting, zero_ns: int) -> bool:
+        """Whether it is new. One keeps its zero through a stop of the whole machine."""
+        settings, key = self._settings.setdefault(host, {}), (agent, setting.number)
+        if known := settings.get(key):
+            if zero_ns >= known[1] - NOTABLE_NS:
+                settings[key] = setting.after, zero_ns
+            return False
+        if setting.number == 1:  # this coordinator may have started since
+            settings.setdefault((agent, 0), (0, zero_ns - int(setting.by_s * 1e9)))
+        settings[key] = setting.after, zero_ns
+        while len(settings) > MAX_SETTINGS:
+            del settings[next(iter(settings))]
+        return True
 
     def _ahead_ns(self, host: str, now: Now) -> int:
         return self._zeros[host][0] - (now.wall_ns - int(now.mono_s * 1e9))

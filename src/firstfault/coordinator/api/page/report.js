@@ -9,14 +9,13 @@ const LATE_HEARTBEAT_S = 2;
 const PERIODS = { "": "all", 1: "hour", 24: "day", 168: "week" }; // by hours
 
 export function reportView(report, hours) {
-  const { goodput, trained_s: trained, brief: lost, replica_steps_dropped: dropped } = report;
+  const { goodput_brief: goodput, trained_s: trained, brief: lost, replica_steps_dropped: dropped } = report;
   const row = (label, note, { brief }) =>
     el("li", {}, label, el("span", { class: "dim" }, note), el("span", { class: "figure" }, brief));
   const rows = (all, each) => [all.slice(0, MAX_ROWS).map(each),
     all.length > MAX_ROWS && more(all.slice(MAX_ROWS).map(each), all.length - MAX_ROWS)];
-  const bound = report.unmeasured || !report.counts_redone ? "at most " : "";
   return [
-    trained ? el("h2", {}, `Goodput ${bound}${(100 * goodput).toFixed(2)}%`, el("span", { class: "dim" },
+    trained ? el("h2", {}, `Goodput ${goodput}`, el("span", { class: "dim" },
       `over ${seconds(trained)} of training: ${lost} lost, ` +
       `${count(dropped, "replica-step")} dropped`)) : el("h2", {}, "No job has trained in this period"),
     el("p", { class: "dim" }, "Period: ", Object.entries(PERIODS).map(([value, label]) =>
