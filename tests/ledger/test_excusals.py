@@ -36,6 +36,18 @@ def test_a_bare_majority_restarts_in_turn_on_empty_disks(size, lost):
     assert not quorum(cluster, "c1").excused
 
 
+@pytest.mark.parametrize("into_ms", range(0, 500, 50))
+def test_the_excusal_does_not_wait_for_the_next_ping(into_ms):
+    cluster = settled(3)
+    cluster.delay_s = lambda sender, to, body: 0.01 if sender == "c2" else 0.001
+    cluster.run(1 + into_ms / 1000)
+    cluster.crash("c2")
+    cluster.run(EXCUSE_AFTER_S + 0.03)
+    cluster.crash("c1")
+    cluster.start("c1")
+    assert cluster.commit("c0", b"a", within_s=5)
+
+
 def test_nobody_is_excused_while_there_is_a_member_to_spare():
     cluster = settled(5)
     cluster.crash("c4")

@@ -293,6 +293,7 @@ class Ledger:
             self._drive(now),
             self._poll(now_s),
             self._announce(now_s),
+            min((at_s for at_s in self._missed_at_s().values() if at_s > now_s), default=math.inf),
             self._rewrite_at_s,
         )
         effects += member.take_effects()
@@ -329,8 +330,12 @@ class Ledger:
             member.excuse(min(agreed, key=lambda peer: self._seen[peer].at_s))
 
     def _misses(self, now_s: float) -> tuple[str, ...]:
-        heard_s = {peer: max(seen.at_s, self._listed_at_s) for peer, seen in self._seen.items()}
-        return tuple(peer for peer, at_s in heard_s.items() if now_s - at_s >= EXCUSE_AFTER_S)
+        return tuple(peer for peer, at_s in self._missed_at_s().items() if now_s >= at_s)
+
+    def _missed_at_s(self) -> dict[str, float]:
+        """Each is a timer, since until the excusal a restart stops all decisions."""
+        seen = self._seen.items()
+        return {peer: max(each.at_s, self._listed_at_s) + EXCUSE_AFTER_S for peer, each in seen}
 
     def _catch_up(self, now_s: float) -> float:
         member = self.member
