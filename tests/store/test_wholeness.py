@@ -3,6 +3,7 @@
 import os
 import shutil
 import time
+from functools import partial
 
 import pytest
 
@@ -173,6 +174,28 @@ def test_a_write_whose_extent_is_not_synced_fails_and_is_stored_once(tmp_path):
     segments.append([batch()])
     assert list(segments.recover()) == [batch()]
     segments.close()
+
+
+@pytest.mark.parametrize("is_ledger", [True, False])
+def test_nor_does_the_next_start_take_that_write_for_a_lost_one(tmp_path, is_ledger):
+    class Failing(Disk):
+        def sync(self, fd, path):
+            if path.name == extent.FILE:
+                raise OSError("No space left on device")
+
+    start = start_ledger if is_ledger else start_lane
+    start(tmp_path, b"first", repair=True)
+    if is_ledger:
+        files = LedgerFiles(tmp_path, Failing())
+        files.recover()
+        file, write = files.log, partial(files.write, Write((b"later",)))
+    else:
+        file = Segments(tmp_path, 1 << 20, 1 << 30, 3600, Failing())
+        write = partial(file.append, [batch()])
+    with pytest.raises(OSError, match="No space"):
+        write()
+    file.close()
+    assert start(tmp_path)
 
 
 def test_but_an_earlier_segment_that_is_short_is(tmp_path):

@@ -13,6 +13,7 @@ import os
 import struct
 import time
 import zlib
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -41,9 +42,9 @@ class ExtentFile:
 
     def __init__(self, folder: Path, disk: Disk = REAL_DISK) -> None:
         self._path, self._disk = folder / FILE, disk
-        self.is_saved = False  # since this start, and so its name is durable
         self.found: Extent | None = None  # a new folder has none, nor has an earlier release's
         self.is_suspect = False  # it is damaged, or a copy
+        self._saved: Extent | None = None
         try:
             data, stat = self._path.read_bytes(), self._path.stat()
         except OSError as error:
@@ -59,6 +60,23 @@ class ExtentFile:
 
     def save(self, extent: Extent) -> None:
         """In place, which a full disk allows. Raises OSError."""
+        try:
+            self._write(extent)
+            if not self.is_saved:
+                sync_folder(self._path.parent)
+        except OSError:
+            # The log is now cut back, and a start that read this extent would call that a loss.
+            with suppress(OSError):
+                self._write(self._saved or self.found or Extent())
+            raise
+        self._saved = extent
+
+    @property
+    def is_saved(self) -> bool:
+        """Since this start, and so its name is durable."""
+        return self._saved is not None
+
+    def _write(self, extent: Extent) -> None:
         fd = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_CLOEXEC, PRIVATE_FILE)
         try:
             stat, lead_ns = os.fstat(fd), 0  # of the file system's clock over ours
@@ -74,9 +92,6 @@ class ExtentFile:
             self._disk.sync(fd, self._path)
         finally:
             os.close(fd)
-        if not self.is_saved:
-            sync_folder(self._path.parent)
-            self.is_saved = True
 
 
 def _checksum(fields: bytes) -> bytes:
