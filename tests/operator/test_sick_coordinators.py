@@ -1,7 +1,8 @@
 """What an operator is told of coordinators that cannot write, and of damaged data."""
 
 import asyncio
-from contextlib import closing
+import time
+from contextlib import closing, nullcontext
 from types import SimpleNamespace
 
 import msgspec
@@ -10,8 +11,8 @@ from fastapi import HTTPException
 
 from firstfault.config.cluster import load_config
 from firstfault.coordinator.api import models, schema
-from firstfault.coordinator.api.client import Client
-from firstfault.coordinator.api.errors import Rejected
+from firstfault.coordinator.api.client import HEDGE_AFTER_S, Client
+from firstfault.coordinator.api.errors import Rejected, Unreachable
 from firstfault.coordinator.api.history import History
 from firstfault.coordinator.api.status import status
 from firstfault.coordinator.api.transport import Answer
@@ -204,3 +205,33 @@ def test_recover_goes_to_a_coordinator_that_asks_for_it(monkeypatch):
     monkeypatch.setattr("firstfault.coordinator.api.client.exchange", exchange)
     Client(["c0", "c1", "c2"]).recover("ana")
     assert posted in (["c1"], ["c2"])
+
+
+@pytest.mark.parametrize(
+    ("codes", "error"),
+    [
+        ((401, 401, 200), None),
+        ((401, 401, 401), Rejected),
+        ((0, 401, 401), Rejected),
+        ((401, 503, 401), Unreachable),
+    ],
+)
+def test_a_token_that_only_some_coordinators_know_yet_is_enough(monkeypatch, codes, error):
+    def exchange(endpoint, trust, target, headers, timeout_s, body=None):
+        code = codes[int(endpoint.host[1])]
+        time.sleep(2 * HEDGE_AFTER_S * (code == 200))
+        return Answer(endpoint, code, b"[]")
+
+    monkeypatch.setattr("firstfault.coordinator.api.client.exchange", exchange)
+    with pytest.raises(error) if error else nullcontext():
+        assert Client(["c0", "c1", "c2"], token="new").incidents() == []
+
+
+@pytest.mark.parametrize(("first", "error"), [(0, Unreachable), (401, Rejected)])
+def test_an_action_that_may_have_been_taken_is_not_called_refused(monkeypatch, first, error):
+    def exchange(endpoint, trust, target, headers, timeout_s, body=None):
+        return Answer(endpoint, 200 if not body else first if endpoint.host == "c0" else 401, b"[]")
+
+    monkeypatch.setattr("firstfault.coordinator.api.client.exchange", exchange)
+    with pytest.raises(error):
+        Client(["c0", "c1", "c2"], token="old").act("pause")

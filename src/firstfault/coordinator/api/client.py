@@ -13,6 +13,7 @@ import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import lru_cache
+from http.client import UNAUTHORIZED
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
@@ -158,6 +159,7 @@ class Client:
             if answer.usable and not answer.stale:
                 break
         if not (usable := [answer for answer in answers if answer.usable]):
+            _reject_token([answer for answer in answers if answer.code])
             raise Unreachable(_failures("no coordinator answered", answers))
         best = min(usable, key=lambda answer: answer.stale)
         self.endpoints = sorted(self.endpoints, key=lambda endpoint: endpoint != best.endpoint)
@@ -202,6 +204,7 @@ class Client:
                 self.stale = False
                 return done
             answers.append(answer)
+        _reject_token(answers)  # one that was silent may have taken it
         lead = "not confirmed; it may yet take effect, so check `firstfault history`"
         raise Unreachable(_failures(lead, answers))
 
@@ -230,6 +233,11 @@ def _body(answer: Answer) -> bytes:
     if answer.code != 200:
         raise Rejected(answer.cause)
     return answer.body
+
+
+def _reject_token(answers: list[Answer]) -> None:
+    if answers and all(answer.code == UNAUTHORIZED for answer in answers):
+        raise Rejected(answers[0].cause)
 
 
 def _failures(lead: str, answers: list[Answer]) -> str:

@@ -7,6 +7,7 @@ import http.client
 import ssl
 from collections.abc import Mapping
 from contextlib import closing
+from http.client import MISDIRECTED_REQUEST, UNAUTHORIZED
 from typing import NamedTuple
 
 import msgspec
@@ -23,8 +24,11 @@ class Answer(NamedTuple):
 
     @property
     def usable(self) -> bool:
-        """Whether it settles the request, one way or the other."""
-        return 0 < self.code < 500 and self.code != http.client.MISDIRECTED_REQUEST
+        """Whether it settles the request, one way or the other.
+
+        A token is changed at one coordinator after another, so the next may know it.
+        """
+        return 0 < self.code < 500 and self.code not in (MISDIRECTED_REQUEST, UNAUTHORIZED)
 
     @property
     def cause(self) -> str:
