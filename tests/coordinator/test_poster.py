@@ -104,7 +104,7 @@ def test_a_search_does_not_go_on_without_stores_that_are_only_busy(monkeypatch):
 
     async def search():
         config = SimpleNamespace(names=NAMES, locations=locations)
-        return await Poster(config, SimpleNamespace(link=link)).copies("h0", 1, ["a line"])
+        return await Poster(config, SimpleNamespace(link=link)).copies("h0", 1, ["a line"], False)
 
     busy = ("c0",)
     assert asyncio.run(search()) == [] and clock.now_s < poster.SEARCH_S + 1
@@ -113,9 +113,9 @@ def test_a_search_does_not_go_on_without_stores_that_are_only_busy(monkeypatch):
         asyncio.run(search())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a verdict may be waiting")
 def test_a_search_that_no_majority_answers_does_not_say_that_there_is_no_copy(monkeypatch):
     monkeypatch.setattr(poster, "SEARCH_S", 0.01)
+    monkeypatch.setattr(poster, "LONGEST_SEARCH_S", 0.3)
     locations = {name: Location(name, 1, 2, (3,), (4,)) for name in NAMES}
     network = SimpleNamespace(link=lambda *_, **__: SimpleNamespace(send=len))
 

@@ -95,7 +95,7 @@ class Ledger:
         self.add(request, request_id=request_id, actor=actor)
         return len(self.values) - 1
 
-    async def copies(self, host, incarnation, lines):
+    async def copies(self, host, incarnation, lines, needs_all):
         return []
 
     async def post(self, batch, timeout_s):

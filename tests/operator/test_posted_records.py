@@ -102,6 +102,17 @@ def test_a_line_with_no_stamp_that_is_sent_again_under_a_new_id_convicts_nobody(
     assert site.post("b", XID) == []
 
 
+def test_only_a_line_that_a_copy_would_void_waits_for_stores_that_are_down(site):
+    def waits(*lines):
+        return posting.may_repeat(Posted(id="a", host="h0", lines=lines), site.state, NOW_NS)
+
+    stamped = f"[ 4211.000001] {XID}"
+    assert not waits(stamped)
+    site.record(records.Release(("h0",)))
+    assert waits(stamped) and waits(LINK, f"Jan  1 00:04:00 h0 {XID}")
+    assert not waits(XID, "[ 4211.000001] booted", f"2026-01-01T00:04:00+00:00 h0 {XID}")
+
+
 def test_the_retry_of_a_post_that_was_half_stored_before_a_release_convicts_nobody(site):
     lines = tuple(f"[ 4211.00000{n}] {XID}" for n in (1, 2, 3))
     posted = Posted(id="a", host="h0", lines=lines)

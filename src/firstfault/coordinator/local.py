@@ -72,12 +72,17 @@ class LocalClient:
     async def recover(self, actor: str, request_id: str, absent_lost: bool) -> None:
         await self._ask(calls.Recover(actor, request_id, absent_lost), 0.0, None)
 
-    async def copies(self, host: str, incarnation: int, lines: Iterable[str]) -> list[Event]:
+    async def copies(
+        self, host: str, incarnation: int, lines: Iterable[str], needs_all: bool
+    ) -> list[Event]:
         """Raises NoQuorum."""
         try:
-            return await self._poster.copies(host, incarnation, lines)
+            return await self._poster.copies(host, incarnation, lines, needs_all)
         except TimeoutError:
-            raise NoQuorum("The stores are busy with other posts; it is safe to repeat.") from None
+            raise NoQuorum(
+                "Too many stores are busy, down or unrepaired to tell whether these lines were"
+                " posted before; it is safe to repeat."
+            ) from None
 
     async def post(self, batch: Batch, timeout_s: float) -> None:
         """Returns once a majority has synced it. Raises NoQuorum."""

@@ -25,8 +25,8 @@ from firstfault.wire.network import Network, PeerLink
 from firstfault.wire.peers import Address, Peer
 
 RESEND_S = 0.1
-SEARCH_S = 5.0  # a verdict may be waiting, so a fatal record waits no longer for sick stores
-BUSY_SEARCH_S = 30.0  # for stores that are only busy. The post is then refused
+SEARCH_S = 5.0  # for sick stores, if no copy in them could stop a conviction
+LONGEST_SEARCH_S = 30.0  # the post is then refused
 LANES: tuple[Lane, ...] = ("urgent", "bulk")
 
 
@@ -38,10 +38,12 @@ class Poster:
         self._listeners: list[Callable[[str, Ack], None]] = []  # one for each post under way
         self._searches: dict[int, Callable[[str, Copies], None]] = {}  # by ticket
 
-    async def copies(self, host: str, incarnation: int, lines: Iterable[str]) -> list[Event]:
+    async def copies(
+        self, host: str, incarnation: int, lines: Iterable[str], needs_all: bool = True
+    ) -> list[Event]:
         """What a majority has stored of these hardware lines, and so all that was acknowledged.
 
-        Raises TimeoutError if they are there, and take too long.
+        Raises TimeoutError. Unless it `needs_all`, it goes on without stores that are down.
         """
         texts = {digest(line): line for line in lines}
         ask = WantCopies(secrets.randbits(62), host, incarnation, tuple(texts))
@@ -50,11 +52,11 @@ class Poster:
         heard_at_s: dict[Lane, dict[str, float]] = {lane: {} for lane in LANES}  # busy ones
         done, began_s = asyncio.Event(), time.monotonic()
 
-        def may_answer() -> bool:
+        def is_worth_waiting() -> bool:
             since_s = time.monotonic() - SEARCH_S
             busy = {at: {n for n, s in heard_at_s[at].items() if s > since_s} for at in LANES}
             able = min(len(answered[lane] | busy[lane]) for lane in LANES)
-            return began_s > since_s or able >= self.members.majority
+            return needs_all or began_s > since_s or able >= self.members.majority
 
         def on_copies(name: str, answer: Copies) -> None:
             if answer.found is None:
@@ -69,8 +71,8 @@ class Poster:
 
         self._searches[ask.ticket] = on_copies
         try:
-            while not done.is_set() and may_answer():
-                if time.monotonic() - began_s > BUSY_SEARCH_S:
+            while not done.is_set() and is_worth_waiting():
+                if time.monotonic() - began_s > LONGEST_SEARCH_S:
                     raise TimeoutError
                 for name, location in self.members.locate(self._in_file).items():
                     for lane in (each for each in LANES if name not in answered[each]):

@@ -98,10 +98,21 @@ def sought(posted: Posted, state: JobState, wall_ns: int) -> list[str]:
     hardware = [at for at, reading in enumerate(readings) if _may_be_fatal(reading)]
     if not hardware:
         return []
-    has_voided = posted.host in state.released or posted.host in state.echoed
     first = hardware[0]
     is_plain = first == _first_urgent(posted, readings) and not _is_old(lines[first], wall_ns)
-    return [lines[at] for at in hardware] if has_voided or not is_plain else []
+    return [lines[at] for at in hardware] if _has_voided(posted, state) or not is_plain else []
+
+
+def may_repeat(posted: Posted, state: JobState, wall_ns: int) -> bool:
+    """Whether a line would convict, unless some earlier post holds a voided copy of it."""
+    return _has_voided(posted, state) and any(
+        _is_stamped(line) and _is_fatal(classify(line), posted.host) and not _is_old(line, wall_ns)
+        for line in posted.lines
+    )
+
+
+def _has_voided(posted: Posted, state: JobState) -> bool:
+    return posted.host in state.released or posted.host in state.echoed
 
 
 def voided(stored: Iterable[Event], state: JobState) -> list[Event]:

@@ -40,6 +40,7 @@ from firstfault.coordinator.api.reports import Reports, bundle_in
 from firstfault.coordinator.api.snapshots import HistorySnapshots
 from firstfault.coordinator.ledger_files import Volumes
 from firstfault.coordinator.local import LocalClient, NoQuorum, Refused
+from firstfault.evidence.events import Event
 from firstfault.job import hostlist
 from firstfault.job.spec import Job
 from firstfault.recovery import records
@@ -268,9 +269,10 @@ class Service:
         self.reports.known([posted.host])
         epoch, slot, wall_ns = self.state.view.epoch, self.state.slot, time.time_ns()
         lines = await asyncio.to_thread(posting.sought, posted, self.state, wall_ns)
-        stored = (
-            await self.local.copies(posted.host, posting.stream(posted), lines) if lines else []
-        )
+        stored: list[Event] = []
+        if lines:
+            needs_all = await asyncio.to_thread(posting.may_repeat, posted, self.state, wall_ns)
+            stored = await self.local.copies(posted.host, posting.stream(posted), lines, needs_all)
         voided = posting.voided(stored, self.state)
         events = await asyncio.to_thread(
             posting.events, posted, epoch, slot, wall_ns, voided, stored
