@@ -56,7 +56,7 @@ def free_udp_address():
 class Cluster:
     def __init__(self, folder):
         self.folder, self.acknowledging = folder, True
-        self.events, self.beats, self.agents = {}, {}, []
+        self.events, self.ledgers, self.beats, self.agents = {}, {}, {}, []
 
     async def listen(self, secure, agent):
         credentials = self.folder / "credentials" if secure else None
@@ -85,6 +85,7 @@ class Cluster:
             self.beats[connection.peer.name] = message
         elif self.acknowledging:
             self.events.update({event.id: event for event in unseal(message)})
+            self.ledgers.update({event.id: message.ledger for event in unseal(message)})
             connection.send(
                 frame(Ack(message.incarnation, message.lane, (message.first,), {"c0": 1}))
             )
@@ -393,6 +394,34 @@ def test_an_unrelated_ledger_is_told_the_fatal_record_by_an_agent_that_has_resta
             await until(lambda: [event.slot for event in cluster.faults()] == [9, 2])
             cluster.tell("h0", orders(3, running=False, ledger=6, released={"h0": 3}))
             await until(lambda: not cluster.beats["h0"].broken)
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("remembers", [True, False])
+def test_a_spool_whose_emptying_was_lost_gives_a_new_ledger_no_old_record(tmp_path, remembers):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            agent, state = await cluster.start("h0"), tmp_path / "h0/state"
+            cluster.tell("h0", orders(9, running=False, ledger=5))
+            await until(lambda: cluster.beats["h0"].slot == 9)
+            cluster.acknowledging = False
+            agent.feed([XID_79])
+            await until(lambda: agent.unacknowledged)
+            on_disk = (state / "spool.log").read_bytes()
+            cluster.tell("h0", orders(2, running=False, ledger=6))
+            await until(lambda: cluster.beats["h0"].slot == 2)
+            agent.close()
+            (state / "spool.log").write_bytes(on_disk)
+            if not remembers:  # as a full disk leaves it
+                (state / "memory").unlink()
+            agent = await cluster.start("h0")
+            cluster.tell("h0", orders(3, running=False, ledger=6))
+            await until(lambda: cluster.beats["h0"].slot == 3)
+            cluster.acknowledging = True
+            await until(lambda: not agent.unacknowledged)
+            old = {cluster.ledgers[event.id] for event in cluster.faults() if event.slot == 9}
+            assert old == (set() if remembers else {5})
 
     uvloop.run(scenario())
 

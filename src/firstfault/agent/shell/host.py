@@ -203,6 +203,8 @@ class HostAgent:
 
     def _new_core(self, memory: Memory, alive: Collection[Key]) -> Agent:
         self._memory = memory
+        if memory.ledger:  # a power loss or a full disk may have undone this since `_join`
+            self._spool.keep_for(memory.ledger, memory.ledger)
         return Agent(
             self._settings, secrets.randbits(63), self._rank_processes.progress,
             Now(time.monotonic(), self._seams.wall_ns()), memory=memory, alive=alive,
@@ -211,21 +213,15 @@ class HostAgent:
         )  # fmt: skip
 
     def _join(self, orders: Orders) -> None:
-        """Slots and generations start again in a new ledger, so nothing said of the old holds.
-
-        Bulk lines decide nothing, so those are kept for a ledger that has only begun anew.
-        """
+        """Slots and generations start again in a new ledger, so nothing said of the old holds."""
         self.apply(self._core.flush)
-        keeps_lines = supersedes(orders.ledger, self._core.ledger)
         memory = with_hardware_of(self._memory, self._core.legacy(orders.ledger), orders)
         _log.warning(
             "the coordinators have a new ledger; leaving the old one's job",
             ranks=len(memory.started),
             unacknowledged_batches=self.unacknowledged,
         )
-        for batch in list(self._spool.waiting.values()):
-            if not (keeps_lines and batch.lane == "bulk"):
-                self._spool.remove(batch)
+        self._spool.keep_for(orders.ledger, self._core.ledger)
         self._rank_processes.disown()
         self._links.start_over()
         self._carry_out([contract.Remember(memory, sync=True)])
@@ -424,7 +420,7 @@ class HostAgent:
                 case Broadcast():
                     self._send(effect.to, effect.message)
                 case contract.Spool():
-                    self._spool.add(effect.batch)
+                    self._spool.add(self._stamped(effect.batch))
                 case contract.Acknowledged():
                     self._spool.remove(effect.batch)
                 case Send():
@@ -449,9 +445,13 @@ class HostAgent:
                 case contract.StopRank():
                     self._rank_processes.stop((effect.rank, effect.generation))
 
+    def _stamped(self, batch: Batch) -> Batch:
+        """Its slots and epochs mean something only in the ledger that it was made under."""
+        return batch if batch.ledger else replace(batch, ledger=self._core.ledger)
+
     def _send(self, names: Sequence[str], message: Struct) -> None:
         if isinstance(message, Batch):
-            message = replace(message, ledger=self._core.ledger)
+            message = self._stamped(message)
         if self._seams.courier and isinstance(message, Batch):
             self._seams.courier(message, partial(self._links.send, names, message))
         else:

@@ -19,6 +19,7 @@ from firstfault.agent.core.contract import MEMORY_FORMAT, Memory
 from firstfault.agent.shell.follow import Cursor
 from firstfault.evidence.batch import Batch
 from firstfault.files import replace_file
+from firstfault.job.ledgers import supersedes
 from firstfault.store.logfile import LogFile
 
 MAX_DEAD_BYTES = 4 << 20  # of acknowledged batches, beyond as much again as is still waiting
@@ -106,6 +107,13 @@ class Spool:
 
     def remove(self, batch: Batch) -> None:
         self._write(_Done(batch.incarnation, batch.lane, batch.first))
+
+    def keep_for(self, ledger: int, unstamped_are_of: int) -> None:
+        """Bulk lines decide nothing, so those are kept for a ledger that has only begun anew."""
+        for batch in list(self.waiting.values()):
+            its = batch.ledger or unstamped_are_of
+            if its != ledger and not (batch.lane == "bulk" and supersedes(ledger, its)):
+                self.remove(batch)
 
     def close(self) -> None:
         self._file.close()
