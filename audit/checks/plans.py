@@ -152,7 +152,8 @@ def removals(record: Record) -> Iterator[str]:
 def restores(record: Record) -> Iterator[str]:
     """A full restart goes on from its plan's checkpoint, and loses none of the ledger's.
 
-    One that allows a later checkpoint may go on only from a step that was applied before it.
+    One may go on from a later checkpoint only if it says so, and only from a step that was applied
+    before it on a host that the audit had since made to die.
     """
     recorded = 0
     for entry in record.entries if record.job.get("elastic") else ():
@@ -163,8 +164,10 @@ def restores(record: Record) -> Iterator[str]:
             if step < recorded:
                 yield f"epoch {epoch} loads step {step}, though the ledger holds step {recorded}"
             steps = [n["step"] for n in record.of("step") if n["generation"] == epoch]
-            before = (n["step"] for n in record.of("step") if n["at_s"] < entry.at_s)
-            latest = max([step, *before]) if entry.plan.get("or_later") else step
+            faults = record.open_faults(entry.at_s) if entry.plan.get("or_later") else ()
+            died = {each["target"]: each["at_s"] for each in faults if each["what"] == "host dead"}
+            theirs = (n for n in record.of("step") if n["host"] in died)
+            latest = max([step, *(n["step"] for n in theirs if n["at_s"] < entry.at_s)])
             if not step < min(steps, default=step + 1) <= latest + 1:
                 yield f"epoch {epoch} was to load step {step}, and began with step {min(steps)}"
 

@@ -156,6 +156,11 @@ LIES = {
         d.plan(4, or_later=True),
         [n.update(step=n["step"] + 50) for n in d.notes if n["kind"] == "step" and n["epoch"] == 2],
     ),
+    "restores: began with step 3": lambda d: (  # it was applied in time, but no host had died
+        d.plan(4, or_later=True),
+        [n.update(step=3) for n in d.notes if n["kind"] == "step" and n["epoch"] == 2],
+        [n.update(at_s=5) for n in d.notes if n["kind"] == "step" and n["epoch"] == 0],
+    ),
     "paused: epoch 1": lambda d: d.entry(1).update(record={"type": "Pause"}),
     "starts: twice": lambda d: d.add("rank_start"),
     "starts: no plan": lambda d: d.add("rank_start", generation=1),

@@ -27,12 +27,12 @@ class Lineage:
         self.ranks = [Folder(Disk(root), shape, shard) for shard in range(shape.shards)]
         (self.origin,) = {rank.origin(self.view) for rank in self.ranks}
 
-    def save(self, *steps, shards=(0, 1)):
+    def save(self, *steps, shards=(0, 1), host="h0"):
         for step in steps:
             for shard in shards:
                 data = b"%d %d" % (self.view.ledger, step)
                 save = self.ranks[shard].save
-                save(self.view, 0, self.view.lineage, step, lambda file, d=data: file.write(d))
+                save(self.view, 0, self.view.lineage, step, lambda f, d=data: f.write(d), host)
         return self
 
     def read(self, shard=0):
@@ -68,13 +68,27 @@ def test_a_restart_loads_a_checkpoint_that_the_ledger_missed_only_if_its_plan_al
     tmp_path, known, or_later
 ):
     Lineage(tmp_path, 1).save(10, 20, 30).save(40, shards=[1])
-    again = Lineage(tmp_path, 1, **restart(1, restore=known, or_later=or_later))
+    ended = {"h0": 1} if or_later else {}
+    again = Lineage(tmp_path, 1, **restart(1, restore=known, ended=ended))
     assert again.origin == (Checkpoint(0, 30) if or_later else known)
     told = again.ranks[0].correction(again.view)
     assert told == (Checkpoint(1, 30) if or_later else None)
     if told:
         again.claim().prune(told, keep=1)
         assert Lineage(tmp_path, 1, **restart(2, restore=told)).read(1) == b"1 30"
+
+
+@pytest.mark.parametrize("how", ["by a silent host", "in part", "by a new generation", "unsigned"])
+def test_it_loads_none_that_may_have_been_saved_after_its_plan(tmp_path, how):
+    first, view = Lineage(tmp_path, 1).save(10, 20), {"restore": Checkpoint(0, 10)}
+    view["ended"] = {"h0": 1}
+    if how == "by a new generation":
+        Lineage(tmp_path, 1, **restart(1, **view)).save(30)
+    elif how == "in part":
+        first.save(30, shards=[0]).save(30, shards=[1], host="h1")
+    else:
+        first.save(30, host="" if how == "unsigned" else "h1")
+    assert Lineage(tmp_path, 1, **restart(2, **view)).origin == Checkpoint(0, 20)
 
 
 @pytest.mark.parametrize("deleted", [[20], [10, 20]])

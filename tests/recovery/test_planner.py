@@ -52,30 +52,30 @@ class Cluster:
 
 
 @pytest.mark.parametrize(
-    ("trouble", "dead", "or_later"),
-    [("lost", (0, 1), True), ("lost", (0,), False), ("broken", (0, 1), False)],
+    ("trouble", "told", "ended"),
+    [("lost", {"h0": 1, "h1": 0}, {"h0": 1}), ("lost", {}, {}), ("broken", {"h0": 1}, {})],
 )
-def test_a_later_checkpoint_may_be_loaded_only_after_a_reboot_that_ended_every_replica(
-    trouble, dead, or_later
+def test_a_later_checkpoint_may_be_loaded_only_after_a_reboot_and_of_writers_that_have_ended(
+    trouble, told, ended
 ):
     cluster = Cluster(spares=4, dp=2, elastic=True, policy=Policy(max_full_restarts=3))
-    plan = cluster.fail(verdict("h0", "h2", trouble=trouble), dead=dead)
-    assert (plan.scope, cluster.state.view.or_later) == ("full", or_later)
+    plan = cluster.fail(verdict("h0", "h2", trouble=trouble), dead=(0, 1), ended=told)
+    assert (plan.scope, plan.or_later, cluster.state.view.ended) == ("full", bool(ended), ended)
 
 
-@pytest.mark.parametrize("silent", [(), ("h2", "h3")])
-def test_or_after_one_whose_other_hosts_are_not_back_yet(silent):
-    cluster = Cluster(2, dp=2, elastic=True, min_replicas=2, policy=Policy(max_full_restarts=3))
-    lost = verdict("h0", trouble="lost")
-    plan = cluster.fail(lost, dead=(0,), is_heard=lambda host: host not in silent)
-    assert (plan.scope, plan.or_later) == ("full", bool(silent))
+@pytest.mark.parametrize("known", [Checkpoint(0, 10), Checkpoint(1, 30)])
+def test_the_next_restart_may_load_the_same_until_the_ledger_has_been_told(known):
+    cluster = Cluster(spares=4, dp=2, elastic=True, policy=Policy(max_full_restarts=3))
+    cluster.fail(verdict("h0", "h2", trouble="lost"), dead=(0, 1), ended={"h0": 1})
+    plan = cluster.planner({}, checkpoint=known, ended={"h0": 2}).for_operator("again")
+    assert plan.ended == ({} if known.lineage else {"h0": 1})
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="silent ranks may still train")
 def test_or_after_one_whose_hosts_never_return():
     cluster = Cluster(spares=4, dp=2, elastic=True, policy=Policy(max_full_restarts=3))
     gone = ("h0", "h1", "h2", "h3")
-    plan = cluster.fail(verdict(*gone, trouble="absent"), is_heard=lambda host: host not in gone)
+    plan = cluster.fail(verdict(*gone, trouble="absent"), unreachable=gone)
     if plan.scope != "full":
         raise RuntimeError("the set-up gave no full restart")
     assert plan.or_later

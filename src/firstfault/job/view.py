@@ -28,7 +28,7 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     regroup: int = 0  # the number of the latest view that took effect at once
     lineage: int = 0  # the epoch that last started every rank
     restore: Checkpoint | None = None  # what ranks of generation `lineage` load; None is step 0
-    or_later: bool = False  # or a later one that the folder holds; see `Plan.or_later`
+    ended: dict[str, int] = {}  # whose later checkpoints they may load instead; see `Plan.ended`
     healing: tuple[int, ...] = ()  # replicas that run, and catch up, but do not train yet
     parked: tuple[int, ...] = ()  # replicas with no processes, for want of a host
     admitted: tuple[int, ...] = ()  # replicas that train now, and did not in view `regroup`

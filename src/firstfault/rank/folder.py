@@ -3,8 +3,8 @@
 Within a job the ledger decides, and the folder only stores:
 
 1. A full restart loads exactly the checkpoint that its plan names. If that names none, it loads
-   what the job began from. Only a plan that follows the end of every replica, and a reboot, lets it
-   load a later one, of which the ledger is then told.
+   what the job began from. Only after a reboot may it load a later one, of which the ledger is then
+   told. Every writer that signed that one must have ended before the plan.
 2. A job deletes only its own checkpoints, and only those before the one that the ledger holds.
    No plan goes back past that one, so a rank with any view, however old, may prune by it.
 
@@ -125,7 +125,7 @@ class Folder:
         A lineage's first step stands for whatever it began from.
         """
         own, named = self._look().begun_in(view.lineage, view), view.restore
-        may_differ = view.or_later or (named and named.lineage < view.first_epoch)
+        may_differ = view.ended or (named and named.lineage < view.first_epoch)
         if own and may_differ and (named.step if named else 0) != _first_step(own):
             return Checkpoint(view.lineage, _first_step(own))
         return None
@@ -169,11 +169,15 @@ class Folder:
         if reason := outdated(self.show(view), replica, generation):
             raise Fenced(reason)
 
-    def save(self, view: View, replica: int, generation: int, step: int, write: Stream) -> None:
+    def save(
+        self, view: View, replica: int, generation: int, step: int, write: Stream, host: str = ""
+    ) -> None:
         """Only committed steps are saved, so a shard that a twin wrote first is as good."""
-        own = self.claim(view)
+        folder = folder_of(Checkpoint(self.claim(view).number, step))
         self.check_not_fenced(view, replica, generation)
-        self._disk.create(f"{folder_of(Checkpoint(own.number, step))}/shard-{self._shard}", write)
+        if host:
+            self._disk.put(f"{folder}/by-{generation}-{host}", b"")
+        self._disk.create(f"{folder}/shard-{self._shard}", write)
 
     def save_shared(self, view: View, step: int, means: dict[str, float]) -> None:
         if own := self._look().begun_in(view.lineage, view):
@@ -411,10 +415,17 @@ def _of_this_job(checkpoint: Checkpoint | None, view: View) -> Checkpoint | None
 
 
 def _later_than_planned(found: Lineages, view: View) -> Checkpoint | None:
-    if not view.or_later or found.head() not in found.of_job(view):
+    """Shards are listed before signatures, so whoever wrote one of them is seen."""
+    if not view.ended or found.head() not in found.of_job(view):
         return None
-    latest, planned = found.latest(), _of_this_job(view.restore, view)
-    return latest if latest and (planned is None or latest.step > planned.step) else None
+    planned, ours = _of_this_job(view.restore, view), {each.number for each in found.of_job(view)}
+    for each in found.history(found.head()):
+        if each.lineage not in ours or (planned and each.step <= planned.step):
+            break
+        writers = found.writers(each) if found.is_complete(each) else []
+        if writers and all(generation < view.ended.get(host, 0) for host, generation in writers):
+            return each
+    return None
 
 
 def _start_of_job(found: Lineages, view: View) -> Checkpoint | None:

@@ -5,6 +5,7 @@
     lineage-2/choice           whether that checkpoint stands, or was pruned before it was linked
     lineage-2/void             the intent again, in the second case
     lineage-2/step-20/shard-3
+    lineage-2/step-20/by-5-h7  a rank of generation 5 on that host has begun to write a shard
     lineage-2/step-20/shared-3 the means of the metrics that were shared just after that step
     lineage-2/step-20/late-7-3 what replica 7 had done by then, since its last batch that counted
     lineage-2/late/7-3/24-5    the same as of now, by generation 5; that batch was in step 24
@@ -21,6 +22,7 @@ Format 1 has no intents, and calls a claim `owner`. Release 0.1.0 made no claims
 its lineages counts as a job of its own that follows from the one before.
 """
 
+import re
 from collections.abc import Iterator
 from math import inf
 
@@ -176,6 +178,12 @@ class Lineages:
 
     def is_complete(self, checkpoint: Checkpoint) -> bool:
         return len(self._shards_in(folder_of(checkpoint))) == self._shape.shards
+
+    def writers(self, checkpoint: Checkpoint) -> list[tuple[str, int]]:
+        """The host and generation of each process that has begun to write a shard of it."""
+        names = self._disk.names(folder_of(checkpoint))
+        found = (re.fullmatch(r"by-(\d+)-(.+)", name) for name in names)
+        return [(each[2], int(each[1])) for each in found if each]
 
     def _steps_that_children_hold(self, number: int) -> list[int]:
         origins = {each.origin for each in self.by_number.values() if each.has_parent}

@@ -13,6 +13,7 @@ is thrown away. So these invariants need only hold from one state to the next:
 records, state, standing        the records, and what they add up to
 roster, motion, outlook         who is heard, and whether the job moves
 incidents, holds, rescue        a verdict, and when it gets its plan
+writers                         whose checkpoints a restart may load, after a reboot
 planner, placement, supply      which replicas restart, and on which hosts
 healing, unstarted, retries     ranks that fail to heal or to start; when another try cannot help
 closings, sanctions, returns    how a verdict closes, and what that means for its hosts

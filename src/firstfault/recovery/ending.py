@@ -128,7 +128,6 @@ class JobEnd:
             replicas=tuple(range(self._state.job.dp)),
             parked=view.parked,
             restore=view.restore,
-            or_later=view.or_later,
             false_start=True,
         )
 

@@ -8,13 +8,14 @@
 | Others hold the state, and spares suffice | At once |
 | Silent or unplugged, and the plan is costly | After as long as it would cost, or the time-out |
 | Alive, so perhaps saving, and the plan is costly | At its group's time-out |
+| Has rebooted, the plan is full, and a writer is silent | When that is back, or too late to join |
 
 Waiting as long as the plan would cost never loses more than twice what foresight would. Until then,
 each root that moves again drops out of its verdict, and the last closes the incident as resumed.
 Waits are timed on this coordinator's own clock, so its restart can only lengthen one.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from math import inf
 
@@ -33,10 +34,12 @@ from firstfault.recovery.roster import Roster
 from firstfault.recovery.sanctions import has_record, is_away
 from firstfault.recovery.state import Incident, JobState
 from firstfault.recovery.supply import Supply
+from firstfault.recovery.writers import has_rebooted
 
 _NOT_A_WAIT = ("broken", "crashed", "terminated", "lost", "raised")
 _ONLY_STILL = ("stuck", "between_steps", "starting", "stalled")
 CALM_SETTLES = 2  # a new view hides a standing fault for up to one settle time
+LONGEST_BOOT_S = 600.0  # the wait for a writer, however long hosts may take to join
 
 
 @dataclass
@@ -215,6 +218,18 @@ class Holds:
             if cost_s < _longest_hold_s(self._roster.timing):
                 return f"a restart would cost {cost_s:.0f} s, so the job gets as long to resume"
         return "the job may resume until its own time-out"
+
+    def for_a_writer(self, due: Mapping[int, Verdict], supply: Supply, now_s: float) -> str:
+        """Why a full restart should wait. Hosts that lost power together boot in their own time."""
+        state = self._state
+        rebooted = [number for number, verdict in due.items() if has_rebooted([verdict])]
+        if not (rebooted and state.job.elastic):
+            return ""
+        held_s = max(self._held_s(number, now_s) for number in rebooted)
+        silent = (state.writers & state.places.keys()) - supply.ended.keys()
+        if not silent or held_s >= min(state.job.policy.join_timeout_s, LONGEST_BOOT_S):
+            return ""
+        return f"{name_hosts(sorted(silent))} may have saved a later checkpoint, and may yet boot"
 
     def _starts_too_late(self, hosts: tuple[str, ...]) -> bool:
         limit_s, beats = self._state.job.policy.startup_timeout_s, self._roster.beats

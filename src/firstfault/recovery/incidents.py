@@ -131,6 +131,8 @@ class Incidents:
             return records.Ruling(verdict, evidence, closings=planner.closings())
         if rescue := self._rescue(agenda, now, verdict):
             return records.Ruling(verdict, evidence, held=_is_saving(rescue))
+        if why := self._awaits_a_writer(agenda, now):
+            return records.Ruling(verdict, evidence, held=why)
         plan = _PAUSED if state.paused else agenda.plan
         if isinstance(plan, Hold):
             return records.Ruling(verdict, evidence, held=plan.reason)
@@ -159,6 +161,9 @@ class Incidents:
             return None
         if agenda.plan is None:
             return records.Close(Planner(state, agenda.supply, agenda.due).closings())
+        if why := self._awaits_a_writer(agenda, now):
+            self.waiting_for = why
+            return None
         plan = _PAUSED if state.paused else agenda.plan
         if isinstance(plan, Plan):
             return records.Replan(plan)
@@ -168,6 +173,11 @@ class Incidents:
     def _rescue(self, agenda: _Agenda, now: Now, *new: Verdict) -> records.Rescue | None:
         verdicts = [*(each.verdict for each in self._state.held()), *new]
         return self._rescues.wanted(verdicts, agenda.plan, agenda.supply, now.mono_s)
+
+    def _awaits_a_writer(self, agenda: _Agenda, now: Now) -> str:
+        if self._state.paused or not (isinstance(plan := agenda.plan, Plan) and plan.escalation):
+            return ""
+        return self._holds.for_a_writer(agenda.due, agenda.supply, now.mono_s)
 
     def _agenda(self, new: dict[int, Verdict], case: Case | None, now: Now) -> _Agenda:
         state, holds, now_s = self._state, self._holds, now.mono_s

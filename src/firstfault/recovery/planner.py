@@ -26,6 +26,7 @@ from firstfault.recovery.sanctions import Sanctions
 from firstfault.recovery.standing import cleared_by
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supply import Supply
+from firstfault.recovery.writers import has_rebooted
 
 # A finding of these kinds may name no host, and yet concern only the replicas of its ranks.
 _OF_SOME_REPLICAS: tuple[Trouble, ...] = ("healing", "recurring", "between_steps", "split")
@@ -285,20 +286,13 @@ class Planner:
         spares = [host for host in self._supply.spares if host not in unfit]
         return Placement(self._topology, holders, self._barred, spares, immovable)
 
-    def _none_trains(self) -> bool:
-        """Hosts boot in their own time. One that is silent can commit no step without the rest."""
-        state, supply, members = self._state, self._supply, set(self._view.members(self._job))
-        silent = state.replicas_on(host for host in state.places if not supply.is_heard(host))
-        alive = (members | state.sitting.keys()).difference(supply.dead)
-        is_blocked = not (members - state.unproven).isdisjoint(supply.dead)
-        return not alive or (is_blocked and alive <= silent)
-
-    def _may_have_saved_unheard(self, verdicts: Iterable[Verdict]) -> bool:
-        has_rebooted = any(f.trouble == "lost" for each in verdicts for f in each.findings)
-        have_ended = has_rebooted and self._none_trains()
-        # A lineage that has not trained has yet to tell what it found.
-        is_untold = self._view.or_later and not self._state.has_trained
-        return self._job.elastic and (have_ended or is_untold)
+    def _ended_writers(self, verdicts: Iterable[Verdict]) -> dict[str, int]:
+        lineage, known = self._view.lineage, self._supply.checkpoint
+        has_told = known and known.lineage == lineage  # of what this lineage found, or a later one
+        ended = {} if has_told else dict(self._view.ended)
+        if self._job.elastic and has_rebooted(verdicts):
+            ended.update((h, below) for h, below in self._supply.ended.items() if below > lineage)
+        return ended
 
     def _plan(
         self,
@@ -324,6 +318,7 @@ class Planner:
             reason += f"; also replaced, for not being heard: {hostlist.brief(unheard)}"
         if unplugged := sorted(leaving.intersection(self._supply.away).difference(unheard)):
             reason += f"; also replaced, for being off the network: {hostlist.brief(unplugged)}"
+        ended = self._ended_writers(answered.values()) if escalation else {}
         return Plan(
             epoch=self._view.epoch + 1,
             scope="full" if escalation else "partial",
@@ -334,7 +329,8 @@ class Planner:
             parked=tuple(sorted(placement.parked)),
             moves=dict(sorted(placement.moves.items())),
             restore=self._supply.checkpoint if escalation else None,
-            or_later=bool(escalation) and self._may_have_saved_unheard(answered.values()),
+            or_later=bool(ended),
+            ended=ended,
             incidents=tuple(answered),
             closings=self._closings.of(answered, self._spared | ((busy | staying) - self._barred)),
         )

@@ -68,9 +68,10 @@ class Plan(Struct, frozen=True, kw_only=True):
     follows_progress: bool = False  # the full restart before this one was not in vain
     vacant: tuple[int, ...] = ()  # those of a `stopped` plan's that do only wait for a host
     false_start: bool = False  # the last plan's ranks could not meet, so this is no further restart
-    # Hosts have rebooted, so a later checkpoint than `restore` may never have been told of. And
-    # no replica could train on, so any in the folder is of a step from before this plan.
+    # Hosts have rebooted, so a later checkpoint than `restore` may never have been told of. It is
+    # loaded if all its writers had ended before this plan.
     or_later: bool = False
+    ended: dict[str, int] = {}  # host -> the generation below which all its ranks had
 
 
 class _Record(Struct, frozen=True, kw_only=True, tag=True):

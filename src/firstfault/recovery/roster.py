@@ -15,6 +15,7 @@ from firstfault.job.view import Checkpoint
 from firstfault.recovery.motion import Motion
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supply import Supply
+from firstfault.recovery.writers import ended_below
 from firstfault.wire.messages import Duty, Heartbeat, Unheard
 
 MISSED_BEATS = 2.5  # a host is unheard after this many periods
@@ -325,8 +326,13 @@ class Roster:
             unfit={host for host in resting if self.is_unfit(host, state.job.code, state)},
             unready={host for host in resting if not self.beats[host].healthy},
             dead=self._dead_replicas(state),
-            is_heard=lambda host: self.silent_s(host, now_s) <= self.patience_s,
+            ended=self._ended_writers(state, now_s),
         )
+
+    def _ended_writers(self, state: JobState, now_s: float) -> dict[str, int]:
+        heard = (host for host in state.writers if self.silent_s(host, now_s) <= self.patience_s)
+        told = ((host, ended_below(host, self.beats[host], state)) for host in sorted(heard))
+        return {host: below for host, below in told if below is not None}
 
     def _dead_replicas(self, state: JobState) -> set[int]:
         return {

@@ -105,6 +105,7 @@ class JobState:
         self.resumed_in_view = -1  # the view at the latest `resume`
         self.checkpoint: Checkpoint | None = None  # it never goes back within a job
         self.checkpoint_folder = 0
+        self.writers: set[str] = set()  # hosts of each replica that has been the lowest to train
         self.full_restarts = 0  # in a row, with no progress between
         self.restarts = 0  # full ones of this job, in all
         self.incidents: PackedList[Incident] = PackedList()
@@ -211,7 +212,7 @@ class JobState:
         self.slot += 1
         self._marks += zlib.crc32(b"%d" % entry.wall_ns).to_bytes(MARK_BYTES, "big")
         self.ledger = self.ledger or entry.wall_ns
-        record = upgraded(entry, self)
+        record, view = upgraded(entry, self), self.view
         match record:
             case records.Begin():
                 self.has_old_default = record is not entry.record
@@ -294,6 +295,8 @@ class JobState:
             self._close(closing, entry.wall_ns)
         if isinstance(record, records.Begin | records.End):
             self._end_incidents(entry.wall_ns)
+        if self.view is not view:
+            self._note_writers(view)
         if entry.lost:
             self._start_anew(entry)
         self.standings.age(entry.wall_ns - int(self.job.policy.strike_age_s * 1e9))
@@ -312,6 +315,13 @@ class JobState:
         epoch = self.view.epoch + min(entry.lost, MAX_SKIPPED_EPOCHS)
         self.views = [replace(self.view, epoch=epoch)]
         self.checkpoint, self.checkpoint_folder = None, 0
+
+    def _note_writers(self, before: View) -> None:
+        view = self.view
+        if view.lineage != before.lineage:
+            self.writers = set()
+        if (lowest := next(filter(view.trains, range(self.job.dp)), None)) is not None:
+            self.writers.update(view.holder(self.job, p) for p in self.topology.places_of(lowest))
 
     def _pack(self) -> None:
         """Keeps the state small over months. No incident or plan is forgotten."""
@@ -421,7 +431,7 @@ class JobState:
                 self.restarts += plan.trigger != "operator"
             self.checkpoint = plan.restore
             changes.update(lineage=plan.epoch, restore=plan.restore, healing=(), generations={})
-            changes.update(or_later=plan.or_later)
+            changes.update(ended=plan.ended)
         else:
             changes.update(
                 healing=_with(_without(view.healing, plan.parked), started),

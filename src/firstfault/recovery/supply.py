@@ -1,6 +1,6 @@
 """What a plan is made from, beyond the ledger: one coordinator's sight of the hosts right now."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from firstfault.job.view import Checkpoint
@@ -19,4 +19,4 @@ class Supply:
     unfit: Collection[str] = ()  # holders on which no rank may start: `Roster.is_unfit`
     unready: Collection[str] = ()  # holders that would not do as spares, if only for the moment
     dead: Collection[int] = ()  # replicas of which a process has ended
-    is_heard: Callable[[str], bool] = field(default=lambda host: True, compare=False)  # lately
+    ended: Mapping[str, int] = field(default_factory=dict)  # writers that can tell `ended_below`

@@ -261,7 +261,8 @@ class Checkpoints:
             with suppress(OSError, Unusable):
                 self._folder.clear_failed(view, step)
         with self._reporting(f"the checkpoint of step {step} was not saved"):
-            self._folder.save(view, self._replica, self._assignment.generation, step, write)
+            generation, host = self._assignment.generation, self._assignment.host
+            self._folder.save(view, self._replica, generation, step, write, host)
             self._saved_step = step
             self._report("")
             self._look_for_complete(view)

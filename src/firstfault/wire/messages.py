@@ -76,6 +76,7 @@ class Duty(Struct, frozen=True, array_like=True, gc=False):
     declared: bool = False  # one of them holds still in a section that its script declared
     only_waits: bool = False  # each of them that counts as moving is in an operation
     has_stopped: bool = False  # one of them no longer counts as moving, and is in no operation
+    has_ended: bool = False  # every one of their processes is gone
 
 
 class Overheard(Struct, frozen=True, array_like=True, gc=False):

@@ -171,6 +171,7 @@ def _duty(replica: int, generation: int, processes: list[Process], now_s: float)
         has_stopped=any(
             p.progress.suspended or (p.stall and not p.progress.pending) for p in processes
         ),
+        has_ended=all(p.ended or p.missing for p in processes),
     )
 
 

@@ -1,0 +1,51 @@
+"""After a reboot, a full restart may load what a writer saved only if that had ended by the plan."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.decider.site import Site
+
+
+class Outage(Site):
+    """Six replicas of one host each, which are all needed. h0 writes the checkpoints."""
+
+    def __init__(self):
+        super().__init__(pp=1, max_full_restarts=3)
+        self.job = replace(self.job, min_replicas=6)
+
+    def _beat(self, host):
+        beat = super()._beat(host)
+        duties = tuple(replace(d, has_ended=d.phase == "down") for d in beat.duties)
+        return replace(beat, duties=duties, ledger=self.state.ledger)
+
+
+def outage(writer_is_heard=False):
+    site = Outage()
+    site.wait(4)
+    site.stop()
+    site.start()
+    site.load(*range(6))
+    if not writer_is_heard:
+        site.lose_agent("h0")
+    site.wait(4)
+    site.die("h3", cause="lost", signature="")
+    site.wait(5)
+    return site
+
+
+def test_it_waits_for_a_writer_that_boots_later():
+    site = outage()
+    assert not site.state.plans and "h0 may have saved a later checkpoint" in site.waiting_for
+    site._hosts.append("h0")
+    site.die("h0", cause="lost", signature="")
+    site.wait(5)
+    (plan,) = site.state.plans
+    assert (plan.scope, plan.ended) == ("full", {"h0": plan.epoch})
+
+
+@pytest.mark.parametrize("writer_is_heard", [False, True])
+def test_it_loads_nothing_later_of_a_writer_that_may_run_on(writer_is_heard):
+    site = outage(writer_is_heard)
+    site.wait(0 if writer_is_heard else site.job.policy.join_timeout_s)
+    plan = site.state.plans[0]
+    assert (plan.scope, plan.or_later, plan.ended) == ("full", False, {})
