@@ -26,7 +26,8 @@ class Pair(Cluster):
 
     def say(self, replica, phase, step=0, **duty):
         view, host = self.state.view, f"h{replica}"
-        duties = (Duty(replica, view.generation(replica), phase, view.number, step, **duty),)
+        duty = {"view": view.number, "step": step} | duty
+        duties = (Duty(replica, view.generation(replica), phase, **duty),)
         beat = Heartbeat(1, self.state.slot, 1, 0, duties, True)
         self.roster.hear(host, beat, view.lineage, self.now_s)
         self.ending.hear(host, beat)
@@ -115,6 +116,47 @@ def test_a_coordinator_that_hears_nobody_does_not_cut_the_last_checkpoint_short(
     job.apply(records.Stop())
 
     assert job.after(60) is None
+
+
+@pytest.mark.parametrize("last_heard", ["training", "at the stop", "rebooted", "dead"])
+def test_a_stop_does_not_take_the_last_step_that_was_heard_for_the_last(last_heard):
+    job = Pair()
+    job.say(0, "training", 5)
+    job.say(1, "training", 5)
+    job.roster.checkpoint = Checkpoint(0, 5)
+    job.apply(records.Stop())
+    if last_heard == "at the stop":
+        job.say(0, "training", 5)
+    elif last_heard != "training":
+        job.say(1, "down", 5 if last_heard == "dead" else 0, view=0)
+    for _ in range(12):
+        job.now_s += 0.25
+        job.roster.hear("spare0", Heartbeat(1, job.state.slot, 1, 0, (), True), 0, job.now_s)
+
+    ends = records.End("stopped", Checkpoint(0, 5))
+    assert job.ending.end(job.now_s) == (ends if last_heard in ("at the stop", "dead") else None)
+
+
+def with_a_joiner():
+    job = Pair()
+    job.fail(verdict("h0", sound=True))
+    job.say(0, "ready")
+    job.apply(records.Admit((0,)))
+    job.now_s = 10.0
+    job.say(1, "finished", 20)
+    return job
+
+
+@pytest.mark.parametrize("phase", ["training", "down", "ready"])
+def test_a_job_finishes_without_a_joiner_only_if_that_is_heard_not_to_have_joined(phase):
+    job, ends = with_a_joiner(), []
+    for _ in range(8):
+        ends.append(job.after(0.25))
+        job.say(1, "finished", 20)
+        job.say(0, phase, 0 if phase == "ready" else 20)
+
+    assert ends[0] is None
+    assert ends[-1] == (records.End("finished") if phase == "ready" else None)
 
 
 def test_a_job_does_not_finish_without_a_replica_that_evaluates():

@@ -58,7 +58,7 @@ class JobEnd:
         for duty in beat.duties:
             self._has_exits |= duty.phase in ("finished", "terminated")
             failed = duty.phase in _FAILED and _is_current(duty, state)
-            if failed and state.job.elastic and self._had_joined(duty.replica):
+            if failed and state.job.elastic and self._had_joined(duty):
                 self._unreplaced[duty.replica] = host, duty.step
 
     def end(self, now_s: float) -> End | Replan | None:
@@ -75,11 +75,11 @@ class JobEnd:
         everyone = members + self._count_those_out(unheard)
         if all(2 * each["terminated"] > each.total() for each in (members, everyone)):
             return End("terminated", roster.checkpoint)
-        # A replica that was admitted after the others' last vote never joins them.
-        phases = self._count_phases(state.holders_of_state(), unheard)
+        phases = self._count_phases(self._finishers(now_s), unheard)
         if state.view.stopping:
             # The last checkpoint is all that a stop is for, however the processes then exit.
             saved = roster.checkpoint is not None and roster.checkpoint.step >= roster.step
+            saved = saved and not (phases["unheard"] and self._may_train_on())
             exited = phases["finished"] and phases.keys() <= {"finished", "unheard"}
             if exited or (saved and phases.keys() <= {"finished", "down", "unheard"}):
                 return End("stopped", roster.checkpoint)
@@ -139,7 +139,7 @@ class JobEnd:
             return ""
         phases = [
             each
-            for replica in state.holders_of_state() - self._failed_last().keys()
+            for replica in self._finishers(now_s) - self._failed_last().keys()
             for each in phases_of(replica, state, roster).items()
         ]
         running = {host for host, phase in phases if phase != "finished"}
@@ -152,11 +152,53 @@ class JobEnd:
             return f"how the ranks on {hostlist.brief(running)} ended was never heard"
         return ""
 
-    def _had_joined(self, replica: int) -> bool:
-        """One that is still copying the state has not begun its part of the script."""
+    def _may_train_on(self) -> bool:
+        """Unheard hosts may, unless a rank was seen to end or to stop at the last step."""
+        views, step = self._state.views, self._roster.step
+        stopping = [view.number for view in views[1:] if view.stopping and not views[0].stopping]
+        return not any(
+            duty.step >= step and (duty.phase in ("finished", "down") or duty.view in stopping)
+            for replica in self._state.holders_of_state()
+            for duty in self._duties(replica).values()
+            if duty
+        )
+
+    def _finishers(self, now_s: float) -> set[int]:
+        """The replicas whose scripts must end. One admitted after the last vote never joins."""
+        state, roster = self._state, self._roster
+        holders = state.holders_of_state()
+        if not (admitted := set(state.view.members(state.job)) - holders):
+            return holders
+        acted_in = max((d.view for r in holders for d in self._duties(r).values() if d), default=-1)
+
+        def may_have_joined(replica: int, host: str, duty: Duty | None) -> bool:
+            if duty and (duty.phase == "training" or self._ended_with_the_job(duty)):
+                return True
+            is_silent = roster.silent_s(host, now_s) > roster.patience_s
+            is_unknown = is_silent or roster.may_be_backlog(host, now_s)
+            return is_unknown and acted_in >= state.since.get(replica, 0)
+
+        return holders | {
+            replica
+            for replica in admitted
+            if any(may_have_joined(replica, *each) for each in self._duties(replica).items())
+        }
+
+    def _ended_with_the_job(self, duty: Duty) -> bool:
+        """The ledger may not have heard that its replica had joined."""
         state = self._state
+        is_in = state.view.trains(duty.replica) and duty.view >= state.since.get(duty.replica, 0)
+        return is_in and duty.phase in _FAILED and duty.step >= max(1, self._roster.step)
+
+    def _had_joined(self, duty: Duty) -> bool:
+        """One that is still copying the state has not begun its part of the script."""
+        state, replica = self._state, duty.replica
         first = state.view.generation(replica) == state.view.lineage
-        return first or replica in state.sitting or replica not in state.unproven
+        is_known = first or replica in state.sitting or replica not in state.unproven
+        return is_known or self._ended_with_the_job(duty)
+
+    def _duties(self, replica: int) -> dict[str, Duty | None]:
+        return _duties_of(replica, self._state, self._roster)
 
     def _failed_last(self) -> dict[int, str]:
         """The replicas that failed with no step trained since, each with the host where it did."""
@@ -203,9 +245,13 @@ class JobEnd:
 
 def phases_of(replica: int, state: JobState, roster: Roster) -> dict[str, str]:
     """By host. One that has not reported since the replica last changed is "absent"."""
-    hosts = [state.view.holder(state.job, place) for place in state.topology.places_of(replica)]
-    duties = {host: roster.duty(host, replica, state) for host in hosts}
+    duties = _duties_of(replica, state, roster)
     return {host: duty.phase if duty else "absent" for host, duty in duties.items()}
+
+
+def _duties_of(replica: int, state: JobState, roster: Roster) -> dict[str, Duty | None]:
+    hosts = [state.view.holder(state.job, place) for place in state.topology.places_of(replica)]
+    return {host: roster.duty(host, replica, state) for host in hosts}
 
 
 def _replaced_failures(state: JobState) -> dict[int, tuple[str, int]]:
