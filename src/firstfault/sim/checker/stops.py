@@ -98,8 +98,10 @@ def _last_to_disagree(run: Run, made: Decision, plan: records.Plan, stopped: set
     )
     hidden = (hit.targets for hit in active if isinstance(hit.fault, _HIDES_EVIDENCE))
     last = next((step for step in reversed(run.steps) if step.at_s <= made.at_s), None)
-    seen = set(last.members if last else ()) - stopped - served(run, made.before, sum(hidden, ()))
-    is_alone = len(seen) == 1 and seen <= served(run, made.before, suspects)
+    sides = served(run, made.before, suspects)  # these were seen, or they would not be named
+    blind = served(run, made.before, sum(hidden, ())) - sides
+    seen = set(last.members if last else ()) - stopped - blind
+    is_alone = len(seen) == 1 and seen <= sides
     return run.topology.closure(seen) if is_alone else set()
 
 
