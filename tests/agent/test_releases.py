@@ -1,5 +1,7 @@
 """A release is of the lines that were written before it, however late the agent hears of it."""
 
+import time
+
 import pytest
 from msgspec.structs import replace
 
@@ -63,8 +65,14 @@ def test_an_agent_that_was_down(stamp, counts):
     assert counts_after_the_release(driver) == counts
 
 
+@pytest.mark.parametrize("form", ["%b %d %H:%M:%S s0 kernel: ", "%Y-%m-%dT%H:%M:%S%z s0 kernel: "])
+@pytest.mark.parametrize(("at_s", "counts"), [(160, True), (140, False), (3_800, False)])
+def test_a_line_of_its_backlog_that_has_only_a_date(form, at_s, counts):
+    test_an_agent_that_was_down(time.strftime(form, time.localtime(at_s)), counts)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one from before it reads the same")
-def test_a_line_with_no_uptime_that_came_after_the_release_while_it_was_down():
+def test_a_line_with_no_stamp_that_came_after_the_release_while_it_was_down():
     test_an_agent_that_was_down("", counts=True)
 
 

@@ -24,6 +24,8 @@ from firstfault.recovery.state import JobState
 from firstfault.recovery.unstarted import Unstarted
 
 CHECKPOINT_EVERY_S = 2.0  # at most. Ranks prune only what such a record has superseded
+# In one view. A host's ranks may be a step apart, and a joiner may stand by for another.
+STEPS_AS_PROOF = 4
 
 
 class Upkeep:
@@ -42,6 +44,7 @@ class Upkeep:
         self._missing = list(job.hosts) if job else []
         self._first_heard_s: float | None = None
         self._trained_since_s: float | None = None
+        self._first_steps: dict[tuple[str, int], int] = {}  # that were heard, by host and view
 
     def next_record(self, suspected: Collection[str], now: Now) -> Record | None:
         state, now_s = self._state, now.mono_s
@@ -116,9 +119,30 @@ class Upkeep:
 
     def healed(self) -> records.Healed | None:
         """A step needs every rank of the view, so one host that has trained speaks for the rest."""
-        joined = sorted(filter(self._state.view.trains, self._state.unproven))
-        healed = tuple(r for r in joined if "training" in self._phases(r).values())
+        state = self._state
+        joined = sorted(filter(state.view.trains, state.unproven))
+        proven_to = self._view_that_has_trained(joined)
+        healed = tuple(
+            replica
+            for replica in joined
+            if "training" in self._phases(replica).values()
+            or state.since.get(replica, state.view.regroup) <= proven_to
+        )
         return records.Healed(healed) if healed else None
+
+    def _view_that_has_trained(self, joined: list[int]) -> int:
+        """The latest in which others were seen to take steps, for joiners that are not heard."""
+        state, earlier, latest = self._state, self._first_steps, -1
+        self._first_steps = {}
+        for replica in set(state.view.members(state.job)) - state.unproven if joined else ():
+            host = state.view.holder(state.job, state.topology.places_of(replica)[0])
+            if (duty := self._roster.duty(host, replica, state)) and duty.phase == "training":
+                first = self._first_steps[host, duty.view] = earlier.get(
+                    (host, duty.view), duty.step
+                )
+                if duty.step >= first + STEPS_AS_PROOF:
+                    latest = max(latest, duty.view)
+        return latest
 
     def _healed(self, now_s: float) -> Record | None:
         """It waits a moment for the others that joined, so that they share one record."""

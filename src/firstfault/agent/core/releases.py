@@ -9,6 +9,7 @@ The lines outlast the agent. Only the host's own wall clock can date one from an
 it is never dated in this boot, so whatever that clock does, a release made since covers the line.
 """
 
+from datetime import UTC, datetime
 from math import inf
 
 from msgspec.structs import replace
@@ -46,11 +47,11 @@ class Releases:
         self._behind_s[coordinator] = behind_s, now_s
 
     def note(self, clue: Clue, now: Now) -> None:
-        """A line of a backlog is dated by its uptime, and without one it counts as old."""
+        """A line of a backlog is dated by its own stamps, and without any it counts as old."""
         since_s = now.mono_s - CATCH_UP_S
         awake_s = self._pauses.awake_s(since_s, now.mono_s)
         is_fresh = since_s >= self._started_at_s and awake_s >= now.mono_s - since_s
-        at_s = now.mono_s if is_fresh else stamps.uptime_s(clue.line)
+        at_s = now.mono_s if is_fresh else _written_at_s(clue.line, now)
         if at_s is not None and at_s <= now.mono_s:
             written = Now(at_s, now.wall_ns - int((now.mono_s - at_s) * 1e9))
             before = self._lines.get(clue.reading.kind)
@@ -63,6 +64,15 @@ class Releases:
         at_s = orders.released_at_s.get(host, inf) + self._behind_s[coordinator][0] + LAG_S
         self._lines = {k: each for k, each in self._lines.items() if each.written.mono_s > at_s}
         return self.lines
+
+
+def _written_at_s(line: str, now: Now) -> float | None:
+    """On the steady clock. A date that names no zone is in the host's own."""
+    if (uptime_s := stamps.uptime_s(line)) is not None:
+        return uptime_s
+    local = datetime.fromtimestamp(now.wall_ns / 1e9, UTC).astimezone()
+    dated, today = stamps.wall(line), stamps.wall(local.isoformat())
+    return now.mono_s - today.since(dated) if dated and today else None
 
 
 def _before_this_boot(lines: tuple[Line, ...], now: Now) -> tuple[Line, ...]:
