@@ -18,5 +18,9 @@ The lines are now in the agent's stored memory. One from an earlier boot is date
 At first only a coordinator that replayed a release dated it by its entry's stamp. Two independent model testers then showed that one which was paused or lagged took it for new (verdicts-f4, ledger-f4).
 Now all go by the stamp, and line their clock up with its proposer's by the hosts'. The last five tests of that file cover these, and each was seen to fail without the fix.
 
-**Limits.** A backlog's line with no uptime counts as old, and so does one from an earlier boot if the host's clock has since been set back past it. The kernel's stamps can drift from the steady clock,
+**Lines with only a date,** as `journalctl -k` writes them, at first counted as old. They are now dated by the host's own clock and zone
+(`test_a_line_of_its_backlog_that_has_only_a_date`, seen to fail without that). No fix is possible for a line with neither: one from just before the release
+leaves the same file, and counting both would convict a released host again. A file's own time says only when its last line came.
+
+**Limits.** A backlog's line with no stamp at all counts as old, and so does one from an earlier boot if the host's clock has since been set back past it. The kernel's stamps can drift from the steady clock,
 and a coordinator that has just started has heard no host to line its clock up by, so an old line may need a second release.

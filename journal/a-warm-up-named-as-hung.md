@@ -13,6 +13,11 @@ same, and CI showed that a real hang there was then named far too late. So the j
 the passes of a loop's first attempt took, and a warm-up may take 1.5 times that, or else the usual
 stall limit. A replacement that is much slower than the job's first processes is still named.
 
+**What the longer start costs.** It was thought to have taken away the 60 s verdict on a hang between `join` and the loop. On real
+processes that verdict comes after 50 to 52 s, before this fix and after it, in a first start and in a replacement of two hosts. Only
+its plan waits longer. A replacement of one host was [not named in time](replacement-that-hangs-as-it-starts.md) before either, and now waits for the
+start-up time-out where it waited 300 s. Any shorter limit would name the sound host of clients-e9 again.
+
 **Tests.** `test_a_start_may_take_its_time_out_and_a_warm_up_what_the_first_attempt_took`, which was
 not run without the fix, and the tester's cases in `tests/bugs/`, which failed there.
 `test_other_failures_that_follow_a_rank_set_no_host_aside` has a real hang in a warm-up.

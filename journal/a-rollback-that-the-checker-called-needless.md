@@ -1,0 +1,17 @@
+# The checker called a rollback needless that was not
+
+**Found by** the fuzzer (`attribution` seeds 307000868 and 411000008).
+
+**How it showed.** The only two replicas entered different operations. The verdict was ambiguous between them, the job restarted, and
+the checker said that one could have trained on.
+
+**Cause.** The checker was wrong. It excuses the sound side of a mismatch if no third replica could outvote the other, but left out
+every replica with a dead or lagging agent, and so that side itself. With the agent's fault taken out, the first seed passes.
+
+**Why the product is right.** [Nothing tells the two apart](the-sound-one-of-two-that-disagree.md). Keeping either would, half the
+time, let the faulty one train alone with nobody to disagree with it.
+
+**Fix.** In the checker, a replica that the verdict names counts as seen.
+
+**Test.** `mismatch-of-the-only-two-beside-a-dead-agent.toml` in `tests/virtual/regressions/`, which failed before.
+`test_restarting_both_sides_of_a_mismatch_is_needless_if_a_third_replica_can_be_seen` still holds the check.
