@@ -15,6 +15,8 @@
 #SBATCH --time=24:00:00
 #SBATCH --signal=B:USR1@600
 set -euo pipefail
+warned=false
+trap 'warned=true' USR1 # at once, since a short job may be warned before it has started
 
 export FIRSTFAULT_CONFIG=${FIRSTFAULT_CONFIG:-/etc/firstfault/firstfault.toml}
 script=(python train.py)
@@ -118,7 +120,7 @@ await_the_end() {
 }
 look_after() { # the stop is asked for until it shows, since no coordinator may answer at first
   kill -0 "$agents" 2>/dev/null || give_up "srun has ended, and every agent with it"
-  if $warned && [[ $job && $condition != stopping ]]; then firstfault stop --yes --wait 0 || true; fi
+  if $warned && $elastic && [[ $job && $condition != stopping ]]; then firstfault stop --yes --wait 0 || true; fi
 }
 failure() { # how this job ended, unless it ended well. The next may have begun by now
   { firstfault history --json --last 10000 || true; } | python3 -c '
@@ -177,8 +179,6 @@ finish() { # after scancel too. A job that is left running would have its hosts 
   kill "$agents" 2>/dev/null || true
 }
 trap finish EXIT
-warned=false
-trap 'warned=$elastic' USR1
 
 begin
 await_the_end look_after || give_up "$(say held)"

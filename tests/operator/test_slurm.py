@@ -104,6 +104,25 @@ def test_the_checkpoint_is_asked_for_once_a_coordinator_answers(url, tmp_path):
             script.terminate()
 
 
+@pytest.mark.parametrize("elastic", [True, False])
+def test_a_warning_of_the_time_limit_before_the_start_is_kept(url, tmp_path, elastic):
+    env, copy = stage(tmp_path), tmp_path / "train.sbatch"
+    copy.write_text(SCRIPT.read_text().replace("elastic=false", f"elastic={elastic}".lower()))
+    (tmp_path / "status.json").rename(tmp_path / "away")
+    with subprocess.Popen(["bash", copy], env=env) as script:
+        try:
+            until((tmp_path / "waiting").exists)
+            script.send_signal(signal.SIGUSR1)
+            (tmp_path / "away").rename(tmp_path / "status.json")
+            until(lambda: "start" in (tmp_path / "calls").read_text() or script.poll() is not None)
+            looks = (waiting := tmp_path / "waiting").stat().st_size
+            until(lambda: waiting.stat().st_size > looks + 2 or script.poll() is not None)
+            assert script.poll() is None
+            assert ("stop --yes" in (tmp_path / "calls").read_text()) == elastic
+        finally:
+            script.terminate()
+
+
 def test_a_cancelled_allocation_stops_its_own_job(url, tmp_path):
     with subprocess.Popen(["bash", SCRIPT], env=stage(tmp_path)) as script:
         until((tmp_path / "waiting").exists)
