@@ -120,6 +120,45 @@ def test_two_incidents_of_one_epoch_each_have_their_own_errors(tmp_path):
     assert first == both[1:]
 
 
+@pytest.mark.parametrize(
+    ("findings", "because"),
+    [
+        ({"spare0": "broken"}, "in the same epoch that no verdict explains"),
+        ({"h2": "slow"}, "in the same epoch that no verdict explains"),
+        ({"h2": "broken", "spare0": "broken"}, "that came of the fault on h2"),
+    ],
+)
+def test_a_root_that_stopped_nothing_explains_no_other_hosts_errors(tmp_path, findings, because):
+    ledger, scene = begun(), Scene()
+    scene.fault(2, "device", wall_ns=10 * S)
+    (finding,) = (verdict := scene.verdict()).findings
+    made = tuple(replace(finding, hosts=(host,), trouble=why) for host, why in findings.items())
+    verdict = replace(verdict, hosts=tuple(findings), findings=made)
+    ledger.add(
+        records.Ruling(verdict, bundle.encode(scene.bundle()), held="paused"), wall_ns=10 * S
+    )
+    with serving(tmp_path, ledger) as url:
+        store(tmp_path, {"h0": [(40 * S, 2)]})
+        (logged,) = httpx.get(f"{url}/v1/hosts/h0").json()["logged"]
+    assert logged["because"] == f"It logged 2 errors {because}."
+
+
+def test_a_slow_host_explains_others_errors_from_its_swap_on():
+    ledger, scene = begun(), Scene()
+    scene.fault(2, "device", wall_ns=10 * S)
+    verdict = scene.verdict()
+    verdict = replace(verdict, findings=(replace(verdict.findings[0], trouble="slow"),))
+    ledger.add(
+        records.Ruling(verdict, bundle.encode(scene.bundle()), held="paused"), wall_ns=10 * S
+    )
+    course = replace(folded(ledger).courses[0], planned_wall_ns=50 * S)
+    errors = [
+        Event(host, 7, "bulk", 1, 1, at * S, at * S, 0, 0, "symptom", "abort", "gave up")
+        for host, at in [("h2", 20), ("h0", 20), ("h0", 50)]
+    ]
+    assert list(map(course.spans, errors)) == [True, False, True]
+
+
 def test_a_death_that_its_agent_learns_of_late_explains_the_errors_since():
     ledger, scene = begun(), Scene()
     scene.others_wait_on_rank_2(still_s=4.0)

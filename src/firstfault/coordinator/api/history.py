@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from msgspec import Struct
 from msgspec.structs import replace
 
+from firstfault.attribution.verdict import Finding
 from firstfault.coordinator.api import spans, words
 from firstfault.coordinator.api.models import HistoryRow, Swap
 from firstfault.evidence.events import Event
@@ -45,6 +46,8 @@ class Course(Struct):
     over_ns: int | None = None  # when the job moved again by itself
     followed_up_ns: int = 0
     has_ended: bool = False  # the job did, before it had recovered
+    roots: tuple[str, ...] = ()
+    stopped_ranks: bool = True  # if not, only its plan can make other hosts log errors
 
     @property
     def arose_in(self) -> int:
@@ -52,8 +55,11 @@ class Course(Struct):
         return self.view.epoch
 
     def spans(self, event: Event) -> bool:
-        """Whether it was logged in this incident's epoch, while the trouble lasted."""
+        """Whether it was logged in this incident's epoch, while the trouble lasted for its host."""
         at_ns = self.clocks.at_ns(event)
+        is_swapped = self.planned_wall_ns and at_ns >= self.planned_wall_ns - spans.SKEW_NS
+        if not (self.stopped_ranks or is_swapped or event.host in self.roots):
+            return False
         is_later = self.over_ns is not None and at_ns > self.over_ns + spans.SKEW_NS
         return event.epoch == self.arose_in and at_ns >= self.began_ns and not is_later
 
@@ -120,7 +126,10 @@ class History:
         record, slot, aside = entry.record, state.slot, dict(state.aside)
         if isinstance(record, records.Ruling):
             dated = spans.began_ns(record, entry.wall_ns), spans.Clocks.of(record)
-            self.courses.append(Course(state.topology, state.view, *dated, *self._sat_out(record)))
+            course = Course(state.topology, state.view, *dated, *self._sat_out(record))
+            course.roots = record.verdict.hosts
+            course.stopped_ranks = any(map(self._stops_ranks, record.verdict.findings))
+            self.courses.append(course)
             self.to_follow_up.add(len(self.courses))
         if plan := records.plan_of(record):
             self.plans.update({slot: plan} if entry.request_id else {})
@@ -199,6 +208,11 @@ class History:
                 self.closed[self.briefs[number - 1].closed] -= 1
                 self.briefs[number - 1] = brief
             self.closed[brief.closed] += 1
+
+    def _stops_ranks(self, finding: Finding) -> bool:
+        """A spare's fault does not, nor does a slow host. Their epoch may go on for days."""
+        is_placed = not finding.hosts or bool(self.state.replicas_on(finding.hosts))
+        return is_placed and finding.trouble not in ("slow", "flaky")
 
     def _sat_out(self, ruling: records.Ruling) -> tuple[int | None, str]:
         state = self.state
