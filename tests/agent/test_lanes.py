@@ -1,6 +1,8 @@
 """Lanes, batches, acknowledgement and the spool's bound."""
 
-from firstfault.agent.core.contract import METRIC_PREFIX, Acknowledged, Spool
+from msgspec.structs import replace
+
+from firstfault.agent.core.contract import METRIC_PREFIX, Acknowledged, Memory, Spool
 from firstfault.agent.core.outbox import MAX_IN_FLIGHT
 from firstfault.agent.core.recorder import MAX_HELD_AGE_S
 from firstfault.agent.core.triage import MAX_URGENT_LINES_PER_S
@@ -98,6 +100,15 @@ def test_a_successor_sends_the_spool_under_its_old_identity():
     after.ack(batch, "c1")
     assert [b.message for b in sent(after)] == [batch]
     assert after.of(Acknowledged) == [Acknowledged(batch)]
+
+
+def test_a_successor_lets_no_neighbour_pass_on_a_record_that_may_be_another_ledgers():
+    def relayed(memory):
+        after = Driver(at_s=200.0, spooled=[batch], memory=memory)
+        return [event for event in after.core._testimony(after.now) if event.fault]
+
+    batch = replace(fatal_batch(unanswered()), ledger=5)
+    assert relayed(Memory(ledger=5)) and not relayed(Memory())
 
 
 def test_no_flood_or_backlog_holds_up_a_fatal_record():

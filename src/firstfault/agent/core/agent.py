@@ -115,7 +115,7 @@ class Agent:
         self.wake_at = now.mono_s
         self._set_job(memory.job)
         self._recorder.slot = memory.slot
-        self._recorder.inherit(spooled, now)
+        self._recorder.inherit(spooled, memory.ledger, now)
         self._out.extend(self._supervisor.adopt(memory, alive, now.mono_s))
         if memory.job:
             self._reporter.learn(memory.view, now.mono_s)

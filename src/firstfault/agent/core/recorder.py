@@ -100,11 +100,12 @@ class Recorder:
             self._zero_ns = zero_ns
         return self._setting
 
-    def inherit(self, spooled: Iterable[Batch], now: Now) -> None:
+    def inherit(self, spooled: Iterable[Batch], ledger: int, now: Now) -> None:
         """Takes over what an earlier incarnation left unacknowledged."""
         for batch in spooled:
             faults = [e for e in unseal(batch) if e.fault] if batch.lane == "urgent" else []
-            self.faults.extend(faults)
+            if batch.ledger in (0, ledger):  # a relayed event does not say which it is of
+                self.faults.extend(faults)
             self._streams[batch.lane].outbox.submit(batch, now.mono_s, first=bool(faults))
 
     def bulk(
