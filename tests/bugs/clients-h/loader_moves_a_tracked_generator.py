@@ -2,6 +2,7 @@
 batch's noise. After a kill, replica 1 must read and draw what a plain loop would.
 
 --default: it is `torch.default_generator`. --control: `own=[loader, generator]`.
+--lazy: that order too, but the loader is read by `while True: yield from loader`, and the fault is a full restart.
 """
 
 import sys
@@ -12,7 +13,7 @@ from trial import Run, conclude, need, notes, script
 
 script("""
     from torchdata.stateful_dataloader import StatefulDataLoader
-    job = firstfault.torch.join("checkpoints")
+    job = firstfault.torch.join("checkpoints", checkpoint_steps=5)
     model, flags = build(), os.environ["FLAGS"]
 
     def make():
@@ -26,20 +27,30 @@ script("""
             x = next(batches := iter(loader))
         return [int(x), int(torch.randint(1000, (), generator=generator))]
 
+    def forever():
+        while True:
+            yield from loader
+
+    is_lazy = "--lazy" in flags
     generator, loader = make()
-    batches = iter(loader)
+    batches = forever() if is_lazy else iter(loader)
     note(due=[read() for _ in range(30)], replica=job.replica)
     generator, loader = make()
-    own = [loader, generator] if CONTROL else [generator, loader]
+    own = [loader, generator] if CONTROL or is_lazy else [generator, loader]
     job.track(model, torch.optim.SGD(model.parameters(), 0.01), own=own)
-    batches = iter(loader)
+    batches = forever() if is_lazy else iter(loader)
     for step in job.steps(10_000):
         with step:
             drawn = read()
             loss_of(model, drawn[0]).backward()
             time.sleep(0.05)
             if job.replica == 1 and step.number == 10 and once("fault"):
-                kill()
+                if not is_lazy:
+                    kill()
+                elif not CONTROL:
+                    time.sleep(0.5)
+                    ask("restart")
+                    time.sleep(20)
         if step.committed:
             if job.replica == 1:
                 note(drawn=drawn)
