@@ -26,9 +26,4 @@ a bare majority could not restart. Only a cover that expires could tell the two 
 
 `tests/ledger/test_excusals.py` has an expected failure for each of the three waits.
 
-## On a busy machine
-
-K79's script passes on a quiet machine. At `a24c93e` it failed once beside the other scripts, and in 2 of 12 runs side by side: an action was
-decided, and the restarted coordinator was still unhealthy 20 s later. It passed in one more run at `dbc00f8`. At `6aa9781`, 2 of 12 such runs failed
-too, with no decision at all, as K78 does. The script restarts the member 4.4 s after the loss, so load probably moves that moment into the
-excusal's own steps. It has not been traced, and the case is open again.
+K79's script later failed now and then, because [the excusal was late](an-excusal-with-no-timer.md).

@@ -8,8 +8,7 @@ line, posted again at that coordinator, quarantined the host.
 **Cause.** [The search for a voided copy](a-log-posted-in-other-pieces.md) read only that coordinator's disk.
 
 **Fix.** The post asks every coordinator's stores, and waits for a majority of repaired ones in each lane. Each store knows which
-of its files have a host's hardware lines, so it reads only those. After 5 s the post goes on with what it has, since sick
-stores must not keep a new fatal record out.
+of its files have a host's hardware lines, so it reads only those. [Without a majority](a-repost-that-nobody-could-look-for.md), it is refused.
 
 **Test.** `test_a_search_for_copies_waits_for_a_majority_of_repaired_stores` in `tests/coordinator/test_poster.py`, and the case,
 which failed before.

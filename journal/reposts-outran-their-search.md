@@ -12,4 +12,4 @@ alone the case got 503, so posts about one host now also share one pass over its
 **Test.** `test_a_search_does_not_go_on_without_stores_that_are_only_busy` in `tests/coordinator/test_poster.py`, and the case, which
 failed before.
 
-**What stays.** With a majority of gateways down or unrepaired, a post still goes on after 5 s with the copies that it has found.
+The same happened [while most gateways were down](a-repost-that-nobody-could-look-for.md).

@@ -91,4 +91,4 @@ spec:
                     - {key: operator.token, path: credentials/tokens/operator.token}
   volumeClaimTemplates:
     - metadata: {name: data}
-      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 120Gi}}}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 160Gi}}}

@@ -12,6 +12,8 @@ from pathlib import Path
 import pytest
 import yaml
 
+from firstfault.config.cluster import RetentionTable
+from firstfault.store.segments import HEADROOM
 from firstfault.wire.credentials import TOKEN_ROLES
 
 FIRSTFAULT = [sys.executable, "-m", "firstfault"]
@@ -78,6 +80,13 @@ def test_kubernetes_mounts_every_token_and_runs_this_release():
     assert {f"credentials/tokens/{role}.token" for role in TOKEN_ROLES} <= paths
     project = tomllib.loads((DEPLOY.parent / "pyproject.toml").read_text())["project"]
     assert project["version"].startswith(pod["containers"][0]["image"].rpartition(":")[2])
+
+
+def test_a_kubernetes_volume_holds_full_lanes_and_a_year_of_the_ledger():
+    *_, coordinators = yaml.safe_load_all((DEPLOY / "kubernetes/coordinators.yaml").read_text())
+    (claim,), kept = coordinators["spec"]["volumeClaimTemplates"], RetentionTable()
+    size_gib = int(claim["spec"]["resources"]["requests"]["storage"].removesuffix("Gi"))
+    assert size_gib >= (kept.urgent_gib + kept.bulk_gib) * (1 + HEADROOM) + 5
 
 
 def test_a_kubernetes_container_outlives_its_agent(tmp_path):
