@@ -88,12 +88,22 @@ def hearing(record: Record) -> Iterator[str]:
         node, (from_s, to_s) = read["node"], _around(read)
         confirmed_s[node].append(read["at_s"])
         is_unheard = read["condition"] == "unheard" and _is_steady(steps_s, from_s, to_s)
-        if is_unheard and _is_steady(confirmed_s[node], from_s, read["at_s"]):
+        if is_unheard and _is_steady(
+            _since_its_start(record, read, confirmed_s[node]), from_s, read["at_s"]
+        ):
             is_wrong = _steps_with_an_agent(record, from_s, read["at_s"]) or _flickers(record, read)
             unheard_s[node] += [read["at_s"]] * is_wrong
     for node, times_s in unheard_s.items():
         if times_s:
             yield f"{node} said unheard amid steps, {len(times_s)} times from {times_s[0]:.3f}"
+
+
+def _since_its_start(record: Record, read: Note, times_s: list[float]) -> list[float]:
+    """A restart can be too quick to leave a gap between answers."""
+    failures = (note for note in record.of("failure") if note["at_s"] < read["at_s"])
+    ours = (note for note in failures if note["target"] == read["node"])
+    kills_s = [note["at_s"] for note in ours if note["what"].startswith("coordinator killed")]
+    return times_s[bisect.bisect(times_s, max(kills_s, default=0.0)) :]
 
 
 def _flickers(record: Record, read: Note) -> bool:

@@ -378,3 +378,25 @@ def test_no_agents_kill_excuses_a_status_that_goes_back_to_unheard(was_heard_aga
     doctor.notes.sort(key=lambda note: note["at_s"])
     found = [text for text in checks.violations(doctor.notes) if text.startswith("hearing")]
     assert bool(found) == was_heard_again
+
+
+@pytest.mark.parametrize(
+    ("what", "is_own", "before_s", "is_excused"),
+    [
+        ("coordinator killed, disk old", True, 0.9, True),
+        ("coordinator killed, disk old", True, 5.5, False),
+        ("coordinator killed, disk old", False, 0.9, False),
+        ("coordinator paused", True, 0.9, False),
+    ],
+)
+def test_a_coordinator_that_has_just_restarted_has_not_long_been_in_a_quorum(
+    what, is_own, before_s, is_excused
+):
+    doctor = Doctor()
+    LIES["hearing: said unheard"](doctor)
+    (read,) = (note for note in doctor.notes if note.get("condition") == "unheard")
+    target = read["node"] if is_own else "another"
+    doctor.add("failure", what=what, target=target, at_s=read["at_s"] - before_s)
+    doctor.notes.sort(key=lambda note: note["at_s"])
+    found = [text for text in checks.violations(doctor.notes) if text.startswith("hearing")]
+    assert bool(found) != is_excused
