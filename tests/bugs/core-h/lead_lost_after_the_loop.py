@@ -1,7 +1,8 @@
 """core-h7 (R3, T12): a job is `finished` though its lead was lost before it wrote the model.
 
 After the loop the lead evaluates for 8 s, and then exports. Meanwhile its host logs a fatal record,
-or with --power loses power, or with --evict is evicted. The job finishes with no export.
+or with --power loses power, with --reboot is back a second later, or with --evict is evicted. The
+job finishes with no export.
 --control: its rank is killed instead, so the job restarts and exports.
 """
 
@@ -33,6 +34,10 @@ def scenario(s, control):
         s.signal(s.ranks("h0"), signal.SIGKILL)
     elif "--power" in sys.argv:
         s.power_off("h0")
+    elif "--reboot" in sys.argv:
+        s.power_off("h0")
+        time.sleep(1)
+        s.power_on("h0")
     elif "--evict" in sys.argv:
         s.call("c0", "/v1/actions/evict", {"hosts": ["h0"]})
     else:
