@@ -2,7 +2,7 @@
 
 After the loop the lead evaluates for 8 s, and then exports. Meanwhile its host logs a fatal record,
 or with --power loses power, with --reboot is back a second later, or with --evict is evicted. The
-job finishes with no export.
+job finishes with no export. --blip: the host is only off the network for 2 s.
 --control: its rank is killed instead, so the job restarts and exports.
 """
 
@@ -38,6 +38,10 @@ def scenario(s, control):
         s.power_off("h0")
         time.sleep(1)
         s.power_on("h0")
+    elif "--blip" in sys.argv:
+        s.isolate("cut", ["h0"], "train", "mgmt")
+        time.sleep(2)
+        s.heal("cut")
     elif "--evict" in sys.argv:
         s.call("c0", "/v1/actions/evict", {"hosts": ["h0"]})
     else:
