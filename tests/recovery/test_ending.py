@@ -88,6 +88,36 @@ def test_a_coordinator_that_starts_after_the_plan_knows_a_failure_from_the_ledge
     assert isinstance(job.after(0) or job.after(VERDICT_WAIT_S), ends)
 
 
+@pytest.mark.parametrize(
+    ("heard_at", "last_word", "ends"),
+    [
+        (20, None, records.Replan),
+        (19, None, records.End),
+        (19, "down", records.Replan),
+        (20, "finished", records.End),
+    ],
+)
+def test_a_replica_that_is_replaced_after_the_last_step_with_no_exit(heard_at, last_word, ends):
+    job = Pair()
+    plan = job.planner({}).for_eviction(["h0"], "firmware")
+    job.apply(records.Evict(("h0",), "firmware", plan), pace=records.Pace(0, heard_at, 0, 1.0))
+    if last_word:
+        beat = Heartbeat(1, job.state.slot, 1, 0, (Duty(0, 0, last_word, 0, 20),), True)
+        job.ending.hear("h0", beat)
+    job.say(1, "finished", 20)
+
+    assert isinstance(job.after(0) or job.after(VERDICT_WAIT_S), ends)
+
+
+def test_or_one_that_a_reboot_takes_then():
+    job = Pair()
+    job.say(0, "down", 0)
+    job.apply(records.SitOut((0,), "it has ended", b""), pace=records.Pace(0, 20, 0, 1.0))
+    job.say(1, "finished", 20)
+
+    assert isinstance(job.after(0) or job.after(VERDICT_WAIT_S), records.Replan)
+
+
 def test_a_host_that_is_unheard_for_a_moment_may_still_be_exporting():
     job = Pair(elastic=False, policy=Policy(max_full_restarts=0))
     job.say(0, "training")

@@ -63,6 +63,13 @@ def test_a_later_checkpoint_may_be_loaded_only_after_a_reboot_and_of_writers_tha
     assert (plan.scope, plan.or_later, cluster.state.view.ended) == ("full", bool(ended), ended)
 
 
+def test_so_may_it_if_the_reboot_had_only_a_partial_plan():
+    cluster = Cluster(spares=4, dp=2, elastic=True, policy=Policy(max_full_restarts=3))
+    assert cluster.fail(verdict("h0", trouble="lost"), dead=(0,)).scope == "partial"
+    plan = cluster.fail(verdict("h2", trouble="absent"), ended={"h0": 2})
+    assert (plan.scope, plan.ended) == ("full", {"h0": 2})
+
+
 @pytest.mark.parametrize("known", [Checkpoint(0, 10), Checkpoint(1, 30)])
 def test_the_next_restart_may_load_the_same_until_the_ledger_has_been_told(known):
     cluster = Cluster(spares=4, dp=2, elastic=True, policy=Policy(max_full_restarts=3))

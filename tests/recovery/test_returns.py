@@ -1,7 +1,9 @@
 """When a host that was away is back in the pool."""
 
 import pytest
+from msgspec.structs import replace
 
+from firstfault.attribution.verdict import Proof
 from firstfault.effects import Now
 from firstfault.evidence.positions import Probe
 from firstfault.job.spec import Job
@@ -11,7 +13,7 @@ from firstfault.recovery.standing import Reason
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Duty, Heartbeat
 from tests.recovery.test_any_order import finding, verdict_of
-from tests.recovery.test_planner import Cluster
+from tests.recovery.test_planner import Cluster, verdict
 
 
 @pytest.mark.parametrize(
@@ -65,3 +67,13 @@ def test_only_what_a_host_says_after_its_silence_shows_that_it_hung(then_s, hung
     for still_s in then_s:
         hear(still_s, 10.0)
     assert (returns.next_record(cluster.state, roster, Now(10.0, 0)) is not None) == hung
+
+
+@pytest.mark.parametrize(
+    ("shape", "standing"), [("stall", "quarantined"), ("unseen_stall", "absent")]
+)
+def test_an_unheard_host_whose_own_report_shows_its_hang_has_not_rebooted(shape, standing):
+    cluster, hang = Cluster(spares=2), verdict("h3", trouble="stuck")
+    finding = replace(hang.findings[0], proof=Proof(shape, 50.0, 50.0))
+    cluster.fail(replace(hang, findings=(finding,)), unreachable={"h3"})
+    assert cluster.state.aside["h3"].standing == standing

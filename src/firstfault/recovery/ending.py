@@ -2,7 +2,7 @@
 
 A *life* is the job from one start of all its ranks to the next. A life has *failed* once one of
 its scripts has, and the rest cannot make up for that. For an unchanged script that is any failure.
-An elastic job replaces a replica that fails, unless no step is trained after it.
+An elastic job makes up for a replica that fails or is replaced, unless no step is trained after it.
 
 A failed life is restarted if that is allowed. As a rule a verdict comes first, and its plan does
 so. But ending is decided from exits alone, so that a job never idles for want of evidence.
@@ -49,6 +49,7 @@ class JobEnd:
         self.refusal = ""  # a rank's reason why the job cannot be run at all
         self._has_exits = False
         self._unreplaced: dict[int, tuple[str, int]] = {}  # replica -> where, at which step
+        self._ended: dict[tuple[int, int], dict[str, Duty]] = {}  # by replica and generation
         self._failed_at_s: float | None = None
         self.failure = ""  # why `last_resort` last took the life to have failed
 
@@ -57,6 +58,8 @@ class JobEnd:
         state = self._state
         for duty in beat.duties:
             self._has_exits |= duty.phase in ("finished", "terminated")
+            if duty.phase in (*_FAILED, "finished") and state.job.elastic:
+                self._ended.setdefault((duty.replica, duty.generation), {}).setdefault(host, duty)
             failed = duty.phase in _FAILED and _is_current(duty, state)
             if failed and state.job.elastic and self._had_joined(duty):
                 self._unreplaced[duty.replica] = host, duty.step
@@ -83,7 +86,7 @@ class JobEnd:
             exited = phases["finished"] and phases.keys() <= {"finished", "unheard"}
             if exited or (saved and phases.keys() <= {"finished", "down", "unheard"}):
                 return End("stopped", roster.checkpoint)
-        elif phases.keys() == {"finished"} and not self._failed_last() and not self._evaluates():
+        elif phases.keys() == {"finished"} and not self._lacks_one():
             return End("finished", roster.checkpoint)
         return None
 
@@ -145,6 +148,8 @@ class JobEnd:
         running = {host for host, phase in phases if phase != "finished"}
         if not running and (last := self._failed_last()):
             return f"a rank on {hostlist.brief(last.values())} failed after the last step"
+        if not running and (replaced := self._cut_short()):
+            return f"replica {replaced[0]} was lost after the last step, before its script ended"
         # Until some script is seen to have finished, hosts that are not heard may be training.
         is_ending = any(phase == "finished" for _, phase in phases)
         unheard_s = roster.agreed_unheard_s(running, now_s) if is_ending else {}
@@ -210,6 +215,24 @@ class JobEnd:
             if step >= roster.step and {*phases_of(replica, state, roster).values()} != {"finished"}
         }
         return {replica: host for replica, (host, _) in self._unreplaced.items()}
+
+    def _lacks_one(self) -> bool:
+        """Whether a replica that is out of the view keeps the job from finishing."""
+        return bool(self._failed_last() or self._cut_short() or self._evaluates())
+
+    def _cut_short(self) -> list[int]:
+        """The replicas that were lost, or replaced for any reason, with no step trained since."""
+        state, found = self._state, []
+        for replica, left in state.departures.items():
+            ended = self._ended.get((replica, left.generation), {}).values()
+            finished = sum(duty.phase == "finished" for duty in ended)
+            # A rank's own word is exact, but one that a reboot took has none.
+            step = max((duty.step for duty in ended), default=0) or left.step
+            is_gone = state.view.generation(replica) != left.generation or finished < len(ended)
+            is_unfinished = finished < len(state.topology.places_of(replica))
+            if is_gone and is_unfinished and step >= self._roster.step:
+                found.append(replica)
+        return found
 
     def _evaluates(self) -> bool:
         """Whether a replica that sits out is in its script's own code, which must not be cut."""

@@ -34,7 +34,7 @@ from firstfault.recovery.roster import Roster
 from firstfault.recovery.sanctions import has_record, is_away
 from firstfault.recovery.state import Incident, JobState
 from firstfault.recovery.supply import Supply
-from firstfault.recovery.writers import has_rebooted
+from firstfault.recovery.writers import reboots
 
 _NOT_A_WAIT = ("broken", "crashed", "terminated", "lost", "raised")
 _ONLY_STILL = ("stuck", "between_steps", "starting", "stalled")
@@ -222,14 +222,16 @@ class Holds:
     def for_a_writer(self, due: Mapping[int, Verdict], supply: Supply, now_s: float) -> str:
         """Why a full restart should wait. Hosts that lost power together boot in their own time."""
         state = self._state
-        rebooted = [number for number, verdict in due.items() if has_rebooted([verdict])]
-        if not (rebooted and state.job.elastic):
-            return ""
-        held_s = max(self._held_s(number, now_s) for number in rebooted)
-        silent = (state.writers & state.places.keys()) - supply.ended.keys()
-        if not silent or held_s >= min(state.job.policy.join_timeout_s, LONGEST_BOOT_S):
-            return ""
-        return f"{name_hosts(sorted(silent))} may have saved a later checkpoint, and may yet boot"
+        limit_s = min(state.job.policy.join_timeout_s, LONGEST_BOOT_S)
+        silent = (state.writers.keys() & state.places.keys()) - supply.ended.keys()
+        held_s = max(self._held_s(number, now_s) for number in due)
+        for number in reboots(state, due) if state.job.elastic and held_s < limit_s else ():
+            incident = state.unsettled.get(number)
+            is_recent = not incident or supply.wall_ns - incident.wall_ns < limit_s * 1e9
+            awaited = sorted(h for h in silent if state.writers[h] <= state.slot_of(number))
+            if is_recent and awaited:
+                return f"{name_hosts(awaited)} may have saved a later checkpoint, and may yet boot"
+        return ""
 
     def _starts_too_late(self, hosts: tuple[str, ...]) -> bool:
         limit_s, beats = self._state.job.policy.startup_timeout_s, self._roster.beats

@@ -26,7 +26,7 @@ from firstfault.recovery.sanctions import Sanctions
 from firstfault.recovery.standing import cleared_by
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supply import Supply
-from firstfault.recovery.writers import has_rebooted
+from firstfault.recovery.writers import reboots
 
 # A finding of these kinds may name no host, and yet concern only the replicas of its ranks.
 _OF_SOME_REPLICAS: tuple[Trouble, ...] = ("healing", "recurring", "between_steps", "split")
@@ -286,11 +286,11 @@ class Planner:
         spares = [host for host in self._supply.spares if host not in unfit]
         return Placement(self._topology, holders, self._barred, spares, immovable)
 
-    def _ended_writers(self, verdicts: Iterable[Verdict]) -> dict[str, int]:
+    def _ended_writers(self, verdicts: Mapping[int, Verdict]) -> dict[str, int]:
         lineage, known = self._view.lineage, self._supply.checkpoint
         has_told = known and known.lineage == lineage  # of what this lineage found, or a later one
         ended = {} if has_told else dict(self._view.ended)
-        if self._job.elastic and has_rebooted(verdicts):
+        if self._job.elastic and reboots(self._state, verdicts):
             ended.update((h, below) for h, below in self._supply.ended.items() if below > lineage)
         return ended
 
@@ -318,7 +318,7 @@ class Planner:
             reason += f"; also replaced, for not being heard: {hostlist.brief(unheard)}"
         if unplugged := sorted(leaving.intersection(self._supply.away).difference(unheard)):
             reason += f"; also replaced, for being off the network: {hostlist.brief(unplugged)}"
-        ended = self._ended_writers(answered.values()) if escalation else {}
+        ended = self._ended_writers(answered) if escalation else {}
         return Plan(
             epoch=self._view.epoch + 1,
             scope="full" if escalation else "partial",

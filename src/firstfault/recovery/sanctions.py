@@ -140,7 +140,8 @@ class Sanctions:
                 return None
             why = Aside("quarantined", f"strike {count}: {finding.summary}", number)
             return why if self._is_news(host, finding.failure) else None
-        unseen = finding.trouble == "stuck" and host in self._unheard
+        told_of_it = finding.proof is not None and finding.proof.shape == "stall"
+        unseen = finding.trouble == "stuck" and host in self._unheard and not told_of_it
         if finding.trouble not in ("absent", "lost") and not unseen:
             return Aside("quarantined", finding.summary, number)
         if len(verdict.hosts) == 1 and self._has_returned(host):

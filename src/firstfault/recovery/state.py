@@ -67,6 +67,13 @@ class Incident(Struct):
             self.cleared_by = self.cleared_by or by
 
 
+class Departure(Struct, frozen=True):
+    """When a replica that held the state left the view."""
+
+    generation: int
+    step: int  # the job's, as the record's proposer had heard; -1 if it had not
+
+
 class JobState:
     def __init__(self) -> None:
         self.slot = 0  # records applied
@@ -95,6 +102,7 @@ class JobState:
         self.untrained: set[int] = set()  # those of them that never have, in their generation
         self.sitting: dict[int, records.SitOut] = {}  # replicas that sit out, and why
         self.since: dict[int, int] = {}  # replica -> the view in which it last left or joined
+        self.departures: dict[int, Departure] = {}  # of those that have not healed since
         self.stopped: set[int] = set()  # parked replicas that wait for `resume`
         self.healing_retries: Counter[int] = Counter()  # in a row, by replica
         self.failed_starts: Counter[int] = Counter()  # likewise, whoever was blamed
@@ -105,7 +113,7 @@ class JobState:
         self.resumed_in_view = -1  # the view at the latest `resume`
         self.checkpoint: Checkpoint | None = None  # it never goes back within a job
         self.checkpoint_folder = 0
-        self.writers: set[str] = set()  # hosts of each replica that has been the lowest to train
+        self.writers: dict[str, int] = {}  # host -> `slot` when its replica first was the lowest
         self.full_restarts = 0  # in a row, with no progress between
         self.restarts = 0  # full ones of this job, in all
         self.incidents: PackedList[Incident] = PackedList()
@@ -213,6 +221,7 @@ class JobState:
         self._marks += zlib.crc32(b"%d" % entry.wall_ns).to_bytes(MARK_BYTES, "big")
         self.ledger = self.ledger or entry.wall_ns
         record, view = upgraded(entry, self), self.view
+        self._note_departures(record, entry.pace)
         match record:
             case records.Begin():
                 self.has_old_default = record is not entry.record
@@ -252,6 +261,7 @@ class JobState:
                 self.untrained.difference_update(record.replicas)
                 for replica in record.replicas:
                     del self.healing_retries[replica], self.failed_starts[replica]
+                    self.departures.pop(replica, None)
                 self._stop_sitting(record.replicas)
                 self._trained_lineage = self.view.lineage
             case records.Checkpointed():
@@ -295,8 +305,10 @@ class JobState:
             self._close(closing, entry.wall_ns)
         if isinstance(record, records.Begin | records.End):
             self._end_incidents(entry.wall_ns)
+        if self.view.lineage != view.lineage:
+            self.writers, self.departures = {}, {}
         if self.view is not view:
-            self._note_writers(view)
+            self._note_writers()
         if entry.lost:
             self._start_anew(entry)
         self.standings.age(entry.wall_ns - int(self.job.policy.strike_age_s * 1e9))
@@ -316,12 +328,17 @@ class JobState:
         self.views = [replace(self.view, epoch=epoch)]
         self.checkpoint, self.checkpoint_folder = None, 0
 
-    def _note_writers(self, before: View) -> None:
+    def _note_departures(self, record: records.Record, pace: records.Pace | None) -> None:
+        leaving = record if isinstance(record, records.SitOut) else records.plan_of(record)
+        step = pace.step if pace and pace.lineage == self.view.lineage else -1
+        for replica in self.holders_of_state().intersection(leaving.replicas) if leaving else ():
+            self.departures[replica] = Departure(self.view.generation(replica), step)
+
+    def _note_writers(self) -> None:
         view = self.view
-        if view.lineage != before.lineage:
-            self.writers = set()
         if (lowest := next(filter(view.trains, range(self.job.dp)), None)) is not None:
-            self.writers.update(view.holder(self.job, p) for p in self.topology.places_of(lowest))
+            for place in self.topology.places_of(lowest):
+                self.writers.setdefault(view.holder(self.job, place), self.slot)
 
     def _pack(self) -> None:
         """Keeps the state small over months. No incident or plan is forgotten."""

@@ -5,15 +5,18 @@ checkpoint, and the plan lists the writers that had ended by then. All that they
 before the plan. A host that is silent may be running still, so its checkpoints are not loaded.
 """
 
-from collections.abc import Iterable
+from collections.abc import Mapping
 
 from firstfault.attribution.verdict import Verdict
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Heartbeat
 
 
-def has_rebooted(verdicts: Iterable[Verdict]) -> bool:
-    return any(finding.trouble == "lost" for each in verdicts for finding in each.findings)
+def reboots(state: JobState, due: Mapping[int, Verdict]) -> list[int]:
+    """The incidents that this lineage has not got over. Some may have had a partial plan."""
+    ours = (i for i in state.unsettled.values() if not i.plan or i.plan.epoch > state.view.lineage)
+    verdicts = {each.number: each.verdict for each in ours} | dict(due)
+    return [n for n, each in verdicts.items() if any(f.trouble == "lost" for f in each.findings)]
 
 
 def ended_below(host: str, beat: Heartbeat, state: JobState) -> int | None:
