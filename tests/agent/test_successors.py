@@ -83,6 +83,19 @@ def test_a_jobs_first_ranks_start_only_once_the_health_check_has_passed():
     assert len(driver.of(StartRank)) == 2
 
 
+def test_the_next_job_waits_for_a_check_though_it_began_before_the_last_ones_ranks_had_gone():
+    driver = Driver(settings={"checks_health": True})
+    driver.do("on_health", True)
+    driver.do("on_message", "c0", orders())
+    next_job = View(number=1, epoch=1, regroup=1, lineage=1, first_epoch=1)
+    driver.do("on_message", "c0", orders(3, next_job, begun=3))
+    for rank in (0, 1):
+        driver.do("on_exit", rank, 0, 0)
+    assert [each.generation for each in driver.of(StartRank)] == [0, 0]
+    driver.do("on_health", True)
+    assert [each.generation for each in driver.of(StartRank)] == [0, 0, 1, 1]
+
+
 def test_a_plan_starts_no_rank_on_a_host_that_has_yet_to_pass_its_first_check():
     driver = Driver(settings={"checks_health": True})
     driver.do("on_message", "c0", orders())

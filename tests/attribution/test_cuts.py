@@ -110,8 +110,34 @@ def test_the_verifier_rejects_an_island_with_a_way_out():
 def test_a_port_convicts_a_host_that_answers_probes_only_once_it_has_stopped(waited_s, answer):
     scene = Scene()
     scene.report(2, dp(0), still_s=waited_s, port_down_s=2 * LONG)
+    for rank in (0, 4):
+        scene.report(rank, dp(0), still_s=waited_s)
     scene.report(5, still_s=0.0, probes={"h2": ANSWERED})
     assert scene.answer() == answer
+
+
+def test_an_unused_port_does_not_convict_a_host_that_waits_on_ranks_whose_reports_are_late():
+    scene = Scene()
+    scene.report(2, dp(0), port_down_s=2 * LONG)
+    scene.report(5, still_s=0.0, probes={"h2": ANSWERED})
+    case = examine(scene.bundle())
+    assert not case.claims and case.want_report >= {"h0", "h4"}
+
+
+def test_a_port_convicts_a_host_that_is_stuck_where_a_peer_got_through():
+    scene = Scene()
+    scene.report(2, dp(0), port_down_s=2 * LONG)
+    scene.report(0, still_s=0.0, done=[dp(0)], probes={"h2": ANSWERED})
+    assert scene.answer() == ("attributed", "h2")
+
+
+def test_an_unused_port_does_not_convict_a_host_in_an_operation_with_one_that_is_cut_off():
+    scene = Scene()
+    scene.report(2, dp(0), port_down_s=LONG, probes={"h0": ("silent", LONG)})
+    for one, other in permutations((0, 4)):
+        found = {f"h{other}": ANSWERED, "h2": ("silent", LONG)}
+        scene.report(one, dp(0), port_down_s=LONG, probes=found)
+    assert [hosts for hosts, _ in examine(scene.bundle()).open_ends()] == [("h2",)]
 
 
 def test_witnesses_that_cannot_reach_each_other_are_probed_for_as_long_as_that_lasts():

@@ -3,10 +3,12 @@
 A probe needs both directions of a path, so an answer in either shows that the path is open. A
 refusal is an answer: it comes from a host that is up and has no agent. Silence is weak evidence.
 It counts only from a prober that is on the network itself, and not for a host that has only just
-come back, since a result stands until the next ping.
+come back, since a result stands until the next ping. A host with a port down is on the network if
+any probe to or from it passes, since that port may be one that nothing uses.
 """
 
 from collections.abc import Iterator
+from functools import cached_property
 
 from firstfault.attribution.facts import Facts
 from firstfault.evidence.positions import REFUSAL_GAP_S, Probe
@@ -26,8 +28,11 @@ class Reach:
         # Hosts whose training traffic may not have resumed yet, as TCP backs off.
         self.recovering = sorted(back.union(probe.host for probe in healed))
         self.probes: dict[str, dict[str, Probe]] = {}  # target -> prober -> result
+        passing = ((h, p) for h, s in snapshots.items() for p in s.probes if p.result != "silent")
+        connected = {end for host, probe in passing for end in (host, probe.host)}
         for host, snapshot in snapshots.items():
-            for probe in snapshot.probes if snapshot.port_down_s is None else ():
+            is_connected = snapshot.port_down_s is None or host in connected
+            for probe in snapshot.probes if is_connected else ():
                 if probe.result != "silent" or back.isdisjoint((host, probe.host)):
                     self.probes.setdefault(probe.host, {})[host] = probe
         for results in self.probes.values():
@@ -43,6 +48,13 @@ class Reach:
 
     def responds(self, host: str) -> bool:
         return any(probe.result != "silent" for probe in self.probes.get(host, {}).values())
+
+    @cached_property
+    def doubted(self) -> set[str]:
+        """Hosts that respond to nobody, and have a port down or have failed a probe."""
+        snapshots = self._facts.snapshots
+        unplugged = (host for host, each in snapshots.items() if each.port_down_s is not None)
+        return {h for h in (*unplugged, *self.probes) if not (self.responds(h) or self.is_mute(h))}
 
     def is_up(self, host: str) -> bool:
         """Whether a host that the coordinators do not hear is known to run all the same."""

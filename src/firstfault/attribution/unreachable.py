@@ -108,9 +108,11 @@ def _own_stop_s(case: Case, host: str) -> float:
     A rank that waits on one that is seen to be behind does not wait for a port. One that waits on
     nobody may, inside a library, which `with_dead_port` says once its stall is proved.
     """
-    facts, waits_s = case.facts, [0.0]
+    facts, waits_s, responds = case.facts, [0.0], case.reach.responds(host)
     for node in _stuck_between(case, host):
         case.controls.ask(node.blockers)
+        if responds and _may_wait_for_another(case, node):
+            continue
         if not any(facts.positions[r] or facts.host(r) in facts.silences for r in node.blockers):
             longest = max(node.waiters, key=lambda each: each.still_s - each.allowed_s)
             waits_s.append(longest.still_s - longest.allowed_s)
@@ -122,6 +124,14 @@ def _own_stop_s(case: Case, host: str) -> float:
         if any(twin.state == "running" and not twin.suspended for twin in seen):
             waits_s.append(asker.still_s)  # a twin that runs answers at once, whatever it is doing
     return max(waits_s)
+
+
+def _may_wait_for_another(case: Case, node: Node) -> bool:
+    """Whether a member is not shown to have reached this operation, or may be off the network."""
+    if node.blockers and not node.finished:
+        return True
+    doubted = case.reach.doubted
+    return bool(doubted) and not doubted.isdisjoint(case.hosts_in(node))
 
 
 def silent_hosts(case: Case) -> None:

@@ -24,7 +24,7 @@ Moment = Literal[
 ]
 StepPhase = Literal["compute", "allreduce", "commit"]
 FatalCode = Literal["xid48", "xid79", "xid119"]
-BenignCode = Literal["xid45", "xid63", "ecc_corrected", "ib_retry_exceeded"]
+BenignCode = Literal["xid45", "xid63", "ecc_corrected", "ib_retry_exceeded", "unused_port_down"]
 ZombieAction = Literal[
     "join", "send_gradient", "commit_step", "serve_state", "report_done", "resend_fault"
 ]

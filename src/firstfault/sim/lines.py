@@ -31,6 +31,7 @@ KERNEL = {
     "sp 00007f1fe87fbc40 error 4 in libnccl.so.2[7f20b3e00000+c8a1000]",
     "port_down": "mlx5_core 0000:a3:00.0 mlx5_0: Port: 1 Link DOWN",
     "port_up": "mlx5_core 0000:a3:00.0 mlx5_0: Port: 1 Link ACTIVE",
+    "unused_port_down": "mlx5_core 0000:b3:00.0 mlx5_7: Port: 1 Link DOWN",
 }
 
 RANK = {

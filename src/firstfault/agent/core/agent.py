@@ -277,9 +277,9 @@ class Agent:
                 self._supervisor.forget(process)
             else:
                 self._judge(process, code, now)
-            self._obey(now)
             if self._settings.checks_health and self.idle:
                 self._passed_check = None
+            self._obey(now)
         return self._leave(now, look=True)
 
     def on_health(self, passed: bool, now: Now) -> list[Effect]:

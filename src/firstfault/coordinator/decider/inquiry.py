@@ -110,25 +110,27 @@ class Inquiry:
     ) -> dict[str, set[str]]:
         """Witnesses are spread over the job. Every coordinator picks the same ones.
 
-        Hosts that are `involved` come last, but a cut can leave no others.
+        Hosts that are `involved` come later, but a cut can leave no others. Those with a port down
+        come last, but every host may have one that it does not use.
         """
         if not targets:
             return {}
         state, open_evidence, hosts = self._state, self._open_evidence, list(self._state.known)
 
         @cache
-        def is_fit(host: str) -> bool:
-            unfit = host in state.aside or open_evidence.has_port_down(host)
-            return not unfit and open_evidence.is_current(host, now_s)
+        def turn_of(host: str) -> int | None:
+            if host in state.aside or not open_evidence.is_current(host, now_s):
+                return None
+            return 2 if open_evidence.has_port_down(host) else int(host in involved)
 
         assigned: dict[str, set[str]] = {}
         stride = len(hosts) // WITNESSES
         tries = [leg * stride + n for n in range(MAX_TRIES) for leg in range(WITNESSES)]
         for target in targets:
             start, chosen = crc32(target.encode()), set[str]()
-            for last, offset in product((False, True), tries):
+            for turn, offset in product(range(3), tries):
                 host = hosts[(start + offset) % len(hosts)]
-                if host != target and (host in involved) == last and is_fit(host):
+                if host != target and turn_of(host) == turn:
                     chosen.add(host)
                     assigned.setdefault(host, set()).add(target)
                     if len(chosen) == WITNESSES:

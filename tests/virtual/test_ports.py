@@ -1,0 +1,26 @@
+"""A port that nothing uses is down on every host, so that none is above suspicion."""
+
+import pytest
+
+from tests.virtual.scenes import fault, outcome_of, scene
+
+HOSTS = ("h0", "h1", "h2", "h3")
+
+
+def named(*faults, **job):
+    unused = fault("benign_error", *HOSTS, code="unused_port_down", on="launch")
+    job = {"tp": 1, "pp": 1, "dp": 4, "ranks_per_host": 1, "spares": 0, **job}
+    outcome = outcome_of(scene(unused, *faults, job=job, duration_s=12))
+    return {host for verdict in outcome.verdicts for host in verdict.hosts}
+
+
+@pytest.mark.parametrize("elastic", [True, False])
+@pytest.mark.parametrize("kind", ["nic_down", "switch_down", "host_crash"])
+def test_only_the_host_that_is_off_the_network_is_named(kind, elastic):
+    assert named(fault(kind, "h1", at_s=0.1), elastic=elastic) == {"h1"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_host_that_shares_an_operation_with_a_gpu_that_died_unseen_is_not_named():
+    dead = fault("gpu_fatal", "h1", at_s=0.3, step_phase="allreduce", report_delay_s=9)
+    assert named(dead, tp=2, dp=2) == {"h1"}
