@@ -1,0 +1,76 @@
+"""A new process's first attempt, in whole jobs: what it may take, and that nothing of it counts."""
+
+import pytest
+
+from tests.run.conftest import needs_torch
+
+pytestmark = [pytest.mark.job, needs_torch]
+
+
+def test_what_a_replacement_shares_in_its_warm_up_is_dropped(job):
+    done = job("""
+        job.track(model, optimizer, counts)
+        for step in job.steps(math.inf):
+            with step:
+                if (step.number, job.replica) == (3, 1):
+                    die_once()
+                model(torch.ones(2)).sum().backward()
+                step.reduce()
+                if job.generation and model.bias.item() > -1:
+                    job.share(of_untrained_weights=1)
+                if step.number == 0:
+                    model.bias.data.fill_(-2)
+            if step.committed:
+                note(shared=list(step.shared))
+            if until_whole(step, after=2):
+                break
+    """)
+    assert done.status == 0 and done.notes and not any(note["shared"] for note in done.notes)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a warm-up's weights are untrained")
+def test_a_guard_on_the_gradient_does_not_end_a_replacements_loop(job):
+    done = job("""
+        job.track(model, optimizer, counts)
+        for step in job.steps(math.inf):
+            with step:
+                if (step.number, job.replica) == (3, 1):
+                    die_once()
+                (model(torch.zeros(2)) - 100).square().sum().backward()
+                step.reduce()
+                if (step.number or job.generation) and model.bias.grad.abs().item() > 150:
+                    note(diverged=True)
+                    break
+                model.bias.data.fill_(100)
+            notes = open("notes").read() if os.path.exists("notes") else ""
+            if until_whole(step, after=2) or "diverged" in notes:
+                break
+    """)
+    assert not done.notes
+
+
+def test_a_start_may_take_its_time_out_and_a_warm_up_what_the_first_attempt_took(job):
+    done = job(
+        """
+        def allowed_s():
+            return max(job._runtime.tracker._section_ends_s, default=0) - time.monotonic()
+
+        note(at="start", allowed_s=allowed_s())
+        job.track(model, optimizer, counts)
+        for step in job.steps(math.inf):
+            with step:
+                if (step.number, job.replica) == (3, 1):
+                    die_once()
+                in_passes_s = allowed_s()
+                time.sleep(6 * (step.number == 0 and not job.generation))
+                model(torch.ones(2)).sum().backward()
+            note(at="step" if step.committed else "warm-up", allowed_s=in_passes_s, new=job.generation)
+            if until_whole(step, after=2):
+                break
+        """,
+        flags=["--startup-timeout=7200"],
+    )
+    starts = [note["allowed_s"] for note in done.notes if note["at"] == "start"]
+    warm_up = next(note for note in done.notes if note.get("new"))
+    assert done.status == 0 and min(starts) > 3600 and 1 < warm_up["allowed_s"] < 1000
+    assert max(note["allowed_s"] for note in done.notes if note["at"] == "step") < 1000
