@@ -5,6 +5,8 @@
    `buckets` has begun that during the backward pass.
 3. Buffers are taken from the lowest replica.
 
+A twin that only makes up for lost lines adds zeros, and is in none of the means.
+
 All of that works on copies, so it can be aborted and run again. The script's tensors change only
 in `Average.put_back`, once the step is decided, and each gradient then keeps its own layout.
 """
@@ -48,6 +50,8 @@ class Place(Struct, frozen=True, array_like=True):
     rounds: dict[str, int] = {}
     waited: tuple[str, ...] = ()  # the metrics that were shared between steps
     lap: Lap | None = None  # with its first batch
+    late_movers: frozenset[int] = frozenset()  # own objects that moved between steps of one `for`
+    makes_up: bool = False  # as `MakeUp` says
 
 
 class Report(Struct, frozen=True, array_like=True):
@@ -91,7 +95,10 @@ class Average(NamedTuple):
     buffers: list[tuple[torch.Tensor, torch.Tensor]]  # each with the lowest replica's
 
     def metrics(self) -> dict[str, float]:
-        return mean_metrics(report.metrics for report in self.reports)
+        """A twin that makes up can still read one that it alone has shared."""
+        counted = (report.metrics for report in self.reports if not report.place.makes_up)
+        rest = (report.metrics for report in self.reports if report.place.makes_up)
+        return mean_metrics(rest) | mean_metrics(counted)
 
     @torch.no_grad()  # type: ignore[untyped-decorator]
     def put_back(self) -> None:
@@ -136,7 +143,8 @@ class Averager:
     def average(self, twins: Twins, offer: Offer, meanwhile: Callable[[], object]) -> Average:
         """`meanwhile` is called while the gradients are on the network."""
         if len(twins.group.ranks) == 1:
-            return Average(offer, [self._report(offer, [])], None, [])
+            _counted(reports := [self._report(offer, [])])
+            return Average(offer, reports, None, [])
         if self._buckets is None or self._buckets.group is not twins.group:
             if self._warming:
                 self._warming.join()
@@ -148,7 +156,8 @@ class Averager:
             meanwhile()
         reports = _exchange_reports(twins, own)  # which ends after all calls before it
         by_kind: dict[int, Parameters] = defaultdict(dict)
-        columns = zip(*{report.kinds for report in reports}, strict=True)
+        counted = _counted(reports)
+        columns = zip(*{reports[index].kinds for index in counted}, strict=True)
         for index, kind in enumerate(map(max, columns)):
             by_kind[kind][index] = offer.parameters[index]
         changed = {place for report in reports for place in report.changed}
@@ -157,9 +166,12 @@ class Averager:
         twins.wait_for(buckets.last_call)
         flags = zip(*{report.left_alone for report in reports}, strict=True)
         buckets.close_round(list(map(min, flags)), self._passes)
-        gradients |= _sparse(twins, by_kind[Kind.SPARSE], 1 / len(reports))
+        for mean in gradients.values() if len(counted) < len(reports) else ():
+            mean.mul_(len(reports) / len(counted))
+        sparse = {} if offer.place.makes_up else by_kind[Kind.SPARSE]
+        gradients |= _sparse(twins, sparse, 1 / len(counted)) if by_kind[Kind.SPARSE] else {}
         buffers = [*offer.buffers, *_changing(offer, reports)]
-        lowest = zip(buffers, _lowest_buffers(twins, buffers), strict=False)
+        lowest = zip(buffers, _lowest_buffers(twins, buffers, counted[0]), strict=False)
         return Average(offer, reports, gradients, list(lowest))
 
     def _report(self, offer: Offer, changed: list[int]) -> Report:
@@ -202,6 +214,17 @@ def _exchange_reports(twins: Twins, own: Report) -> list[Report]:
     return reports
 
 
+def _counted(reports: Sequence[Report]) -> list[int]:
+    """The places of the twins whose gradients count."""
+    if counted := [index for index, each in enumerate(reports) if not each.place.makes_up]:
+        return counted
+    raise RuntimeError(
+        "each replica in this step died before the lines that move its own= state on, and needs a "
+        "twin's gradient to run them, so the job must go back to a checkpoint; if it has just "
+        "loaded one, remove that one"
+    )
+
+
 def _key(name: str, buffer: torch.Tensor) -> int:
     return xxhash.xxh64_intdigest(repr((name, buffer.shape, buffer.dtype)).encode())
 
@@ -218,8 +241,6 @@ def _kind(gradient: torch.Tensor | None) -> Kind:
 
 
 def _sparse(twins: Twins, parameters: Parameters, share: float) -> dict[int, torch.Tensor]:
-    if not parameters:
-        return {}
     own = {
         index: (parameter.grad.coalesce() * share).cpu()
         for index, parameter in parameters.items()
@@ -232,7 +253,7 @@ def _sparse(twins: Twins, parameters: Parameters, share: float) -> dict[int, tor
     return {index: mean.coalesce() for index, mean in means.items()}
 
 
-def _lowest_buffers(twins: Twins, buffers: Sequence[torch.Tensor]) -> list[torch.Tensor]:
+def _lowest_buffers(twins: Twins, buffers: Sequence[torch.Tensor], root: int) -> list[torch.Tensor]:
     """All go in one operation. Empty for the lowest replica itself."""
     if not any(buffer.numel() for buffer in buffers):
         return []
@@ -240,8 +261,8 @@ def _lowest_buffers(twins: Twins, buffers: Sequence[torch.Tensor]) -> list[torch
     home = group.backend.home(buffers[0].device)
     ordered = [buffer.contiguous() for buffer in buffers]
     flat = torch.cat([piece.to(home) for piece in snapshot.pieces(ordered)])
-    twins.wait_for(group.broadcast(flat, 0))
-    pieces = flat.split([buffer.nbytes for buffer in buffers]) if group.index else ()
+    twins.wait_for(group.broadcast(flat, root))
+    pieces = flat.split([buffer.nbytes for buffer in buffers]) if group.index != root else ()
     return [
         piece.clone().view(buffer.dtype).view(buffer.shape)  # a clone is aligned for any type
         for piece, buffer in zip(pieces, buffers, strict=False)

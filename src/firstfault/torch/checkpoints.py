@@ -70,7 +70,7 @@ class Checkpoints:
         self._steps_in_view = (-1, 0)  # a view's number, and how many
         self._awaits_ledger = False  # it could prune more, if the ledger had caught up
         self._pruned_by: Checkpoint | None = None
-        self._posted: tuple[int, dict[int, bytes], Lap | None] = 0, {}, None
+        self._posted: tuple[int, dict[int, bytes], Lap | None, bool] = 0, {}, None, False
         self._task = threading.Thread()
         self._error: Exception | None = None  # of a task, for the training thread to raise
         self._folder.check_seen(self._ordered())
@@ -137,9 +137,9 @@ class Checkpoints:
 
     def note_late(self, view: View, since: int, late: Late, step: int | None) -> None:
         """For a replacement, and for the checkpoint of `step`. Its last batch was in `since`."""
-        post = since, dict(late.own), late.lap
-        posts = late.own and self._runtime.job.dp > 1 and post != self._posted
-        saves = step is not None and (late.own or late.metrics)
+        post, has_news = (since, dict(late.own), late.lap, late.is_past), late.own or late.is_past
+        posts = has_news and self._runtime.job.dp > 1 and post != self._posted
+        saves = step is not None and (has_news or late.metrics)
         if not (posts or saves):
             return
         data, generation = msgspec.msgpack.encode(late), self._assignment.generation

@@ -21,6 +21,7 @@ from firstfault.torch.averaging import Average, Averager, Offer
 from firstfault.torch.course import Course
 from firstfault.torch.donor import Donor
 from firstfault.torch.groups import Aborted, Group
+from firstfault.torch.makeup import MakeUp
 from firstfault.torch.notes import Pull
 from firstfault.torch.refusal import RefusalError, is_of_the_host
 from firstfault.torch.runtime import Order, Runtime
@@ -42,6 +43,7 @@ class CommitPoint:
         self._runtime, self._driver, self._world = runtime, runtime.driver, world
         self.checkpoint_steps = checkpoint_steps
         self.averager, self._donor = Averager(), Donor(runtime, self._snapshot, self.digest)
+        self.make_up = MakeUp(runtime, world)
         self._twins: Twins | None = None
         self._offer: Offer | None = None  # None if it was not computed on the state that is held
         self._average: Average | None = None  # the latest that was finished

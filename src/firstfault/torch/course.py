@@ -35,7 +35,11 @@ class Course(Struct):
     own_shared: dict[int, dict[str, float]] = {}  # that step's metrics
     own_first: dict[int, tuple[bytes, ...]] = {}  # their digests as that loop began
     own_ahead: dict[int, tuple[int, ...]] = {}  # those that had moved since the batch before
+    own_line: dict[int, int] = {}  # that batch's call of `steps`, as `Call.line`
+    late_movers: dict[int, frozenset[int]] = {}  # by that line, as `Place.late_movers`
+    made_up: dict[int, int] = {}  # the latest step in which each replica did, as `MakeUp` says
     own_late: dict[int, dict[int, bytes]] = {}  # in a checkpoint, `Late.own` of replicas away
+    own_past: frozenset[int] = frozenset()  # and those of them with `Late.is_past`
     own_lap: dict[int, Lap] = {}  # that batch's, if it was in the latest loop
     late_laps: dict[int, Lap] = {}  # in a checkpoint, `Late.lap` of replicas away
     laps: tuple[int, ...] = ()  # the names of all that loop's
@@ -85,6 +89,14 @@ class Course(Struct):
         """Whether lines between loops have moved own state since that replica's latest batch."""
         return self.own_moved > self.own_loop.get(replica, 0)
 
+    def note_late_movers(self, line: int, movers: frozenset[int]) -> None:
+        if not movers <= (known := self.late_movers.get(line, frozenset())):
+            self.late_movers = self.late_movers | {line: known | movers}
+
+    def moves_late(self, replica: int) -> frozenset[int]:
+        """The objects that the lines after that replica's latest batch are known to move."""
+        return self.late_movers.get(self.own_line.get(replica, 0), frozenset())
+
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
 
@@ -107,14 +119,18 @@ class Course(Struct):
         unused = [*self.skipped, *range(fresh, fresh + max(places.values()) + 1)]
         return {replica: unused[places[replica]] for replica in sorted(replicas)}
 
-    def use(self, members: Sequence[int], joined: Collection[int]) -> dict[int, int]:
+    def use(
+        self, members: Sequence[int], joined: Collection[int], left_out: Collection[int] = ()
+    ) -> dict[int, int]:
         """A step is decided. Returns the batches that went into it; the rest are dealt again."""
-        used = self.deal(members)
+        dealt = self.deal(members)
+        used = {replica: batch for replica, batch in dealt.items() if replica not in left_out}
+        self.made_up = self.made_up | dict.fromkeys(left_out, self.step)
         spent = set(used.values())
         passed = range(self.batches + len(self.skipped), max(spent))
         self.skipped = [batch for batch in (*self.skipped, *passed) if batch not in spent]
         self.batches += len(used)
-        self.dealt, self.lead = tuple(used), min(set(members).difference(joined))
+        self.dealt, self.lead = tuple(dealt), min(set(members).difference(joined))
         if joined:
             self.check_until = max(self.check_until, self.step + 1 + CHECKS_AFTER_A_JOIN)
         return used

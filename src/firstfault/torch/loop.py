@@ -83,6 +83,7 @@ class Loop:
         self._began_s = 0.0  # the latest attempt
         self._restored: bytes | None = None  # the own state that was last put back
         self._noted_since = self._since  # as of the latest top
+        self.is_in_a_new_for = False  # since the latest step that it applied
         self.is_over = False  # the job has left this loop, or an operator has stopped it
         self.ending: Ending | None = None  # how the script has left it, or the job before it
         self.departure: Departure | None = None  # with a `break` or a `return`
@@ -118,9 +119,13 @@ class Loop:
         if point.holds_state:
             number = point.course.step
             is_saved = number % point.checkpoint_steps == 0 or number == point.course.save_at
-            self._come_to_top(is_saved=is_saved and last is not None and last.committed)
+            state.own.come_to_top()
+            point.make_up.choose(point.course, state.own, self.place.line, self.is_in_a_new_for)
+            self._note_late(is_saved=is_saved and last is not None and last.committed)
         for order in self._runtime.take_orders(effects.Save):
             self.save(order.step, is_last=False)
+        if point.make_up.is_under_way:
+            point.make_up.go_back(point.course, state.own)
         parameters = state.parameters()
         if self._automatic:
             self._automatic.check_schedules()
@@ -160,7 +165,7 @@ class Loop:
         runtime.position.end_passes()
         self._checkpoints.wait()
         if point.holds_state:
-            self._come_to_top(is_saved=True)
+            self._come_to_end()
         runtime.position.move(state="running", between_steps=False)
         before = copy.copy(point.course)
         self._state.mark()
@@ -176,7 +181,7 @@ class Loop:
             return False
         if point.has_fetched:
             self._restore_own()
-            self._come_to_top(is_saved=True)
+            self._come_to_end()
         self._exports.settle(lambda _: False)  # the script may read them after the loop
         point.show()
         point.leave(save=True)
@@ -200,12 +205,13 @@ class Loop:
         at_top = self._state.as_marked() if self._is_in_passes else nullcontext()
         with point.whole_state(), at_top:
             self._state.check_plain()
-            late = self._late_of_the_absent().items()
+            late = self._late_for_a_checkpoint().items()
             course = replace(
                 point.course,
                 shared=dict(point.metrics),
                 own_late={replica: each.own for replica, each in late},
-                late_laps={replica: each.lap for replica, each in late if each.lap},
+                late_laps={replica: each.lap for replica, each in late if each.own and each.lap},
+                own_past=frozenset(replica for replica, each in late if each.is_past),
             )
             state = partial(self._state.for_a_checkpoint, course)
             self._checkpoints.save(self._driver.view, step, state, is_last)
@@ -260,22 +266,19 @@ class Loop:
         if not self._has_offered:
             self._has_offered = True
             state.own.check_not_cached()
+        change = self._probes.change()
+        if point.make_up.is_under_way:
+            point.make_up.leave_out(point.course, state.own, state.parameters())
         own = state.own.dump()
         if point.course.loop != self.place.loop:
             raise RuntimeError("this process has come to another loop than the job is in")
-        top = state.own.late.get(self.place.loop, b"" if self._latest_own else state.own.top)
-        first = tuple(digests_in(state.own.first)) if self._lacks_a_batch else ()
-        ahead = tuple(state.own.differing(top, self._latest_own)) if top and not first else ()
-        place = replace(self.place, own=top, first=first, ahead=ahead, waited=tuple(point.metrics))
-        place = replace(place, lap=state.own.lap)
-        change = self._probes.change()
         offer = Offer(
             state.parameters(),
             state.buffers(),
             change,
             own,
             metrics,
-            place,
+            self._place_of_batch(),
             state.unsaved_buffers(),
         )
         if point.course.step < point.course.check_until:  # what a first step adds must be plain too
@@ -292,13 +295,27 @@ class Loop:
         state.settle()
         step.shared, step.reduced, point.metrics = average.metrics(), True, {}
         self._exports.settle(set(answer.members).difference(answer.joined).__contains__)
-        step.batches = course.use(answer.members, answer.joined)
+        reports = zip(answer.members, average.reports, strict=True)
+        left_out = [replica for replica, report in reports if report.place.makes_up]
+        step.batches = course.use(answer.members, answer.joined, left_out)
         self._record(average, answer.members, step)
         state.unapplied = set() if self._automatic else set(offer.parameters)
         point.is_stopped = self.is_over = answer.stop
         if self._automatic:
             self._automatic.note_schedules()
             self._automatic.note_reduced(ran_backward)
+
+    def _place_of_batch(self) -> Place:
+        point, own, replica = self._point, self._state.own, self._runtime.replica
+        top = own.late.get(self.place.loop, b"" if self._latest_own else own.top)
+        first = tuple(digests_in(own.first)) if self._lacks_a_batch else ()
+        ahead = tuple(own.differing(top, self._latest_own)) if top and not first else ()
+        late_movers = frozenset(() if self.is_in_a_new_for or own.lap else ahead)
+        if makes_up := point.make_up.is_under_way:  # it is the same batch, come to in the same way
+            top, _ = point.course.own.get(replica, (b"", b""))
+            ahead = point.course.own_ahead.get(replica, ())
+        place = replace(self.place, own=top, first=first, ahead=ahead, waited=tuple(point.metrics))
+        return replace(place, lap=own.lap, late_movers=late_movers, makes_up=makes_up)
 
     def _shared_in_a_warm_up(self, own: dict[str, float]) -> dict[str, float]:
         """Its own are of untrained weights, and it repeats its replica's last step."""
@@ -325,6 +342,9 @@ class Loop:
         firsts = {replica: each.place.first for replica, each in own.items() if each.place.first}
         course.own_first = course.own_first | firsts
         course.own_ahead = course.own_ahead | {r: each.place.ahead for r, each in own.items()}
+        course.own_line = course.own_line | {r: each.place.line for r, each in own.items()}
+        for each in places.values():
+            course.note_late_movers(each.line, each.late_movers)
         self._noted_since = self._since
         course.shared_in = course.shared_in | dict.fromkeys(step.shared, step.number)
         course.shared_last = course.shared_last | step.shared
@@ -394,7 +414,7 @@ class Loop:
         if self._automatic:
             self._automatic.update(step.number)
         point.course.step += 1
-        step.committed, self._is_torn = True, False
+        step.committed, self._is_torn, self.is_in_a_new_for = True, False, False
         point.show()
         runtime.position.applied()
         runtime.tell(self._driver.applied, point.course.step == point.course.save_at)
@@ -418,23 +438,37 @@ class Loop:
     def _latest_own(self) -> bytes:
         return self._point.course.own.get(self._runtime.replica, (b"", b""))[1]
 
-    def _come_to_top(self, is_saved: bool) -> None:
-        """Or to the loop's end. `is_saved` says that a checkpoint is due here."""
+    def _come_to_end(self) -> None:
+        self._state.own.come_to_top()
+        self._point.make_up.settle(self._point.course)
+        self._note_late(is_saved=True)
+
+    def _note_late(self, is_saved: bool) -> None:
+        """At a top, or the loop's end. `is_saved` says that a checkpoint is due here."""
         own, point, loop = self._state.own, self._point, self.place.loop
-        own.come_to_top()
         if self._latest_own and (own.top != self._latest_own or self._lacks_a_batch):
             earlier = sorted(each for each in own.late.items() if each[0] < loop)
             own.late = dict([*earlier[-1:], (loop, own.top)])
-        lap = None if self._lacks_a_batch else own.lap
-        late, step = Late(own.late, point.metrics, lap), point.course.step if is_saved else None
-        self._checkpoints.note_late(self._driver.view, self._since, late, step)
+        step = point.course.step if is_saved else None
+        self._checkpoints.note_late(self._driver.view, self._since, self._late, step)
 
-    def _late_of_the_absent(self) -> dict[int, Late]:
-        """Of the replicas that missed the last step, and so may not come to this checkpoint."""
+    @property
+    def _late(self) -> Late:
+        own, point = self._state.own, self._point
+        lap = None if self._lacks_a_batch else own.lap
+        return Late(own.late, point.metrics, lap, point.make_up.is_past(point.course))
+
+    def _late_for_a_checkpoint(self) -> dict[int, Late]:
+        """This replica's, and of those that missed the last step, and so may not come here.
+
+        One that owes lines takes everybody's, since a step needs a replica that owes none.
+        """
         course, view = self._point.course, self._driver.view
-        return {
+        coming = () if self._point.make_up.is_owed else course.dealt
+        ours = {self._runtime.replica: self._late} if self._latest_own else {}
+        return ours | {
             replica: self._checkpoints.late_now(view, replica, course.own_step.get(replica, -1))
-            for replica in course.own.keys() - set(course.dealt)
+            for replica in course.own.keys() - set(coming)
         }
 
     def _restore_own(self, has_read: bool = True) -> None:

@@ -32,6 +32,7 @@ class Late(Struct):
     own: dict[int, bytes] = {}  # by loop, its state at the latest top or at the end, if it moved
     metrics: dict[str, float] = {}
     lap: Lap | None = None  # that it has begun
+    is_past: bool = False  # the lines after that batch, as `MakeUp` says
 
 
 class Own:
@@ -173,13 +174,21 @@ class Own:
 
     def dropped(self) -> None:
         """An attempt will be run again. It must then read the same, wherever it reads from."""
-        pairs = enumerate(zip(self.objects, self._sources, strict=True))
-        for index, (each, source) in pairs:
-            is_followed = isinstance(each, DataLoader) or (source and source.is_in_use)
-            if readers := [] if is_followed else iterators.generators_reading(each):
+        for index in range(len(self.objects)):
+            if readers := self._unfollowed_readers(index):
                 # One that counts what it has given leaves the same state after another item.
                 is_lost = any(map(iterators.keeps_a_place, readers))
                 self._to_repeat[index] = None if is_lost else self._digests()[index]
+
+    def can_go_back(self, data: bytes) -> bool:
+        """Whether the script would then read again what it read from there."""
+        readers = (self._unfollowed_readers(index) for index in self.differing(data))
+        return not any(each.gi_suspended for some in readers for each in some)
+
+    def _unfollowed_readers(self, index: int) -> list[Any]:
+        each, source = self.objects[index], self._sources[index]
+        is_followed = isinstance(each, DataLoader) or (source and source.is_in_use)
+        return [] if is_followed else iterators.generators_reading(each)
 
     def check_repeated(self) -> None:
         """Before a gradient is offered. Only a new process can take such a generator back."""

@@ -307,7 +307,7 @@ class Passage:
 
     def _go_on_in(self, loop: Loop, call: Call) -> Loop:
         """A `for` has ended in this replica, and need not have in its twins, as under `zip`."""
-        point, course = self._point, self._point.course
+        point, course, loop.is_in_a_new_for = self._point, self._point.course, True
         call = replace(call, total=self._total, lead_in=point.state.tallies.lead_in())
         # A new process that passed the rounds of one loader would lose its place in that loader.
         if point.holds_state and not point.state.own.has_one_loader:

@@ -54,7 +54,7 @@ class Start:
         self._late: dict[int, bytes] = {}
         self._late_at_origin = Late()
         self._late_lap: Lap | None = None
-        self._has_loaded_for_lap = False
+        self._has_loaded_for_lap = self._was_past = False
         self._first_lap: Call | None = None  # the job's latest call, if it passed that as a lap
         self.knows_replicas = False  # the script has asked how many there are
         # Each rank has gone by the view at its own start, and the replica may have sat out between.
@@ -277,6 +277,7 @@ class Start:
         is_next_round = is_next and self._search is not None and self._search.knows_line()
         movers = point.state.own.moved() if is_next_round else frozenset()
         self._begin_own(movers)
+        point.make_up.begin(point.course, self._was_past)
         point.state.own.lap = self._lap_begun(lap)
         size = sum(skeleton.local(each).nbytes for each in point.state.parameters())
         gpus = sorted(point.state.devices(), key=str) if self._world.reduces_over_nccl else []
@@ -319,7 +320,7 @@ class Start:
             course.calls = search.history(is_edited=self._is_rerun and not search.knows_line())
         course.enter(call, phases, is_again=self._is_at_latest)
         course.left_early, course.shared, course.replicas = [], {}, self._runtime.job.dp
-        course.own_late, course.late_laps = {}, {}
+        course.own_late, course.late_laps, course.own_past = {}, {}, frozenset()
 
     def _await_a_loop(self) -> None:
         """Which loop comes next may depend on state that a replacement does not have yet."""
@@ -341,6 +342,7 @@ class Start:
         course = self._point.course = replace(agreed, own=own, own_loop=told.own_loop)
         course.own_step, course.own_first = told.own_step, told.own_first
         course.own_ahead, course.shared_last = told.own_ahead, told.shared_last
+        course.own_line, course.late_movers = told.own_line, told.late_movers
         course.first_passes_s = max(course.first_passes_s, told.first_passes_s)
         course.own_lap, course.laps, course.own_shared = told.own_lap, told.laps, told.own_shared
         course.tallies, course.first_exports = told.tallies, told.first_exports
@@ -436,13 +438,15 @@ class Start:
             return
         if self._driver.restores:
             late = self._late_at_origin
+            self._was_past = late.is_past or replica in course.own_past
             if not late.own:
                 late = Late(course.own_late.get(replica, {}), lap=course.late_laps.get(replica))
         else:
             since = course.own_step.get(replica, -1)
             late = self._checkpoints.late_now(self._driver.view, replica, since)
+            self._was_past = late.is_past
         self._late = {loop: state for loop, state in late.own.items() if loop <= course.loop}
-        self._late_lap = late.lap
+        self._late_lap = late.lap if late.own else None
 
     def _read(self, read: Stream) -> None:
         if self._has_checkpoint:
