@@ -1,5 +1,6 @@
 import asyncio
 import functools
+import random
 import shutil
 import socket
 
@@ -180,6 +181,18 @@ async def test_a_link_comes_back_and_its_backlog_is_bounded(credentials):
     assert [link.send(frame(message)) for message in (b"kept", b"x" * 10)] == [True, False]
     await Echo().start(credentials, server.address)
     await until(lambda: replies == [b"kept"])
+
+
+@in_loop
+async def test_a_link_that_retries_draws_nothing_from_the_programs_random():
+    server, before = await Echo().start(None), random.getstate()
+    link, _ = server.link(H0, None)
+    await until(lambda: link.connected)
+    server.listener.close()
+    await until(lambda: not link.connected)
+    await Echo().start(None, server.address)
+    await until(lambda: link.connected)
+    assert random.getstate() == before
 
 
 @in_loop

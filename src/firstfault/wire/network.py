@@ -30,6 +30,7 @@ from firstfault.wire.peers import Address, Peer, PeerRole, is_ip_address, is_loo
 __all__ = ["Allowed", "Connection", "Gate", "Listener", "Network", "PeerLink", "bind"]
 
 BACKLOG = 16_384  # the kernel caps it at net.core.somaxconn
+_JITTER = random.SystemRandom()  # in a rank, the module's own generator is the script's
 FIRST_RETRY_S = 0.05
 LONGEST_RETRY_S = 2.0
 COMPLAINT_GAP_S = 1.0
@@ -232,7 +233,7 @@ class PeerLink:
                     await self._wake.wait()
                 self._wake.clear()
             # Jitter spreads out the thousands of agents that lost one coordinator together.
-            wait_s = self._retry_s * random.uniform(0.5, 1)
+            wait_s = self._retry_s * _JITTER.uniform(0.5, 1)
             self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
             timer = self._loop.call_later(wait_s, self._wake.set)
             await self._wake.wait()
