@@ -169,3 +169,49 @@ def test_a_pass_keeps_its_order_though_another_loader_reads_the_same_sampler():
     next(batches)
     own.restore(state)
     assert sorted([*used, *islice(batches, 7)]) == list(range(12))
+
+
+def test_a_pass_that_has_ended_its_workers_can_be_loaded_back():
+    own = Own([loader := StatefulDataLoader(range(3), num_workers=1)])
+    for _ in range(3):
+        batches = iter(loader)
+        next(batches)
+        state = own.dump()
+        assert len(list(batches)) == 2
+        own.restore(state)
+        assert list(map(int, batches)) == [1, 2]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("drops", [[3], [7]])
+def test_a_load_does_not_move_a_generator_that_is_tracked_beside_the_loader(order, drops):
+    def read(drops):
+        generator = torch.Generator().manual_seed(0)
+        loader = StatefulDataLoader(range(7), shuffle=True, generator=generator)
+        own, batches, drawn = Own([generator, loader][::order]), for_ever(loader), []
+        for number in range(20):
+            if number in drops:
+                state = own.dump()
+                next(batches), torch.rand(1, generator=generator)
+                own.restore(state)
+            drawn.append((next(batches), torch.rand(1, generator=generator).item()))
+        return drawn
+
+    assert read(drops) == read([])
+
+
+@pytest.mark.parametrize("repeats", [True, False])
+def test_a_generator_that_only_the_sampler_draws_from_goes_back_with_the_loader(repeats):
+    def read(drops):
+        sampler = data.RandomSampler(range(96), repeats, 96, torch.Generator().manual_seed(1))
+        loader = StatefulDataLoader(range(96), 32, sampler=sampler, collate_fn=sum)
+        own, batches, used = Own([loader]), for_ever(loader), []
+        for number in range(12):
+            if number in drops:
+                state = own.dump()
+                next(batches)
+                own.restore(state)
+            used.append(next(batches))
+        return used
+
+    assert read(drops=[1, 6]) == read(drops=[])

@@ -74,3 +74,29 @@ def test_a_start_may_take_its_time_out_and_a_warm_up_what_the_first_attempt_took
     warm_up = next(note for note in done.notes if note.get("new"))
     assert done.status == 0 and min(starts) > 3600 and 1 < warm_up["allowed_s"] < 1000
     assert max(note["allowed_s"] for note in done.notes if note["at"] == "step") < 1000
+
+
+@pytest.mark.parametrize("dies", ["in its passes", "after reduce()"])
+def test_what_a_warm_up_gives_to_own_state_is_dropped(job, dies):
+    done = job(
+        """
+        carried = firstfault.torch.Counts(is_trained=True)
+        job.track(model, optimizer, counts, own=[carried])
+        for step in job.steps(math.inf):
+            with step:
+                found, dies = carried.is_trained, (step.number, job.replica) == (4, 1)
+                model(torch.ones(2)).sum().backward()
+                die_once() if dies and sys.argv[1] == "in its passes" else None
+                step.reduce()
+                die_once() if dies else None
+                if step.number == 0:
+                    model.bias.data.fill_(-2)
+                carried.is_trained, carried.step = model.bias.item() < -1, step.number
+            if step.committed:
+                note(found=found)
+            if until_whole(step, after=4):
+                break
+        """,
+        dies,
+    )
+    assert done.status == 0 and {note["found"] for note in done.notes} == {True}

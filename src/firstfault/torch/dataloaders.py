@@ -16,6 +16,7 @@ from weakref import WeakKeyDictionary
 
 import torch
 from torch.utils.data import BatchSampler, RandomSampler, SubsetRandomSampler, WeightedRandomSampler
+from torch.utils.data._utils import signal_handling
 
 from firstfault.torch import digests
 
@@ -30,6 +31,10 @@ class _Draw:
         self._indices = id(loader._index_sampler)
         self._tracked = set(map(id, tracked))
         self._known: set[bytes] = set()  # digests of the sources that this process has drawn from
+        self._left: torch.Tensor | None = (
+            None  # the generator's state after the sampler's last draw
+        )
+        self._is_shared = False  # something else has drawn from it
         self.source: torch.Tensor | None = None  # the generator's state at the first item
         self.is_loaded = False  # the next pass is to be drawn from that again
         self.is_making = self.has_drawn = False  # an iterator, which may begin a pass many times
@@ -41,13 +46,29 @@ class _Draw:
         return self.is_making or any(id(each._index_sampler) == self._indices for each in readers)
 
     def items(self, sampler: Any, plain: Callable[[Any], Iterator[int]]) -> Iterator[int]:
+        """The generator goes back with the loader, unless something else has a use for it."""
+        given, items = sampler.generator, self._items(sampler, plain)
+        while given:
+            self._is_shared |= self._left is not None and not self._left.equal(given.get_state())
+            item = next(items, None)
+            self._left = given.get_state()
+            if item is None:
+                return
+            yield item
+        yield from items
+
+    def _items(self, sampler: Any, plain: Callable[[Any], Iterator[int]]) -> Iterator[int]:
         given, is_loaded = sampler.generator, self.is_loaded
         source = self.source if is_loaded else (given or torch.default_generator).get_state()
         self.source, self.is_loaded, self.has_drawn = source, is_loaded and self.is_making, True
         is_known = (digest := digests.of_tree(source)) in self._known
         self._known.add(digest)
-        if is_loaded and given and not (is_known or id(given) in self._tracked):
-            given.set_state(source)  # a new process's, whose later passes follow from this one
+        if (
+            is_loaded
+            and given
+            and not ((is_known and self._is_shared) or id(given) in self._tracked)
+        ):
+            given.set_state(source)  # later passes follow from this one
         elif is_loaded and given:
             sampler = copy.copy(sampler)  # the script may have drawn from its generator since
             sampler.generator = torch.Generator().set_state(source)
@@ -116,9 +137,19 @@ def load_with_its_iterator(loader: Any, state: Any) -> None:
     held = None if vars(loader).get("_initial_iter_for_state_dict") else loader._iterator
     loader.load_state_dict(state)
     if held is not None and loader._iterator is None:
-        fresh = iter(loader)
-        held.__dict__, fresh.__dict__ = fresh.__dict__, held.__dict__
+        _swap(held, iter(loader))
         loader._iterator = held
+
+
+def _swap(one: Any, other: Any) -> None:
+    """PyTorch watches an iterator's workers under its `id`, so they must change that too."""
+    for each in one, other:
+        if vars(each).get("_worker_pids_set"):
+            signal_handling._remove_worker_pids(id(each))
+    one.__dict__, other.__dict__ = other.__dict__, one.__dict__
+    for each in one, other:
+        if vars(each).get("_worker_pids_set"):
+            signal_handling._set_worker_pids(id(each), tuple(w.pid for w in each._workers))
 
 
 def hand_out_again(loader: Any, is_so: bool) -> None:

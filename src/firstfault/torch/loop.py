@@ -385,8 +385,10 @@ class Loop:
                 self._reduce(step)
             if step.reduced and self._point.holds_state:
                 self._apply(step)
-            elif step.reduced and self._automatic:
-                self._automatic.warm_up()
+            elif step.reduced:
+                self._state.own.warmed_up()
+                if self._automatic:
+                    self._automatic.warm_up()
         except RefusalError as refusal:
             self.refusal = refusal
             raise

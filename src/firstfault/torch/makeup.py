@@ -43,10 +43,7 @@ class MakeUp:
         self.is_under_way = False
         if self._is_open and course.made_up.get(self._replica) == self._last:
             self._choices += 1
-            _, after = self._batch(course)
-            self.is_owed = self.is_owed and not course.moves_late(self._replica) <= own.differing(
-                after
-            )
+            self.is_owed = self.is_owed and self._finds_one_unmoved(course, own)
             if not self._world.all_say(f"owes nothing {self._choices}", not self.is_owed):
                 can = self._can_repeat(course, own, line, is_in_a_new_for)
                 self.is_under_way = self._world.all_say(f"can make up {self._choices}", can)
@@ -80,6 +77,10 @@ class MakeUp:
     def _batch(self, course: Course) -> tuple[bytes, bytes]:
         """Own state before and after the replica's last."""
         return course.own.get(self._replica, (b"", b""))
+
+    def _finds_one_unmoved(self, course: Course, own: Own) -> bool:
+        _, after = self._batch(course)
+        return not course.moves_late(self._replica) <= own.differing(after) - own.guessed
 
     def _can_repeat(self, course: Course, own: Own, line: int, is_in_a_new_for: bool) -> bool:
         """Whether the lines after this attempt would do again all that has been done since."""

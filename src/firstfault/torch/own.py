@@ -9,7 +9,8 @@ noted at the *top* of each attempt, and an object that the script does not bring
 """
 
 import copy
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
 from typing import Any
 
@@ -42,6 +43,8 @@ class Own:
         self.top = b""
         self.late: dict[int, bytes] = {}  # as in `Late`
         self.lap: Lap | None = None  # the same
+        self.knows_top = False  # in a new process: where the lines after its last batch led
+        self.guessed: frozenset[int] = frozenset()  # the objects that a warm-up has moved there
         self._as_rewound: list[bytes] | None = None  # digests, until the next top
         self._unread: frozenset[int] = frozenset()  # the objects that the attempt had left alone
         self._as_left: list[bytes] | None = None  # digests, as the loop before it ended
@@ -124,6 +127,15 @@ class Own:
         self.restore(data)
         self._as_rewound = self._digests()
 
+    def warmed_up(self) -> None:
+        """After a warm-up's block, whose lines after `reduce()` had untrained weights."""
+        now = self._digests()
+        if self.knows_top:
+            self._as_rewound = now
+        else:
+            moved = _differing(self._as_rewound or now, now)
+            self.guessed = frozenset(i for i in moved if not _is_a_stream(self.objects[i]))
+
     def come_to_top(self) -> None:
         if rewound := self._as_rewound:
             redone = _differing(rewound, self._digests())
@@ -165,7 +177,8 @@ class Own:
         """After a load, so that the script's next `iter` begins a new pass, as its twins' did."""
         for index, each in enumerate(self.objects):
             if index in which and isinstance(each, DataLoader):
-                dataloaders.take_up(each)
+                with self._keeping_the_rest():
+                    dataloaders.take_up(each)
 
     def counted(self) -> None:
         self.late, self.lap = {}, None
@@ -213,12 +226,22 @@ class Own:
     def _digests(self) -> list[bytes]:
         return [digests.of_tree([state]) for state in self.states()]
 
+    @contextmanager
+    def _keeping_the_rest(self) -> Iterator[None]:
+        """A loader that makes an iterator draws from its generator, and may set that back too."""
+        rest = {index for index, each in enumerate(self.objects) if not _is_a_stream(each)}
+        before = self.dump() if rest else b""
+        yield
+        for index in rest & self.differing(before) if rest else ():
+            self._load(index, before)
+
     def _load(self, index: int, data: bytes) -> None:
         each, state = self.objects[index], snapshot.unpack(data)[index]
         if isinstance(each, torch.Generator):
             each.set_state(state)
         elif isinstance(each, DataLoader):
-            dataloaders.load_with_its_iterator(each, state)
+            with self._keeping_the_rest():
+                dataloaders.load_with_its_iterator(each, state)
         else:
             held = state.pop(_HELD, ()) if isinstance(state, dict) else ()
             loaded = copy.deepcopy(state)  # the object may keep what it is given

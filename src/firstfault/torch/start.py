@@ -386,7 +386,7 @@ class Start:
             movers |= own.reads_ahead(after, course.own_first.get(replica, ()), self._habit())
         own.restore(top or left, but=movers)
         own.begin()
-        own.late = dict(self._late)
+        own.late, own.knows_top = dict(self._late), bool(self._late or self._was_past or not after)
         if not self._driver.restores:
             # It warms up on its replica's last batch, which leaves even a generator in place.
             own.restore(before, but=own.differing(left) if self._lacks_a_batch else movers)
