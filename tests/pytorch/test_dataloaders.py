@@ -16,9 +16,11 @@ pytestmark = [
 ]
 
 
-def make(kind, workers):
+def make(kind, workers, **options):
     sampler = kind(range(16), num_replicas=2, rank=0)
-    loader = StatefulDataLoader(range(16), batch_size=2, sampler=sampler, num_workers=workers)
+    loader = StatefulDataLoader(
+        range(16), batch_size=2, sampler=sampler, num_workers=workers, **options
+    )
     return loader, Own([loader])
 
 
@@ -61,3 +63,19 @@ def test_a_state_that_is_taken_before_the_next_item_is_of_this_epoch(kind, worke
         next(batches)
         own.restore(state)
     assert rest(batches) == rest(begin(plain, 1))[read:]
+
+
+@pytest.mark.parametrize("persists", [False, True])
+def test_an_attempt_that_began_the_next_epoch_goes_back_to_the_order_of_this_one(
+    kind, workers, persists
+):
+    options = {"persistent_workers": persists and bool(workers)}
+    (loader, own), (plain, _) = make(kind, workers, **options), make(kind, workers)
+    rest(begin(loader, 0))
+    next(batches := begin(loader, 1))
+    state = own.dump()
+    rest(batches)
+    next(batches := begin(loader, 2))
+    own.restore(state)
+    assert rest(batches) == rest(begin(plain, 1))[1:] and loader.sampler.epoch == 2
+    assert rest(iter(loader)) == rest(begin(plain, 2))

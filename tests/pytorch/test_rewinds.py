@@ -200,6 +200,19 @@ def test_a_load_does_not_move_a_generator_that_is_tracked_beside_the_loader(orde
     assert read(drops) == read([])
 
 
+@pytest.mark.parametrize("is_default", [True, False])
+def test_nor_does_an_iterator_that_a_new_process_makes_only_at_its_first_item(is_default):
+    def read(state, count):
+        generator = (torch.default_generator if is_default else torch.Generator()).manual_seed(0)
+        loader = StatefulDataLoader(range(7), shuffle=True, generator=generator)
+        (own := Own([loader, generator])).restore(state)
+        batches = islice(for_ever(loader), count)
+        return [(each, torch.rand(1, generator=generator).item()) for each in batches], own.dump()
+
+    first, state = read(b"", 3)
+    assert first + read(state, 17)[0] == read(b"", 20)[0]
+
+
 @pytest.mark.parametrize("repeats", [True, False])
 def test_a_generator_that_only_the_sampler_draws_from_goes_back_with_the_loader(repeats):
     def read(drops):
@@ -215,3 +228,19 @@ def test_a_generator_that_only_the_sampler_draws_from_goes_back_with_the_loader(
         return used
 
     assert read(drops=[1, 6]) == read(drops=[])
+
+
+def test_a_sampler_that_draws_from_a_tracked_generator_is_no_reason_to_restart():
+    def read(drops):
+        generator = torch.Generator().manual_seed(0)
+        loader = with_a_sampler(data.RandomSampler, range(12), generator=generator)()
+        own, batches, used = Own([loader, generator]), for_ever(loader), []
+        for number in range(30):
+            if number in drops:
+                state = own.dump()
+                next(batches), own.dropped(), own.rewind(state)
+            used.append(next(batches))
+            own.check_repeated()
+        return used
+
+    assert read(drops=[3, 12]) == read(drops=[])

@@ -79,6 +79,56 @@ def test_gradients_that_a_loop_carries_to_the_next_step_are_state():
     assert all(each.grad is None for each in rest)
 
 
+def to_a_twin(source, target):
+    source.mark()
+    target.load(copy.deepcopy(source.snapshot(Course())))
+
+
+def after_two_steps(before=lambda _: None, after=lambda _: None):
+    state, layers = layered(0, 1)
+    for _ in range(2):
+        state.mark()
+        before(state.optimizers[0])
+        (layers[0] + layers[1]).sum().backward()
+        state.note_early_changes()
+        after(state.optimizers[0])
+    return state
+
+
+@pytest.mark.parametrize("copy_it", [through_a_file, to_a_twin])
+@pytest.mark.parametrize(
+    ("after", "kept"), [(lambda _: None, 2), (lambda each: each.zero_grad(set_to_none=False), 0)]
+)
+def test_so_are_those_that_it_keeps_past_their_step_also_as_zeros(copy_it, after, kept):
+    source = after_two_steps(after=after)
+    for _ in range(2):
+        copy_it(source, target := layered(0, 1)[0])
+        found = [
+            each.grad if each.grad is None else each.grad.tolist() for each in target.parameters()
+        ]
+        assert found == [[kept, kept], [kept, kept], None]
+        source, target.unapplied = target, set()  # which it has stepped on, in its turn
+
+
+def test_those_that_it_drops_before_its_next_passes_are_not_copied():
+    to_a_twin(after_two_steps(before=lambda each: each.zero_grad()), target := layered(0, 1)[0])
+    assert all(each.grad is None for each in target.parameters())
+
+
+def test_a_buffer_in_no_state_dict_is_saved_if_it_changes_after_reduce():
+    source, twin, target = states = [make_state(0) for _ in range(3)]
+    for number, state in enumerate(states):
+        for name in "temperature", "constant":
+            state.modules[0].register_buffer(name, torch.tensor(float(number)), persistent=False)
+    source.mark()
+    source.note_early_changes()
+    source.modules[0].temperature -= 5
+    twin.mark()
+    to_a_twin(source, twin)
+    through_a_file(twin, target)
+    assert (target.modules[0].temperature, target.modules[0].constant) == (-5, 2)
+
+
 def test_a_group_that_was_added_and_a_layer_that_was_unfrozen_come_back():
     def build(frozen):
         model = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.Linear(2, 2))

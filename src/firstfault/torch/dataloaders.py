@@ -6,7 +6,7 @@ iterator takes its order from the sampler, so none may be made before the script
 
 import copy
 import sys
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Hashable, Iterator
 from contextlib import contextmanager
 from functools import cache, wraps
 from itertools import islice
@@ -15,12 +15,20 @@ from typing import Any
 from weakref import WeakKeyDictionary
 
 import torch
-from torch.utils.data import BatchSampler, RandomSampler, SubsetRandomSampler, WeightedRandomSampler
+from torch.utils.data import (
+    BatchSampler,
+    DistributedSampler,
+    RandomSampler,
+    SubsetRandomSampler,
+    WeightedRandomSampler,
+)
 from torch.utils.data._utils import signal_handling
+from torch.utils.data.dataloader import _BaseDataLoaderIter
 
 from firstfault.torch import digests
 
 _ORDER = "what the pass was drawn from"
+_READS = "_next_index", "_reset"  # the second begins a pass for persistent workers
 _RANDOM = RandomSampler, SubsetRandomSampler, WeightedRandomSampler
 
 
@@ -35,15 +43,31 @@ class _Draw:
             None  # the generator's state after the sampler's last draw
         )
         self._is_shared = False  # something else has drawn from it
-        self.source: torch.Tensor | None = None  # the generator's state at the first item
+        self.source: Any = None  # the generator's state at the first item, or the epoch
         self.is_loaded = False  # the next pass is to be drawn from that again
         self.is_making = self.has_drawn = False  # an iterator, which may begin a pass many times
 
     def is_asked(self) -> bool:
         """Another loader may have the same sampler."""
         frames = (frame for frame, _ in walk_stack(sys._getframe()))
-        readers = (each.f_locals["self"] for each in frames if each.f_code.co_name == "_next_index")
+        owners = (each.f_locals.get("self") for each in frames if each.f_code.co_name in _READS)
+        readers = (each for each in owners if isinstance(each, _BaseDataLoaderIter))
         return self.is_making or any(id(each._index_sampler) == self._indices for each in readers)
+
+    def indices(self, sampler: Any, plain: Callable[[Any], Iterator[int]]) -> Iterator[int]:
+        """Of a `DistributedSampler`, whose own epoch stays as the script has set it."""
+        given = sampler.epoch
+        sampler.epoch = self._begin_pass(given)
+        try:
+            return plain(sampler)
+        finally:
+            sampler.epoch = given
+
+    def _begin_pass(self, present: Any) -> Any:
+        """Returns what it is to be drawn from."""
+        self.source = self.source if self.is_loaded else present
+        self.is_loaded, self.has_drawn = self.is_loaded and self.is_making, True
+        return self.source
 
     def items(self, sampler: Any, plain: Callable[[Any], Iterator[int]]) -> Iterator[int]:
         """The generator goes back with the loader, unless something else has a use for it."""
@@ -59,8 +83,7 @@ class _Draw:
 
     def _items(self, sampler: Any, plain: Callable[[Any], Iterator[int]]) -> Iterator[int]:
         given, is_loaded = sampler.generator, self.is_loaded
-        source = self.source if is_loaded else (given or torch.default_generator).get_state()
-        self.source, self.is_loaded, self.has_drawn = source, is_loaded and self.is_making, True
+        source = self._begin_pass((given or torch.default_generator).get_state())
         is_known = (digest := digests.of_tree(source)) in self._known
         self._known.add(digest)
         if (
@@ -93,7 +116,7 @@ class _Draw:
             yield item
 
     @contextmanager
-    def making(self, source: torch.Tensor | None) -> Iterator[None]:
+    def making(self, source: Any) -> Iterator[None]:
         self.source, self.is_loaded = source, source is not None
         self.is_making, self.has_drawn = True, False
         try:
@@ -116,6 +139,25 @@ def _follow_draws(kind: Any) -> None:
         yield from draw.items(sampler, plain) if draw else plain(sampler)
 
     kind.__iter__ = iterate
+
+
+@cache
+def _follow_epochs() -> None:
+    plain = DistributedSampler.__iter__
+
+    @wraps(plain)
+    def iterate(sampler: Any) -> Iterator[int]:
+        draws = _DRAWS.get(sampler, []) if isinstance(sampler, Hashable) else []
+        draw = next((each for each in draws if each.is_asked()), None)
+        return draw.indices(sampler, plain) if draw else plain(sampler)
+
+    DistributedSampler.__iter__ = iterate
+
+
+def draws_a_pass(generator: Any) -> bool:
+    """Whether a Python generator is a tracked loader's sampler, and so goes back with that."""
+    owner = generator.gi_frame.f_locals.get("self") if generator.gi_frame else None
+    return isinstance(owner, _Draw) or (type(owner) in _RANDOM and owner in _DRAWS)
 
 
 def state_of(loader: Any) -> Any:
@@ -172,6 +214,10 @@ def mend_loads(loader: Any, tracked: Collection[object]) -> None:
     if kind in _RANDOM:
         _follow_draws(kind)
         _DRAWS.setdefault(sampler, []).append(draw)
+    elif isinstance(sampler, DistributedSampler) and isinstance(sampler, Hashable):
+        _follow_epochs()
+        _DRAWS.setdefault(sampler, []).append(draw)
+    generators = [torch.default_generator, *(g for g in tracked if isinstance(g, torch.Generator))]
     is_late, plain, is_ours = hasattr(sampler, "next_yielded"), loader._get_iterator, False
 
     def make() -> Any:
@@ -180,8 +226,12 @@ def mend_loads(loader: Any, tracked: Collection[object]) -> None:
         if is_late:
             sampler.next_yielded = None if is_ours else sampler.next_yielded
             sampler.yielded, is_ours = 0, bool(state)
+        # It draws a seed, and may set a generator back. The first of this pass has done that.
+        kept = [(each, each.get_state()) for each in generators if state]
         with draw.making(state.get(_ORDER)):
             made = plain()
+        for each, was in kept:
+            each.set_state(was)
         if is_late and sampler.next_yielded is not None:
             sampler.yielded = sampler.next_yielded
         _count_once(made, state)

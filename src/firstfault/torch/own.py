@@ -9,8 +9,7 @@ noted at the *top* of each attempt, and an object that the script does not bring
 """
 
 import copy
-from collections.abc import Collection, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Collection, Iterable, Sequence
 from functools import partial
 from typing import Any
 
@@ -177,8 +176,7 @@ class Own:
         """After a load, so that the script's next `iter` begins a new pass, as its twins' did."""
         for index, each in enumerate(self.objects):
             if index in which and isinstance(each, DataLoader):
-                with self._keeping_the_rest():
-                    dataloaders.take_up(each)
+                dataloaders.take_up(each)
 
     def counted(self) -> None:
         self.late, self.lap = {}, None
@@ -201,7 +199,8 @@ class Own:
     def _unfollowed_readers(self, index: int) -> list[Any]:
         each, source = self.objects[index], self._sources[index]
         is_followed = isinstance(each, DataLoader) or (source and source.is_in_use)
-        return [] if is_followed else iterators.generators_reading(each)
+        readers = [] if is_followed else iterators.generators_reading(each)
+        return [reader for reader in readers if not dataloaders.draws_a_pass(reader)]
 
     def check_repeated(self) -> None:
         """Before a gradient is offered. Only a new process can take such a generator back."""
@@ -226,22 +225,12 @@ class Own:
     def _digests(self) -> list[bytes]:
         return [digests.of_tree([state]) for state in self.states()]
 
-    @contextmanager
-    def _keeping_the_rest(self) -> Iterator[None]:
-        """A loader that makes an iterator draws from its generator, and may set that back too."""
-        rest = {index for index, each in enumerate(self.objects) if not _is_a_stream(each)}
-        before = self.dump() if rest else b""
-        yield
-        for index in rest & self.differing(before) if rest else ():
-            self._load(index, before)
-
     def _load(self, index: int, data: bytes) -> None:
         each, state = self.objects[index], snapshot.unpack(data)[index]
         if isinstance(each, torch.Generator):
             each.set_state(state)
         elif isinstance(each, DataLoader):
-            with self._keeping_the_rest():
-                dataloaders.load_with_its_iterator(each, state)
+            dataloaders.load_with_its_iterator(each, state)
         else:
             held = state.pop(_HELD, ()) if isinstance(state, dict) else ()
             loaded = copy.deepcopy(state)  # the object may keep what it is given

@@ -14,6 +14,7 @@ import torch
 from torch.optim import Optimizer
 
 from firstfault.torch import digests, first_format, memory, skeleton, snapshot
+from firstfault.torch.buckets import summed_as
 from firstfault.torch.calls import Call
 from firstfault.torch.course import Course
 from firstfault.torch.given import Given, is_writable
@@ -29,7 +30,9 @@ MAX_WRAPPERS = 3  # around an optimizer
 # Parts of the tree that no tracked object holds.
 _LOOSE = "parameters in no module"
 _CARRIED = "gradients yet to be applied"
+_ZEROED = "gradients that are kept as zeros"  # None unless the script keeps any past their step
 _UNSAVED = "buffers in no state_dict"
+_CHANGING = "those of them that the script changes"
 _SETUP = "setup"
 _HELD = "paths that hold what they were given"
 
@@ -72,6 +75,8 @@ class State:
         self._unsaved_digests: dict[str, bytes] = {}
         self._changing: dict[str, None] = {}  # the names of such buffers, as they were found out
         self._marked_gradients: dict[int, torch.Tensor] = {}
+        self._marked_zeroed: list[int] | None = None
+        self._keeps_gradients = False  # one that was applied has outlasted the next passes
         self._held = self._held_gradients()
         # What could not be sent must fail now, and not in a recovery.
         self.check_plain()
@@ -158,19 +163,33 @@ class State:
         """
         self._marked_digests = self.digests_of_weights() if by_content else {}
         self._marked_versions = {each: each._version for each in self.parameters()}
+        self._note_changed_buffers()
         changing = self._changing_buffers().items()
         self._marked_buffers = {name: buffer.detach().clone() for name, buffer in changing}
         unsaved = self.unsaved_buffers().items()
-        self._marked_unsaved = {name: (each, each._version) for name, (each, _) in unsaved}
         self._unsaved_digests = {n: digests.of_tree(b) for n, (b, _) in unsaved if by_content}
         self._held = self._held_gradients()
-        self._marked_gradients = {index: each.clone() for index, each in self._carried().items()}
+        carried, self._marked_zeroed = self._carried()
+        self._marked_gradients = {index: each.clone() for index, each in carried.items()}
+        for each in self.parameters():
+            if each.grad is not None:
+                each.grad.firstfault_was_applied = each not in self.unapplied
 
     def note_early_changes(self) -> None:
         """In `reduce()`."""
         marked = self._marked_versions.items()
         self._changed_early.update(each for each, version in marked if each._version != version)
-        for name, (buffer, _) in self.unsaved_buffers().items():
+        self._note_changed_buffers()
+        gradients = (each.grad for each in self.parameters())
+        self._keeps_gradients |= any(getattr(g, "firstfault_was_applied", False) for g in gradients)
+        if before := self._marked_digests:
+            now = self.digests_of_weights().items()
+            self._changed_early.update(each for each, digest in now if digest != before.get(each))
+
+    def _note_changed_buffers(self) -> None:
+        """Of those in no `state_dict`, since the last look or load."""
+        unsaved = {name: buffer for name, (buffer, _) in self.unsaved_buffers().items()}
+        for name, buffer in unsaved.items():
             was, version = self._marked_unsaved.get(name, (buffer, buffer._version))
             is_changed = (
                 skeleton.identity(was) != skeleton.identity(buffer) or was._version != version
@@ -179,10 +198,7 @@ class State:
                 is_changed |= digest != digests.of_tree(buffer)
             if is_changed and was.shape == buffer.shape:
                 self._changing[name] = None
-        self._marked_unsaved = {}
-        if before := self._marked_digests:
-            now = self.digests_of_weights().items()
-            self._changed_early.update(each for each, digest in now if digest != before.get(each))
+        self._marked_unsaved = {name: (each, each._version) for name, each in unsaved.items()}
 
     @property
     def passes_change_weights(self) -> bool:
@@ -196,7 +212,7 @@ class State:
                 marked := self._marked_buffers.get(name)
             ) is not None and buffer.shape == marked.shape:
                 buffer.detach().copy_(marked)
-        self._carry(self._marked_gradients)
+        self._carry(self._marked_gradients, self._marked_zeroed)
 
     @contextmanager
     def as_marked(self) -> Iterator[None]:
@@ -242,8 +258,10 @@ class State:
 
     def for_a_twin(self) -> dict[str, Any]:
         """With what a twin would build otherwise, or has missed the lines for."""
-        more = {_CARRIED: self._marked_gradients, _UNSAVED: self._named_buffers(saved=False)}
-        return {**self.tree(), **more, _SETUP: self.setup.whole(), _HELD: self.given.held()}
+        more: dict[str, Any] = {_CARRIED: self._marked_gradients, _ZEROED: self._marked_zeroed}
+        more |= {_UNSAVED: self._named_buffers(saved=False), _CHANGING: list(self._changing)}
+        more |= {_SETUP: self.setup.whole(), _HELD: self.given.held()}
+        return {**self.tree(), **more}
 
     def snapshot(self, course: Course) -> Snapshot:
         """It stays as it is through the script's passes, unless those change what they have not."""
@@ -296,6 +314,7 @@ class State:
         tree = copy.tree(like=self.tree())
         self.setup.restore(tree.pop(_SETUP), may_shrink=True)
         self._load_unsaved(tree.pop(_UNSAVED))
+        self._changing |= dict.fromkeys(tree.pop(_CHANGING))
         for each, state in zip(self.objects, tree.values(), strict=False):
             if isinstance(each, torch.nn.Module):
                 _take_strides(each, state)
@@ -304,6 +323,7 @@ class State:
     def _load_unsaved(self, theirs: dict[str, torch.Tensor]) -> list[str]:
         """Returns the names that fit. A cache grows with what its own replica has read."""
         ours, holders = self._named_buffers(saved=False), self._holders_of_buffers(saved=False)
+        self._marked_unsaved, self._unsaved_digests = {}, {}
         fitting = [
             path for path in theirs if path in ours and ours[path].shape == theirs[path].shape
         ]
@@ -318,7 +338,9 @@ class State:
     # For a checkpoint.
 
     def for_a_checkpoint(self, course: Course) -> Snapshot:
-        more: dict[str, Any] = {_CARRIED: self._carried(), _SETUP: self.setup.changes()}
+        self._note_changed_buffers()
+        carried, zeroed = self._carried()
+        more: dict[str, Any] = {_CARRIED: carried, _ZEROED: zeroed, _SETUP: self.setup.changes()}
         more |= {_UNSAVED: self._changing_unsaved(), _HELD: self.given.held()}
         return Snapshot.of({**self.tree(), **more}, course.encode())
 
@@ -333,7 +355,7 @@ class State:
         manifest = snapshot.read_manifest(file)
         snapshot.read_tensors(file, tensors := manifest.allocate(self.reusable()))
         tree = Snapshot(manifest, tensors).tree(like=self.tree())
-        setup, carried = tree.pop(_SETUP), tree[_CARRIED]
+        setup, carried = tree.pop(_SETUP), tree[_CARRIED] or tree.get(_ZEROED)
         self._changing |= dict.fromkeys(self._load_unsaved(tree.pop(_UNSAVED, {})))
         if is_final:
             self.setup.restore(setup, may_shrink=False)
@@ -346,12 +368,14 @@ class State:
 
     def _load_tree(self, tree: dict[str, Any], is_at_top: bool) -> None:
         loose, carried, held = tree.pop(_LOOSE), tree.pop(_CARRIED), tree.pop(_HELD, ())
+        zeroed = tree.pop(_ZEROED, None)
+        self._keeps_gradients |= zeroed is not None
         self._load_objects(list(tree.values()))
         self.given.put_back(held)
         for parameter, value in zip(self._loose(), loose, strict=True):
             parameter.detach().copy_(value)
         if is_at_top:
-            self._carry(carried)
+            self._carry(carried, zeroed)
         self.settle()
 
     def _load_objects(self, states: list[Any]) -> None:
@@ -369,15 +393,25 @@ class State:
             if isinstance(each, Optimizer):
                 _undo_casts(each, state)
 
-    def _carried(self) -> dict[int, torch.Tensor]:
-        parameters = enumerate(self.parameters() if self.unapplied else ())
-        return {i: p.grad for i, p in parameters if p in self.unapplied and p.grad is not None}
+    def _carried(self) -> tuple[dict[int, torch.Tensor], list[int] | None]:
+        """With the places of the zeros. An optimizer steps on those, and not on None."""
+        keeps, carried, zeroed = self._keeps_gradients, {}, []
+        for index, each in enumerate(self.parameters() if self.unapplied or keeps else ()):
+            if each.grad is None or not (keeps or each in self.unapplied):
+                continue
+            if each in self.unapplied or each.grad.is_sparse or skeleton.local(each.grad).any():
+                carried[index] = each.grad
+            else:
+                zeroed.append(index)
+        return carried, zeroed if keeps else None
 
-    def _carry(self, gradients: dict[int, torch.Tensor]) -> None:
-        parameters = self.parameters()
+    def _carry(self, gradients: dict[int, torch.Tensor], zeroed: list[int] | None) -> None:
+        parameters, zeros = self.parameters(), set(zeroed or ())
         for index, parameter in enumerate(parameters):
             held, wanted = parameter.grad, gradients.get(index)
-            if not self._is_the_scripts(parameter) or (wanted is not None and wanted.is_sparse):
+            if index in zeros and not self._is_the_scripts(parameter):
+                parameter.grad = torch.zeros_like(parameter, dtype=summed_as(parameter))
+            elif not self._is_the_scripts(parameter) or (wanted is not None and wanted.is_sparse):
                 parameter.grad = wanted
             elif wanted is None:
                 held.zero_()
