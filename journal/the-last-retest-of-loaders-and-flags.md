@@ -10,9 +10,10 @@ and failed before.
   that can take no attribute is now left alone. The first version took a dataclass with slots for
   one (training-g6).
 - **g1.** After a pause, a `RandomSampler` drew from a copy of its generator, so the next pass
-  repeated its batches. Past the loaded place, the copy's draws now move the generator. With
-  replacement and an untracked generator, the dropped attempt's random draw is not made again, so
-  the run differs from an unbroken one. The case stays open for that.
+  repeated its batches. Past the loaded place, the copy's draws now move the generator. That
+  still lost a dropped attempt's draw with replacement. So a generator that only the sampler has
+  drawn from now goes back with the loader, which costs two copies of its state for each sample
+  (`test_a_generator_that_only_the_sampler_draws_from_goes_back_with_the_loader`).
 - **g3.** An early stop by `state["val/score"]` was trained past, since only names counted as keys.
   One by the last item of a list that a paused process had begun to fill, or by a field of a
   `NamedTuple`, still is. Taking the twin's list could overwrite a replica's own, and there was no
