@@ -354,6 +354,26 @@ def test_no_clock_settles_a_dead_path_on_a_host_that_dates_no_step(
     assert ahead_s == 600 or set(hosts) == incident.culprits
 
 
+@pytest.mark.parametrize(
+    ("error", "outcome"),
+    [("RuntimeError: training failed at step 6", "ambiguous"), ("KeyError: 'ids'", "attributed")],
+)
+def test_an_error_that_a_vanished_peer_may_have_caused_convicts_nobody(tmp_path, error, outcome):
+    files = {
+        f"{host}/train.log": started(HOSTS[:2], [at]) + steps() + dies(error, 0) * (at == 0)
+        for at, host in enumerate(HOSTS[:2])
+    }
+    assert judged(tmp_path, files)[0] == outcome
+
+
+def test_closed_connections_show_no_order_of_operations(tmp_path):
+    """Only each host's first rank is shown, and it is the second one of a host that has raised."""
+    files = logs({}, lambda place: reset(2 * place) + torchrun(place, int(place == 1), 1))
+    verdict = analyze(saved(tmp_path, files)).verdict
+    assert "wait_cycle" not in [finding.rule for finding in verdict.findings]
+    assert verdict.outcome != "attributed" or verdict.hosts == (HOSTS[1],)
+
+
 def test_a_host_whose_date_is_days_ahead_makes_no_earlier_run_of_the_rest(tmp_path):
     files, name = logs({}, lambda place: dies("KeyError: 1", place)), f"{SOUND}/train.log"
     files[name] = [x.replace("05-04", "05-09").replace("0504", "0509") for x in files[name]]

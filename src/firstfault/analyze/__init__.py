@@ -8,6 +8,7 @@
     runs                              which files are of the run that failed
     names                             the hosts' names, and which host each file is from
     identities, layout, jobfile       the process that each line is of, and each rank's host
+    renumbering                       the ranks that a host had only in an earlier start
 
 The rest turns that into the facts that a live job's agents would have reported:
 

@@ -88,6 +88,8 @@ def select(
     faults = [record for record in weighed if signs.bear_out(record)]
     faults += _alike_in_teardown(stories, faults) + _alike_last_words(stories, faults, weighed)
     faults = rivals.settle(stories, faults, silent)
+    if rivals.may_follow_a_quiet_host(stories, faults):
+        return [], faults
     if faults or signs.suspects:
         return faults, []
     exits = [record for record in _lone_exit(stories) if signs.is_on_every_path(record.host)]

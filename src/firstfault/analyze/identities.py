@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
-from firstfault.analyze import layout, names, paths
+from firstfault.analyze import layout, names, paths, renumbering
 from firstfault.analyze.collect import Collected
 from firstfault.analyze.dumps import MAX_RANKS
 from firstfault.analyze.jobfile import JobFile
@@ -58,7 +58,9 @@ class Identities:
         ties.ranks = max([ties.ranks, *(rank + 1 for rank in ranked_files if rank is not None)])
         self._read_group_ranks()
         self._read_tasks(ties)
+        self._former, lost = renumbering.former(self.lines)
         self._tie(collected, ties)
+        ties.ran -= lost
         self.layout, self.contradiction = layout.place(ties, self.names.hosts, described)
         resolved: dict[Who, Who] = {}
         for line in self.lines:
@@ -71,6 +73,8 @@ class Identities:
         if who.rank is None and who.pid is not None:
             who = who.over(self._processes.get((who.host, who.pid), NOBODY))
         rank, here = who.rank, self.layout.ranks_on(who.host)
+        if rank is not None and (who.host, rank) in self._former:
+            rank = here[rank % len(here)] if here else None
         if rank is None and who.local_rank is not None and who.local_rank < len(here):
             rank = here[who.local_rank]
         if rank is not None and rank < self.layout.ranks:
@@ -183,7 +187,7 @@ class Identities:
             if who.pid is not None and (who.rank is not None or who.local_rank is not None):
                 known = self._processes.get((who.host, who.pid), NOBODY)
                 self._processes[who.host, who.pid] = who.over(known)
-            if who.rank is not None:
+            if who.rank is not None and (who.host, who.rank) not in self._former:
                 ties.ranks = max(ties.ranks, who.rank + 1)
                 if who.host:
                     ties.hosts[who.rank] = who.host

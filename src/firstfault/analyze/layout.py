@@ -112,6 +112,10 @@ def place(ties: Ties, named: Sequence[str], described: JobFile | None) -> tuple[
     return Layout(hosts, axes, ties.size_is_stated), contradiction
 
 
+def is_in_blocks(ties: Ties) -> bool:
+    return _block_size(ties, {}) is not None
+
+
 def _contradiction(ties: Ties, listed: Sequence[str], size: int) -> str:
     if ties.ranks > len(listed):
         return f"it has {len(listed):,} ranks, but the files show at least {ties.ranks:,}"

@@ -5,20 +5,24 @@ reports one failure, or only stops them. So lives are matched across hosts by co
 clock. Those that a host logged steps after are over on every host, though the others log no step.
 """
 
+from __future__ import annotations
+
 from collections import defaultdict
 from collections.abc import Sequence
+from math import inf
+from typing import TYPE_CHECKING
 
-from firstfault.analyze.identities import Line
-from firstfault.analyze.layout import Layout
+from firstfault.analyze.logfile import RIDDEN_OUT_STEPS
+
+if TYPE_CHECKING:
+    from firstfault.analyze.identities import Line
+    from firstfault.analyze.layout import Layout
 
 AT_ONCE_S = 1.0  # a launcher signals all its ranks within this
 
 
 def outlived(lines: Sequence[Line], layout: Layout) -> set[Line]:
-    by_host: dict[str, list[Line]] = defaultdict(list)
-    for line in lines:
-        if line.who.host:
-            by_host[line.who.host].append(line)
+    by_host = _by_host(lines)
     ends = {host: _ends(own, len(layout.ranks_on(host))) for host, own in by_host.items()}
     steps = [line for line in lines if line.kind == "progress"]
     if steps:
@@ -33,6 +37,37 @@ def outlived(lines: Sequence[Line], layout: Layout) -> set[Line]:
         for end in restarted[-1:]:
             found.update(x for x in own if x.log is end.log and x.note.last <= end.note.last)
     return found
+
+
+def before_the_last(lines: Sequence[Line]) -> set[Line]:
+    """The lines of each host's earlier lives, by its own file alone. It needs no layout."""
+    found: set[Line] = set()
+    told = [(own, ends) for own in _by_host(lines).values() if (ends := _ends(own, 1))]
+    for own, ends in told if any(_shows_a_restart(ends) for _, ends in told) else ():
+        ran_again = any(x.kind == "progress" and _precedes(ends[-1], x) for x in own)
+        for end in (ends if ran_again else ends[:-1])[-1:]:
+            summary_until = inf if ran_again else ends[-1].note.last
+            found.update(
+                x
+                for x in own
+                if x.log is end.log
+                if x.note.last <= end.note.last or (x.note.is_exit and x.note.last < summary_until)
+            )
+    return found
+
+
+def _shows_a_restart(ends: Sequence[Line]) -> bool:
+    """A stop and then a failure may be of one life."""
+    stepped_on = any(end.note.steps_after >= RIDDEN_OUT_STEPS for end in ends)
+    return stepped_on or any(map(_is_a_failure, ends[:-1]))
+
+
+def _by_host(lines: Sequence[Line]) -> dict[str, list[Line]]:
+    by_host: dict[str, list[Line]] = defaultdict(list)
+    for line in lines:
+        if line.who.host:
+            by_host[line.who.host].append(line)
+    return by_host
 
 
 def _ends(lines: Sequence[Line], ranks: int) -> list[Line]:

@@ -56,24 +56,8 @@ class Endings:
 
     def silent_hosts(self, heard_from: Collection[int]) -> list[str]:
         """Hosts whose logs all stop at the job's last step, while the rest went on to fail."""
-        stories, layout = self._stories, self._stories.layout
-        silent = []
-        # In a file that hosts share, a host with nothing to say looks the same.
-        sharers = Counter(log.path for logs in stories.job_logs.values() for log in logs)
-        for host, logs in sorted(stories.job_logs.items()):
-            if all(sharers[log.path] > 1 for log in logs):
-                continue
-            told = [self._told.get(rank) for rank in layout.ranks_on(host)]
-            quiet = all(told) and not any(
-                s.cut or s.lines or s.exits for s in stories.on_host[host]
-            )
-            alive = any(rank in heard_from for rank in layout.ranks_on(host)) or any(
-                line.note.steps_after == 0 for line in stories.launcher.get(host, ())
-            )
-            if told and quiet and not alive:
-                silent.append(host)
         outlived = self._timed_out or self._link_failed
-        return silent if outlived and 2 * len(silent) <= len(stories.job_logs) else []
+        return quiet_hosts(self._stories, heard_from) if outlived else []
 
     def _position(self, rank: int, story: Story) -> Position:
         op = self._ops.get(rank)
@@ -94,3 +78,23 @@ class Endings:
         return (
             None if sibling is None else Op(pair_channel("launcher", sibling, rank), 1, "shutdown")
         )
+
+
+def quiet_hosts(stories: Stories, heard_from: Collection[int] = ()) -> list[str]:
+    """Those whose logs all stop at the job's last step, unless that is most hosts."""
+    layout, silent = stories.layout, []
+    # In a file that hosts share, a host with nothing to say looks the same.
+    sharers = Counter(log.path for logs in stories.job_logs.values() for log in logs)
+    for host, logs in sorted(stories.job_logs.items()):
+        if all(sharers[log.path] > 1 for log in logs):
+            continue
+        told = [stories.of_rank.get(rank) for rank in layout.ranks_on(host)]
+        quiet = all(story and story.logs for story in told) and not any(
+            s.cut or s.lines or s.exits for s in stories.on_host[host]
+        )
+        alive = any(rank in heard_from for rank in layout.ranks_on(host)) or any(
+            line.note.steps_after == 0 for line in stories.launcher.get(host, ())
+        )
+        if told and quiet and not alive:
+            silent.append(host)
+    return silent if 2 * len(silent) <= len(stories.job_logs) else []

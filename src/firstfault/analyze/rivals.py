@@ -13,9 +13,11 @@ from dataclasses import replace
 from msgspec import structs
 
 from firstfault.analyze import lateness
+from firstfault.analyze.identities import Line
 from firstfault.analyze.layout import UNNAMED
+from firstfault.analyze.log_positions import quiet_hosts
 from firstfault.analyze.records import Record
-from firstfault.analyze.stories import Stories
+from firstfault.analyze.stories import TIMED_OUT, Stories
 from firstfault.attribution.postmortem import ALIKE, UNALIKE
 
 # A GPU that reads or writes a peer's memory faults when that peer, or the link to it, goes.
@@ -32,7 +34,7 @@ _GENERAL = frozenset(("RuntimeError", "ValueError"))
 def settle(stories: Stories, faults: Sequence[Record], silent: Collection[str]) -> list[Record]:
     """The faults, less those that another explains. Those that may share a cause are marked."""
     dead = {r.host for r in faults if _is_dead(r)}.union(silent)
-    faults = [r for r in faults if not (dead - {r.host} and _may_be_a_loss(r))]
+    faults = [r for r in faults if not (dead - {r.host} and _may_be_a_loss(r.line))]
     causes = {record.host for record in faults if not _may_follow(record)}.union(silent)
     faults = [r for r in faults if r.host in causes or not causes]
     proven = {record.host for record in faults if _is_dead(record)}
@@ -48,11 +50,18 @@ def settle(stories: Stories, faults: Sequence[Record], silent: Collection[str]) 
     return kept + [replace(record, shared=alike) for record in (*raised, *others)]
 
 
-def _may_be_a_loss(record: Record) -> bool:
+def may_follow_a_quiet_host(stories: Stories, faults: Sequence[Record]) -> bool:
+    """One host raised, and another's log just stops. With no time-out, either may have led."""
+    if len({record.host for record in faults}) != 1 or any(record.shared for record in faults):
+        return False
+    if any(story.first(TIMED_OUT) for story in stories.all.values()):
+        return False
+    return all(_may_be_a_loss(record.line) for record in faults) and bool(quiet_hosts(stories))
+
+
+def _may_be_a_loss(error: Line) -> bool:
     """Of a peer, in any library and its own words. A bad value or a missing file is none."""
-    return lateness.may_come_of_a_peer(record.line) and not _OF_A_CHECK.search(
-        record.line.note.text
-    )
+    return lateness.may_come_of_a_peer(error) and not _OF_A_CHECK.search(error.note.text)
 
 
 def _is_dead(record: Record) -> bool:

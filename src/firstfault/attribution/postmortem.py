@@ -10,7 +10,6 @@ certificate for the verifier.
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import replace
-from functools import partial
 
 from firstfault.attribution import disagreements, elimination, records, stalls
 from firstfault.attribution.bundle import UNTIMED_S
@@ -35,9 +34,11 @@ from firstfault.job import channels
 
 # One member can finish these before another has begun.
 _ONE_SIDED = frozenset(("broadcast", "reduce", "gather", "scatter", "coalesced", "operation"))
+_UNNAMED_WAITS = frozenset(("operation", "shutdown"))  # in whatever it may have been
 _ROLL_CALLS = ("peer_lost", "stall_warning")
 _COLLECT = "Collect the missing logs, or Flight Recorder dumps."
 _FIND_CAUSE = "Read its last lines. If it had waited, dumps would show for whom."
+_CHECK_PATHS = "Check the paths between them, and compare their code."
 _CHECK_SHARED = "Nothing singles out a host. Check the job's code, configuration, data and storage."
 ALIKE, UNALIKE = "alike", "unalike"  # the signatures of errors that came together on several hosts
 
@@ -303,6 +304,20 @@ def stuck_in_operation(case: Case) -> None:
         elimination.inside_operations(case, TRAINING)
 
 
+def cycles(case: Case) -> None:
+    """As in a live job, if the files name each operation. A closed connection shows no order."""
+    names = {node.op.name for node in case.graph.cycles}
+    if _UNNAMED_WAITS.isdisjoint(names):
+        disagreements.cycles(case, TRAINING)
+    if "transfer" in names:  # whose other end is known, at least
+        case.claims[:] = [
+            replace(x, summary=f"{name_hosts(x.hosts)} waited on each other", check=_CHECK_PATHS)
+            if x.outcome == "ambiguous"
+            else x
+            for x in case.claims
+        ]
+
+
 def no_root(case: Case) -> None:
     waiting = sum(len(node.waiters) for node in case.graph.nodes)
     case.claim(
@@ -386,7 +401,6 @@ def _cited(leads: Iterable[Link]) -> tuple[str, ...]:
 
 def _eliminate(case: Case) -> None:
     """Other trouble could look like any of these, so only the first that finds a claim counts."""
-    cycles = partial(disagreements.cycles, circle=TRAINING)
     rules: tuple[Rule, ...] = (
         *(failed_link, lost_peer, no_last_words, stuck_in_operation),
         *(cycles, unproven_record, no_root),

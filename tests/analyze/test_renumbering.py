@@ -1,0 +1,54 @@
+"""Each start of a job may number its hosts anew. The logs are model-labelled."""
+
+import pytest
+
+from tests.analyze.collected import raised, reset, steps, timed_out, torchrun
+from tests.analyze.test_innocents import judged
+
+BAD = "ValueError: a record of the wrong length"
+
+
+def ends(host, place, lines, at, pid):
+    return lines + torchrun(place, 0, 1, at, host, pid)
+
+
+def first_start(host, place, is_requeued):
+    """torchrun sums a failure up only when it gives up."""
+    lines = ends(host, place, reset(2 * place) + reset(2 * place + 1), "09:00:41", 6000)
+    return steps() + (lines if is_requeued else lines[:10])
+
+
+def last_start(host, place, ending=None):
+    waited = ends(host, place, timed_out(2 * place, 2 * place + 1), "09:10:50", 8000)
+    return steps(600) + (waited if ending is None else ending)
+
+
+@pytest.mark.parametrize("is_requeued", [False, True])
+@pytest.mark.parametrize("fault", ["raises", "hangs"])
+def test_a_rank_is_on_the_host_that_had_it_in_the_last_start(tmp_path, fault, is_requeued):
+    before, now = (
+        ["gpu-11", "gpu-13", "gpu-12", "gpu-14"],
+        ["gpu-11", "gpu-12", "gpu-13", "gpu-14"],
+    )
+    own = ends("gpu-12", 1, raised(BAD, 2), "09:00:50", 8000) if fault == "raises" else []
+    files = {
+        f"{host}/train.log": first_start(host, before.index(host), is_requeued)
+        + last_start(host, place, own if host == "gpu-12" else None)
+        for place, host in enumerate(now)
+    }
+    assert judged(tmp_path, files) == ("attributed", ("gpu-12",))
+
+
+@pytest.mark.parametrize("lost_said", [[], [f"[rank4]: {each}" for each in steps()]])
+@pytest.mark.parametrize("standby", ["gpu-12", "gpu-15"])
+def test_a_host_that_a_standby_replaced_has_no_rank(tmp_path, standby, lost_said):
+    now = sorted(["gpu-11", "gpu-13", standby])
+    place = now.index(standby)
+    own = ends(standby, place, raised(BAD, 2 * place), "09:00:50", 8000)
+    files = {
+        f"{host}/train.log": first_start(host, at, False) + last_start(host, now.index(host))
+        for at, host in enumerate(["gpu-11", "gpu-13"])
+    }
+    files["gpu-14/train.log"] = steps(600) + lost_said
+    files[f"{standby}/train.log"] = last_start(standby, place, own)
+    assert judged(tmp_path, files) == ("attributed", (standby,))
