@@ -14,6 +14,10 @@ operations out of order.
 main one. A script that received in a thread, and waited for it in a `SimpleQueue` or in asyncio, then looked hung, and its host was named.
 Nothing shows all the ways in which a script may depend on a thread, so every other thread's wait is the rank's again.
 
-**What is open.** A saving thread of the script's own still hides a hang, for that reason. Elastic scripts are as before.
+**A saving thread of the script's own** still got the slow writer named. A rank now says if its wait is a thread's, and a circle of waits with such a
+one in it convicts nobody, since two threads keep no order. A script that trains in a thread so loses the exact verdict for a wrong order.
 
-**Test.** `tests/run/test_threads.py`, in which the open part is an expected failure. Both scripts failed before their fixes.
+**What is open.** That verdict is ambiguous. A rank that has hung beside its thread and one that waits for it in a queue look the same, and in the second
+case the slow writer is at fault. Elastic scripts are as before.
+
+**Test.** `tests/run/test_threads.py`, in which the open part is an expected failure. `tests/attribution/test_threads.py` has the rule. All three scripts failed before their fixes.

@@ -76,6 +76,12 @@ def test_any_other_threads_wait_is_the_ranks_however_the_script_waits_for_it(run
     assert run("--nproc-per-node=2", script(tmp_path, text + "saved.result()")).wait() == 0
 
 
+def test_it_is_marked_as_a_threads(run, tmp_path):
+    then = THEN["works"].replace("waits()", "published().in_thread").replace("[]", "True")
+    text = PRELUDE + "OWN = True" + BESIDE + then + "saved.result()"
+    assert run("--nproc-per-node=2", script(tmp_path, text)).wait() == 0
+
+
 @pytest.mark.xfail(strict=True, reason="nothing shows that the script does not depend on it")
 def test_the_wait_of_a_saving_thread_of_the_scripts_own_is_not_the_ranks(run, tmp_path):
     text = PRELUDE + "OWN = True" + BESIDE + THEN["works"] + "saved.result()"
@@ -125,6 +131,76 @@ dist.barrier()
 assert [list(channels.members(each)) for each in published().done] == [[RANK % 2, RANK % 2 + 2]]
 """
     assert run("--nproc-per-node=4", script(tmp_path, PRELUDE + text)).wait() == 0
+
+
+def test_a_world_of_more_processes_than_ranks_is_not_watched(run, tmp_path):
+    """Each rank starts two workers, and only one of them could be seen."""
+    text = """
+def work(local):
+    dist.init_process_group("gloo", rank=2 * RANK + local, world_size=4)
+    dist.barrier()
+    dist.all_reduce(torch.ones(1))
+    at = published()
+    assert not at.pending and not any("pg" in each or "private" in each for each in at.done)
+    assert at.allowed_s > 86_400
+
+if __name__ == "__main__":
+    torch.multiprocessing.spawn(work, nprocs=2)
+"""
+    assert run("--local-hosts=2", script(tmp_path, PRELUDE + text)).wait() == 0
+
+
+def test_a_group_of_unknown_members_waits_on_any_rank(run, tmp_path):
+    text = """
+from firstfault.job import channels
+dist.init_process_group("gloo")
+store = dist.PrefixStore("own", dist.distributed_c10d._get_default_store())
+own = dist.ProcessGroup(store, RANK, 2)
+kind = dist.ProcessGroup.BackendType.GLOO
+own._register_backend(torch.device("cpu"), kind, dist.ProcessGroupGloo(store, RANK, 2))
+own.allreduce([torch.ones(1)]).wait()
+(channel,) = (each for each in published().done if "private" in each)
+assert list(channels.members(channel)) == [0, 1]
+dist.barrier()
+"""
+    assert run("--nproc-per-node=2", script(tmp_path, PRELUDE + text)).wait() == 0
+
+
+def test_a_receive_from_anyone_counts_for_its_pair(run, tmp_path):
+    text = """
+dist.init_process_group("gloo")
+data = torch.ones(1)
+for source in (None, 1, None):
+    dist.send(data, 0) if RANK else dist.recv(data, source)
+assert published().done["pg0@1>0"] == 3
+dist.barrier()
+"""
+    assert run("--nproc-per-node=2", script(tmp_path, PRELUDE + text)).wait() == 0
+
+
+def test_the_wait_for_a_first_group_is_seen_and_ends_no_start_up(run, tmp_path):
+    text = """
+import threading
+seen = __file__ + ".seen"
+dist.init_process_group("gloo")
+
+def tell():
+    deadline_s = time.monotonic() + 20
+    while not (names := [op.name for op in published().pending]) and time.monotonic() < deadline_s:
+        time.sleep(0.02)
+    open(seen, "w").write(" ".join(names))
+
+if RANK == 0:
+    threading.Thread(target=tell).start()
+while RANK == 1 and not os.path.exists(seen):
+    time.sleep(0.02)
+dist.new_group()
+assert published().state == "loading" and published().allowed_s > 0
+dist.barrier()
+"""
+    path = script(tmp_path, PRELUDE + text)
+    assert run("--nproc-per-node=2", path).wait() == 0
+    assert path.with_suffix(".py.seen").read_text() == "new_group"
 
 
 def test_our_own_timer_ends_the_wait_for_a_second_world(run, tmp_path):

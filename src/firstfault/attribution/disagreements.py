@@ -63,6 +63,8 @@ def cycles(case: Case, circle: int) -> None:
         return
     outnumbered = [w for n in cycle if len(n.waiters) < len(n.blockers) for w in n.waiters]
     decided = len(facts.hosts(waiter.rank for waiter in outnumbered)) == 1
+    # Two threads keep no order. One may wait for a slow peer while the other has hung.
+    decided &= not any(waiter.in_thread for waiter in waiters)
     named = outnumbered if decided else waiters
     claim = _claim(case, "wait_cycle", "entered operations out of order", named, cycle, decided)
     _claim_unless_recurring(case, claim, named)

@@ -131,6 +131,7 @@ class WaitGraph:
         of_one_view = facts.topology.spans_replicas(channel)
         # An unchanged script counts its operations only once its ranks have met.
         is_meeting = not facts.job.elastic and node.unordered[0].state == "loading"
+        is_meeting &= node.op.name != "new_group"
         for rank in channels.members(channel):
             if node_of[rank] is node or (replicas_out and replica(rank) in replicas_out):
                 continue

@@ -78,6 +78,7 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     failed_after_s: float = 0.0  # how long it had been still when it was seen to give up
     suspended: bool = False  # the kernel is not running it, so it is neither working nor waiting
     woken: Pause | None = None  # the latest time that it was suspended, once that has ended
+    in_thread: bool = False  # its oldest pending operation is that of a second thread of the script
 
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):

@@ -40,3 +40,4 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     step_computed_s: float = 0.0  # the same, for the step that it last applied
     joining: bool = False  # it waits for the job's state, or runs its first step on a copy
     warming_up: bool = False
+    in_thread: bool = False

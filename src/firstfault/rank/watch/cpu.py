@@ -13,6 +13,7 @@ futures. While every worker is in a callback, none of the group's collectives ca
 import threading
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import timedelta
 from functools import partial
 from math import inf
@@ -60,6 +61,7 @@ class Works:
         self._latest = threading.local()
         self._polled: deque[Call] = deque(maxlen=MAX_OPEN)
         self._by_output: WeakKeyDictionary[Any, Call] = WeakKeyDictionary()  # by its storage
+        self._on_source: WeakKeyDictionary[Any, Callable[[int], None]] = WeakKeyDictionary()
 
     def follow(self, call: Call, work: Any, group: Any, lazy: bool) -> None:
         self._calls[work] = call
@@ -71,6 +73,10 @@ class Works:
             self._served_by[work] = workers
             call.poll, call.has_started = partial(self._has_ended, work), workers.are_free
             self._polled.append(call)
+
+    def tell_source(self, work: Any, on_source: Callable[[int], None]) -> None:
+        """Of a receive from anyone, once it has been waited for. It gives a rank of the group."""
+        self._on_source[work] = on_source
 
     def note_outputs(self, call: Call, outputs: Any) -> None:
         """Of a lazy collective. PyTorch too finds a functional one's Work by their storage."""
@@ -117,7 +123,11 @@ class Works:
         if timeout := (arguments[0] if arguments else options.get("timeout")):
             given_s = timeout.total_seconds() if isinstance(timeout, timedelta) else timeout
             call.timeout_s = min(given_s, call.timeout_s or inf)
-        return blocked(self._tracker, call, partial(plain_wait, work, *arguments, **options))
+        result = blocked(self._tracker, call, partial(plain_wait, work, *arguments, **options))
+        if self._on_source and (on_source := self._on_source.pop(work, None)):
+            with suppress(RuntimeError, IndexError):  # its backend does not say
+                on_source(work._source_rank())
+        return result
 
     def _has_ended(self, work: Any) -> bool:
         if not work.is_completed():

@@ -1,5 +1,6 @@
 """What is known of each process group: its backend, its channels, and the script's time-out."""
 
+import os
 from contextlib import suppress
 from datetime import timedelta
 from typing import Any
@@ -10,6 +11,7 @@ import torch.distributed as dist
 from torch.distributed.constants import default_pg_nccl_timeout, default_pg_timeout
 
 from firstfault.job.channels import group_channel, pair_channel
+from firstfault.rank.run_folder import STORE_VARIABLE
 from firstfault.rank.watch.publisher import publisher
 from firstfault.rank.watch.tracker import Part, Parts
 
@@ -79,7 +81,11 @@ def learn_world() -> None:
     """A world of only some of the job's ranks numbers them anew, so they tell each other theirs."""
     own, size = publisher(), dist.get_world_size()
     own.world = range(own.ranks)
-    if size >= own.ranks or dist.get_backend() == "fake":
+    if size == own.ranks or dist.get_backend() == "fake":
+        return
+    if size > own.ranks:
+        own.claim()
+        own.give_up()
         return
     store = dist.distributed_c10d._get_default_store()
     keys = [f"firstfault/rank/{each}" for each in range(size)]
@@ -94,6 +100,8 @@ def _channel(group: Any, name: str, peer: int, rank: int) -> str:
     try:
         ranks = [publisher().world[each] for each in dist.get_process_group_ranks(group)]
     except (LookupError, ValueError):  # a group made behind torch.distributed's back
+        if group.size() > 1 and STORE_VARIABLE in os.environ:  # its members may be any ranks
+            return group_channel(f"private-to-{rank}", range(publisher().ranks))
         return group_channel("private", [rank])
     own, label = ranks[group.rank()], f"pg{group.group_name}"
     if name == "send":

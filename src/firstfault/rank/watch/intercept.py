@@ -208,15 +208,16 @@ def _split_group(plain: Any, parent: Any, *arguments: Any, **options: Any) -> An
 
 def _join(ranks: list[int], timeout: Any, join: Callable[[], Any]) -> Any:
     """A new group's members wait for each other outside any operator, which looks like a hang."""
-    if not has_communicated():
+    if not (has_communicated() or (STORE_VARIABLE in os.environ and dist.is_initialized())):
         return join()
     world = publisher().world
     ranks = [world[each] for each in ranks if 0 <= each < len(world)]
     if publisher().rank not in ranks:
         return join()
-    tracker = observer().tracker
+    tracker = publisher().tracker
+    state = "running" if has_communicated() else tracker.state  # it does not end the start-up
     part = Part(group_channel("join", sorted(ranks)), "new_group")
-    return blocked(tracker, tracker.begin((part,), groups.passed_s(timeout)), join)
+    return blocked(tracker, tracker.begin((part,), groups.passed_s(timeout), state=state), join)
 
 
 def _set_timeout(plain: Any, timeout: Any, group: Any = None) -> None:

@@ -5,6 +5,7 @@ import atexit
 import os
 import sys
 import threading
+import weakref
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import cache, partial
@@ -45,6 +46,7 @@ class Observer:
         self._threads = Threads()
         if STORE_VARIABLE in os.environ:  # an elastic script's library has threads of its own
             self.tracker.is_aside = self._threads.is_aside
+            self.tracker.in_thread = self._threads.is_started_in_python
         self._coalescing: dict[Group, Gathered] = {}
         self._captured: Gathered | None = None  # PyTorch captures one graph at a time
         self._graphs: WeakKeyDictionary[Any, Gathered] = WeakKeyDictionary()
@@ -85,8 +87,16 @@ class Observer:
                 _watch_functional_waits()
                 self.tracker.put_off(call)
                 self.works.note_outputs(call, outputs)
+        elif name == "recv_any_source":
+            self.works.tell_source(work, partial(self._count_received, weakref.ref(group)))
         self.works.follow(call, work, group, lazy)
         return returned
+
+    def _count_received(self, group_of: Callable[[], Any], source: int) -> None:
+        """The sender has counted it in their pair's channel, so the receiver must too."""
+        if (group := group_of()) is not None:
+            parts = known(group).parts(group, "recv", source, self._rank)
+            self.tracker.complete(self.tracker.begin(parts, lazy=True))
 
     def launch(
         self,

@@ -25,12 +25,13 @@ class Publisher:
         assignment = Assignment.from_environment()
         self.rank, self.ranks, self.lineage = 0, 1, 0
         self._board: int | None = None
-        self._writes = False
+        self._writes = self._has_given_up = self._has_other_hosts = False
         start = Progress(0, 0, 0, "loading", (), {}, time.monotonic())
         if _has_an_agent(assignment):
             self.client = RankClient(assignment)
             job, view = self.client.orders()
             self.rank, self.ranks, self.lineage = assignment.rank, job.ranks, view.lineage
+            self._has_other_hosts = len(job.hosts) > 1
             self._pass_on: Callable[[Progress], None] = self.client.publish
             start = Progress(
                 view.number, 0, 0, "loading", (), {}, time.monotonic(),
@@ -53,6 +54,15 @@ class Publisher:
         except (BlockingIOError, PermissionError):  # fcntl(2) allows either for a held lock
             self._writes = False
 
+    def give_up(self) -> None:
+        """The rank is several processes of one world. What one of them waits for shows nothing.
+
+        It would get another host named, unless there is none.
+        """
+        if self._has_other_hosts:
+            self.tracker.leave()
+            self._has_given_up = True
+
     def hand_over(self, world: Sequence[int], pass_on: Callable[[Progress], None]) -> None:
         """For `firstfault.torch`, whose default world is one replica. It adds to each position."""
         self.claim()
@@ -64,7 +74,7 @@ class Publisher:
         publisher.cache_clear()
 
     def _publish(self, progress: Progress) -> None:
-        if self._writes:
+        if self._writes and not self._has_given_up:
             self._pass_on(progress)
 
 

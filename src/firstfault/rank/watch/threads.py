@@ -28,6 +28,14 @@ class Threads:
         pairs = itertools.pairwise(files)
         return any(_OF_A_CHECKPOINT in own and by.endswith(_OF_A_POOL) for own, by in pairs)
 
+    def is_started_in_python(self) -> bool:
+        """Of this thread. PyTorch's own, which run the backward pass, keep the script's order."""
+        own = threading.get_ident()
+        return own != self._main and any(
+            each.ident == own and not each.name.startswith("Dummy-")
+            for each in threading.enumerate()
+        )
+
     def main_awaits_a_thread(self) -> bool:
         """As in a future's `result`. A data loader's threads do not communicate."""
         top = sys._current_frames().get(self._main or 0)

@@ -63,6 +63,7 @@ class Call(Struct, eq=False, gc=False):  # or a sweep's worth of them would set 
     is_closed: bool = False
     has_started: Callable[[], bool] | None = None  # None if it starts as it is enqueued
     is_aside: bool = False
+    in_thread: bool = False
 
 
 class Tracker:
@@ -91,7 +92,12 @@ class Tracker:
         self._trained = False
         self._checkpoint: Checkpoint | None = None
         self.is_aside: Callable[[], bool] = bool  # of the calling thread
+        self.in_thread: Callable[[], bool] = bool  # likewise: one that the script started
         self._awaits_a_thread = False
+
+    @property
+    def state(self) -> RankState:
+        return self._state
 
     def begin(
         self,
@@ -111,7 +117,9 @@ class Tracker:
             before = counts.get(channel, 0)
             counts[channel] = before + length
             ops.append(Op(channel, before + 1, name))
-        return Call(parts, tuple(ops), timeout_s, self._clock(), is_aside=self.is_aside())
+        call = Call(parts, tuple(ops), timeout_s, self._clock(), is_aside=self.is_aside())
+        call.in_thread = not call.is_aside and self.in_thread()
+        return call
 
     def issued(self) -> int:
         """What `enqueued` will be once the device has caught up. It takes no lock."""
@@ -335,10 +343,10 @@ class Tracker:
 
     def _report(self) -> None:
         pending: list[Op] = []
-        timeout_s, familiar = 0.0, False
+        timeout_s, familiar, in_thread = 0.0, False, False
         for call in self._waits():
             if not pending:
-                timeout_s = call.timeout_s
+                timeout_s, in_thread = call.timeout_s, call.in_thread
                 familiar = (call.ops[0].channel, call.ops[0].name) in self._completed
             pending += call.ops
             if len(pending) >= MAX_PUBLISHED:
@@ -367,5 +375,6 @@ class Tracker:
                 familiar=familiar,
                 timeout_s=timeout_s,
                 stepped_at_s=self._stepped_at_s,
+                in_thread=in_thread,
             )
         )
