@@ -12,8 +12,11 @@ counted as nothing.
 fails the job's life if no step was trained after that, unless all its scripts had finished. Its ranks' own last step is used where
 they gave one, since the ledger's can be a heartbeat old.
 
+**A sound lead was killed too,** after a 2 s cut made it sit out. The end waits for a replica that is out and in its own code, but knew
+that only by the phase `training`. A rank that has heard that it is out says `loading`, which now counts as well.
+
 **Test.** `test_a_replica_that_is_replaced_after_the_last_step_with_no_exit`, seen to fail without the fix, and the next test in
-`tests/recovery/test_ending.py`. The case has all four triggers.
+`tests/recovery/test_ending.py`. The case has all five triggers.
 
 **Cost.** Any replica that is lost then restarts the job from its last checkpoint, since nothing says whose last lines matter. So may
 one that had finished, if the coordinator that decides was not up to hear that.

@@ -189,10 +189,11 @@ def test_a_job_finishes_without_a_joiner_only_if_that_is_heard_not_to_have_joine
     assert ends[-1] == (records.End("finished") if phase == "ready" else None)
 
 
-def test_a_job_does_not_finish_without_a_replica_that_evaluates():
+@pytest.mark.parametrize("phase", ["training", "loading"])
+def test_a_job_does_not_finish_without_a_replica_that_evaluates(phase):
     job = Pair()
     job.apply(records.SitOut((0,), "it is still", b""))
-    job.say(0, "training", 10, between_steps=True)
+    job.say(0, phase, 10, between_steps=True)
     job.say(1, "finished", 20)
 
     assert job.after(0) is None and job.after(100) is None

@@ -238,9 +238,12 @@ class JobEnd:
         """Whether a replica that sits out is in its script's own code, which must not be cut."""
         state, beats = self._state, self._roster.beats
         return any(
-            duty.between_steps and duty.phase == "training" and duty.replica in state.sitting
+            # Once it hears that it is out, it says that it loads.
+            duty.phase == "training"
+            or (duty.phase == "loading" and duty.replica in state.departures)
             for host in (state.places if state.sitting else ())
             for duty in (beats[host].duties if host in beats else ())
+            if duty.between_steps and duty.replica in state.sitting
         )
 
     def _count_those_out(self, unheard: Container[str]) -> Counter[str]:

@@ -78,7 +78,8 @@ def _could_train_on(run: Run, made: Decision, plan: records.Plan, stopped: set[i
     if not (last and run.job.elastic):
         return []
     since = (each.replicas for at, each in run.plans if last.at_s - ORDER_S < at.at_s < made.at_s)
-    lost = stopped.union(_last_to_disagree(run, made, plan, stopped), *since)
+    on_roots = run.topology.closure(served(run, made.before, _crashed(run, plan)))
+    lost = stopped.union(_last_to_disagree(run, made, plan, stopped), on_roots, *since)
     sound = sorted(set(last.members).intersection(made.before.members(run.job)) - lost)
     return sound if len(sound) >= run.job.min_replicas else []
 
