@@ -18,4 +18,9 @@ evidence, and would have changed which side counts as the larger. Knocking all t
 
 **Test.** `tests/decider/test_spares.py`, seen to fail without the fix, and the case core-b15.
 
-**Limit.** A cut that takes only spares is not noticed until one of them gets a place. That is then a fault of its own, with its own verdict.
+**A cut that takes only spares** casts doubt on nothing, so there is now also one round of knocks every 15 s. It strands only a spare that has answered
+before, or a firewall that drops knocks would leave a healthy job with no spares. `start` takes last those that were stranded as the job before ended. Two more tests in
+that file were seen to fail without this.
+
+**Limit.** A spare that is needed before the next round still gets its place. That is then a fault of its own, with its own verdict. Knocking before each plan would close
+this, but would hold every plan for a heartbeat, and the cut could still come a moment later.

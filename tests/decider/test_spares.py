@@ -68,6 +68,16 @@ def test_nor_does_one_behind_a_cut_that_takes_only_spares():
     assert "spare0" not in site.state.view.moved.values()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next round has not come")
+def test_nor_does_one_that_has_only_just_been_cut_off():
+    site = Racks.training(pp=1, spares=2)
+    site.wait(6)
+    site.cut = {"spare0"}
+    site.wait(2)
+    site.break_gpu("h1")
+    assert "spare0" not in site.state.view.moved.values()
+
+
 def test_the_next_job_takes_such_a_spare_last():
     site = Racks.training(pp=1, spares=2)
     site.cut = {"spare0"}
