@@ -18,6 +18,7 @@ from firstfault.rank.driver import effects
 from firstfault.rank.driver.effects import Effect
 from firstfault.torch import copying, digests, skeleton, snapshot
 from firstfault.torch.averaging import Average, Averager, Offer
+from firstfault.torch.checkpoints import STORAGE_S
 from firstfault.torch.course import Course
 from firstfault.torch.donor import Donor
 from firstfault.torch.groups import Aborted, Group
@@ -291,7 +292,8 @@ class CommitPoint:
         self._digest = None
         self._donor.forget()
         try:
-            with self.whole_state():
+            # It runs the script's own code, as a checkpoint's load does, and no twin runs that.
+            with self.whole_state(), self._runtime.tracker.long_section(STORAGE_S):
                 self.state.load(theirs, is_at_top)
         except (ValueError, KeyError, IndexError, RuntimeError) as error:
             if is_of_the_host(error):
