@@ -10,4 +10,4 @@
 
 **Test.** `test_a_joiner_gets_twice_as_long_*` in `tests/recovery/test_sit_out.py`, seen to fail without the fix.
 
-**Cost.** A replica that stops again as it joins holds the others up for longer, at most until its verdict. A load that outlasts the stall limit is still taken for a hang.
+**Cost.** A replica that stops again as it joins holds the others up for longer, at most until its verdict. The load itself now [has an allowance](a-slow-load-was-named-as-hung.md).

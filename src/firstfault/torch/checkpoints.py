@@ -76,7 +76,7 @@ class Checkpoints:
         self._folder.check_seen(self._ordered())
 
     def on_storage(self) -> AbstractContextManager[None]:
-        """Shared storage may keep a sound host waiting. Work on the state gets no such time."""
+        """Shared storage may keep a sound host waiting."""
         return self._runtime.tracker.long_section(STORAGE_S)
 
     def first_step(self, view: View) -> int:
