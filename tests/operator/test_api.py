@@ -122,6 +122,18 @@ def test_a_bad_request_is_told_why(http, ledger, path, body, code, cause):
     assert cause in answer.json()["detail"]
 
 
+def test_an_old_view_does_not_say_that_the_job_trains(tmp_path, monkeypatch):
+    ledger = Ledger()
+    ledger.add(records.Begin(Scene().job))
+    ledger.add(records.Healed((0, 1, 2)))
+    with serving(tmp_path, ledger) as url, httpx.Client(base_url=url, trust_env=False) as http:
+        assert http.get("/v1/status").json()["condition"] == "training"
+        monkeypatch.setattr("firstfault.coordinator.api.reports.MAX_LIVE_AGE_S", 0.2)
+        ledger.frozen = True
+        until(lambda: "frozen" in http.get("/v1/status").text)
+        assert http.get("/v1/status").json()["condition"] == "unheard"
+
+
 def test_reads_go_on_while_the_deciding_process_is_frozen(http, ledger):
     assert until(lambda: STALE_HEADER not in http.get("/v1/status").headers)
     ledger.frozen = True

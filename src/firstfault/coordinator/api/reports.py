@@ -54,7 +54,10 @@ class Reports:
             self.quorum = replace(seen.quorum, excused="")
 
     def doubt_if_old(self, now_s: float) -> None:
-        """The deciding process may have said nothing for long, and is then in no quorum."""
+        """The deciding process may have said nothing for long, and is then in no quorum.
+
+        Nor does it know that the job still moves.
+        """
         if self.quorum and (age_s := now_s - self.seen_at_s) > MAX_LIVE_AGE_S:
             old = f"This view is {age_s:.0f} s old: the coordinator is frozen or overloaded."
             unheard = (replace(each, state="unreachable") for each in self.quorum.members)
@@ -62,6 +65,8 @@ class Reports:
                 self.quorum, has_quorum=False, needs_recover=False, proposer="", excused="",
                 waiting_for=old, warning="", members=tuple(unheard),
             )  # fmt: skip
+            if self.live and self.live.moving:
+                self.live = replace(self.live, moving=None)
 
     @property
     def repaired(self) -> bool:
