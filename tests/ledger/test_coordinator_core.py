@@ -77,6 +77,7 @@ class Site:
             slot, begun, ledger = (held.slot, held.begun, held.ledger) if held else (0, 0, 0)
             beat = Heartbeat(7, slot, begun * self.hold_job, 0, (), True, ledger=ledger)
             beat = msgspec.structs.replace(beat, mark=held.mark if held else 0)
+            beat = msgspec.structs.replace(beat, epoch=held.view.epoch if held else 0)
             for name, host in itertools.product(NAMES, self.hosts):
                 self.call(name, "on_host", host, beat)
             self._run_until(self.now_s + 0.1)
@@ -439,6 +440,45 @@ def test_a_backup_from_before_an_earlier_recover_is_noticed_too():
         assert supersedes(site.orders.ledger, before)
         site.logs, site.hold_job = {name: list(log) for name, log in backup.items()}, False
         site.start(*NAMES)
+
+
+def test_a_second_restore_of_one_backup_skips_the_epochs_that_the_first_skipped():
+    site = restored_without_two_restarts()
+    backup, epochs = {name: list(log) for name, log in site.logs.items()}, []
+    for turn in range(3):
+        site.run(3)
+        site.call("c1", "recover", "ana", f"{turn}")
+        site.run(2)
+        site.call("c0", "request", records.Begin(JOB), "start", "ana")
+        site.run(1)
+        epochs.append(site.orders.view.epoch)
+        site.logs = {name: list(log) for name, log in backup.items()}
+        site.start(*NAMES)
+    assert epochs == sorted(set(epochs))
+
+
+@pytest.mark.parametrize("hold_job", [True, False])
+def test_empty_disks_begin_no_job_for_agents_that_remember_a_ledger(hold_job):
+    site = Site()
+    site.logs, site.hold_job = {name: [] for name in NAMES}, hold_job
+    site.start(*NAMES)
+    site.run(15)
+    assert site.records("c0") == [] and site.cores["c0"].quorum(site.now).needs_recover
+    site.call("c0", "recover", "ana", "r")
+    site.run(3)
+    assert site.records("c0")[0] == "End" and "Begin" not in site.records("c0")
+    assert not site.cores["c0"].quorum(site.now).needs_recover
+
+
+def test_a_restarted_agent_of_a_later_cluster_does_not_stop_a_ledger_that_has_records():
+    site = Site()
+    site.start(*NAMES)
+    stranger = Heartbeat(7, 99, 0, 0, (), True, ledger=site.orders.ledger + 1)
+    for _ in range(20):
+        for name in NAMES:
+            site.call(name, "on_host", "s0", stranger)
+        site.run(0.1)
+    assert site.cores["c0"].quorum(site.now).has_quorum
 
 
 def restored_and_outgrown(heard: tuple[str, ...] = ()) -> Site:

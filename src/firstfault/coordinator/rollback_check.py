@@ -70,11 +70,12 @@ class RollbackCheck:
     def _counts(self, beat: Heartbeat, ledger: int) -> bool:
         """An unrelated ledger's agent shows, at a start, that the disks are empty or another's.
 
-        But one that only remembers such a ledger, and holds no job of it, is simply taken over.
+        One that has restarted since holds no job of it, and may only have been moved here. It is
+        taken over, unless this ledger is empty and so would begin the file's job unasked.
         """
         if beat.ledger == ledger or supersedes(beat.ledger, ledger):
             return True
-        return self.listening and beat.ledger > ledger and beat.begun > 0
+        return self.listening and beat.ledger > ledger and (beat.begun > 0 or not ledger)
 
     def to_confirm(self, now_s: float) -> int:
         """The slot for which a read should now begin; 0 if none should."""
@@ -90,10 +91,12 @@ class RollbackCheck:
     def lost(self) -> int:
         """How many records, at most, agents have seen and no majority holds.
 
-        Where two histories part is not known, so that is all that an agent has seen.
+        Where two histories part is not known, so that is all that an agent has seen. As many
+        epochs are skipped, so it also covers those that a lost `recover` had skipped.
         """
         is_lost = self.ahead and self._confirmed > self._slot
-        return max(1, *(self._beats[host].slot for host in self.ahead)) if is_lost else 0
+        beats = (self._beats[host] for host in self.ahead)
+        return max(1, *(max(beat.slot, beat.epoch) for beat in beats)) if is_lost else 0
 
     @property
     def finding(self) -> str:

@@ -119,6 +119,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     listed: int = 0  # the `digest` of the coordinators that it is sent to, if a file lists them
     wall_ns: int = 0  # by the host's clock, which dates its events
     setting: Setting = Setting()  # of that clock
+    epoch: int = 0  # at `slot`
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

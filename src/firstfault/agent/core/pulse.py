@@ -112,6 +112,7 @@ class Pulse:
             mark=self.mark,
             wall_ns=now.wall_ns,
             setting=self._recorder.setting(now),
+            epoch=self._recorder.epoch,
         )
         return [Broadcast(self._recorder.coordinators, self._numbered_if_calm(heartbeat))]
 
