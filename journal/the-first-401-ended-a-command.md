@@ -1,6 +1,6 @@
 # The first 401 ended a command
 
-**Found by.** An independent model tester, as a lead. A script then showed it (ledger-h3).
+**Found by.** A model, as a lead. A script then showed it (ledger-h3).
 
 **How it showed.** The operator's token was changed, and the last of three coordinators had restarted with it. Every command with the new token failed.
 
