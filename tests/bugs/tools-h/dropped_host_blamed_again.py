@@ -3,6 +3,7 @@
 Real torchrun with --nnodes 3:4. gpu-14 is lost, and the job trains on without it. Then gpu-13 hangs.
 The verdict is that gpu-14 went silent, though that start had only the other three.
 --deadlock: the three wait for each other instead.
+--rank0: only rank 0 logs the steps, and the verdict is ambiguous with gpu-14 alone.
 --control: gpu-14's log, which is all of the earlier start, is not collected.
 """
 
@@ -30,6 +31,7 @@ DEADLOCK = "dist.recv(torch.ones(1), (RANK + 1) % 3, group=group)"
 with tempfile.TemporaryDirectory() as folder:
     env = {"AT_STEP_6": AT_STEP_6 + (DEADLOCK if "--deadlock" in sys.argv else HANG)}
     env["TORCH_DISABLE_SHARE_RDZV_TCP_STORE"] = "1"
+    env["LOGGERS"] = "0" if "--rank0" in sys.argv else "all"
     nodes.run(folder, HOSTS, 1, env, flags=FLAGS, rdzv="c10d", limit_s=150)
     if len(list(Path(folder).glob(".trained-*"))) < 2:
         print("set-up failed: it did not train with four hosts and then with three")

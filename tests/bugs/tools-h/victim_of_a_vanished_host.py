@@ -2,6 +2,7 @@
 
 Real torchrun logs of two hosts. All processes of gpu-12 get SIGKILL, as when its pod is killed, and its log
 just stops. Rank 0 loses it in Gloo, and raises "training failed" `from None`.
+--bare: only rank 0 logs the steps, and there is no job file.
 --control: only the rank is killed, so that its launcher says so.
 """
 
@@ -21,8 +22,10 @@ WRAPS = """if RANK == 0:
 
 def build(folder, control):
     env = {"AT_STEP_6": WRAPS, "FAULT": "kill" if control else "power", "FAULT_RANK": "1"}
-    nodes.run(folder, NAMES, 1, env)
-    nodes.describe(folder, NAMES, 1)
+    is_bare = "--bare" in sys.argv
+    nodes.run(folder, NAMES, 1, env | {"LOGGERS": "0" if is_bare else "all"})
+    if not is_bare:
+        nodes.describe(folder, NAMES, 1)
 
 
 jobs.show(build, NAMES[:1])
