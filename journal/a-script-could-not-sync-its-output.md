@@ -15,6 +15,8 @@ truncation. A seccomp filter would break setuid children, and skip real syncs of
 the rank's own pipe they wait until the waiter has copied it, and sync the log. Any other descriptor
 behaves as before.
 
-**Limit.** The system call itself still fails, for a program that is not Python or that skips `site`.
+**Limit.** The system call itself still fails, for a program that is not Python or that skips `site`. The only
+other way to reach it is a preloaded library, which needs a compiled file for each platform, and misses static programs. That was not built. The verdict
+names the host on which the program failed, as for any error of a script's own.
 
 **Test.** `test_syncing_the_output_syncs_the_log` in `tests/run/test_output.py`.

@@ -14,8 +14,12 @@ through its pidfd. A Python rank also writes down the status that it gives to `o
 by the watcher leaves the same traces as a kill of both, which is the usual way to lose a waiter.
 
 **Test.** `test_a_rank_whose_waiter_was_killed_is_judged_by_its_status` in `tests/agent/test_exits.py`, seen to
-fail without the fix. It replaces an expected failure that gave the core the very input of a kill.
+fail without the fix. It replaces an expected failure that gave the core the very input of a kill. The limit is a
+strict expected failure in the same file. That test reaps the rank itself: where the machine's first process leaves it a zombie, `/proc` tells the status.
 
 **Also considered.** With no strike for an unknown status, a host that kills both processes again and again would never be set
 aside where the kernel's log cannot be read. Taking such an exit for a finish would report success for a rank that was killed as it
-saved. Wrapping `os._exit` would take a lock in signal handlers, where it is often called. None was built.
+saved. A second waiter above the first would end by the same kill. None was built.
+
+**Why no fix is left.** Linux gives a status only to the parent, or to a process that holds a pidfd as it is reaped. With the waiter, the agent and its
+stand-in all gone, it goes to the machine's first process, and nothing that is left tells a clean exit from a kill.

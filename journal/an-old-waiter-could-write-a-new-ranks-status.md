@@ -11,4 +11,4 @@ opened at its start. The printer empties a part of the backlog only after the ne
 nobody writes to it any more, so that needed no change.
 
 **Test.** `test_an_old_waiter_cannot_replace_the_status_of_a_later_rank_of_that_name` in `tests/agent/test_exits.py`.
-It fails on the old code, though only because it passes a pid. The rotation has no test of its own.
+It fails on the old code, though only because it passes a pid. The rotation [needed more](a-paused-rotation-took-another-log.md).

@@ -1,8 +1,10 @@
 """A rank's exit status is its own, whatever has become of its waiter."""
 
+import ctypes
 import os
 import signal
 import sys
+from contextlib import contextmanager, nullcontext
 
 import psutil
 import pytest
@@ -23,7 +25,22 @@ while not os.path.exists(sys.argv[1]):
 os._exit(int(open(sys.argv[1]).read()))
 """
 SHELL = 'echo pid $$; until [ -e "$0" ]; do sleep 0.02; done; exit $(cat "$0")'
+STRUCK = "a clean exit was taken for a fault"
 TELLS_OF_EXITS = tuple(map(int, os.uname().release.split(".")[:2])) >= (6, 15)
+
+
+_PR_SET_CHILD_SUBREAPER = 36
+
+
+@contextmanager
+def adopting_orphans():
+    """So that the test reaps them. Some machines' first process never does, and /proc then tells."""
+    prctl = ctypes.CDLL(None).prctl
+    assert prctl(*map(ctypes.c_ulong, (_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))) == 0
+    try:
+        yield
+    finally:
+        prctl(*map(ctypes.c_ulong, (_PR_SET_CHILD_SUBREAPER, 0, 0, 0, 0)))
 
 
 @pytest.mark.parametrize("status", [0, 3])
@@ -50,6 +67,8 @@ def test_a_rank_whose_waiter_was_killed_is_judged_by_its_status(tmp_path, rank, 
             (tmp_path / "draft").rename(tmp_path / "status")
             if rank.endswith("no agent"):
                 await until(lambda: not any(map(runs, ranks)))
+                for each in ranks:
+                    os.waitpid(each.pid, 0)
                 await cluster.start("h0", command)
             if status:
                 await until(cluster.faults)
@@ -57,12 +76,17 @@ def test_a_rank_whose_waiter_was_killed_is_judged_by_its_status(tmp_path, rank, 
             else:
                 phases = lambda: {duty.phase for duty in cluster.beats["h0"].duties}  # noqa: E731
                 await until(lambda: phases() == {"finished"} or cluster.faults())
-                assert not cluster.faults()
+                assert not cluster.faults(), STRUCK
 
-    uvloop.run(scenario())
+    with adopting_orphans() if rank.endswith("no agent") else nullcontext():
+        uvloop.run(scenario())
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="nobody is left to take its status")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match=STRUCK),
+    reason="nobody is left to take its status",
+)
 def test_so_is_a_clean_exit_of_one_that_is_not_python_while_no_agent_runs(tmp_path):
     test_a_rank_whose_waiter_was_killed_is_judged_by_its_status(tmp_path, "shell, with no agent", 0)
 

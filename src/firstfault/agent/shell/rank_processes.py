@@ -16,6 +16,7 @@ from firstfault.agent.shell.follow import START, Cursor, FileFollower
 from firstfault.agent.shell.launch import Launcher, SeesProcesses
 from firstfault.agent.shell.rendezvous import PortTaken
 from firstfault.agent.shell.spawn import family, open_files
+from firstfault.agent.shell.waiter import retire_log
 from firstfault.job.spec import Job
 from firstfault.job.view import View
 from firstfault.rank import run_folder as files
@@ -177,7 +178,7 @@ class RankProcesses:
     def _start(self, key: Key) -> None:
         try:
             assignment = self._assignment(key, self._ordered_job)
-            Path(assignment.log_path).unlink(missing_ok=True)  # others may yet read or write it
+            retire_log(assignment.log_path)
             open_private(Path(assignment.log_path), "wb").close()
             self._hold(key, assignment, START)
             self._launcher.start(assignment, partial(self._on_exit, key))

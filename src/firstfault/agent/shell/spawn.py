@@ -186,7 +186,8 @@ def take_over_output(
         if name.removesuffix(" (deleted)") == pipe:
             with suppress(OSError), open_private(Path(assignment.log_path), "ab") as log:
                 reading = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
-                return waiter.Copier(reading, os.dup(log.fileno()), assignment.log_path, console)
+                writing = os.dup(log.fileno())
+                return waiter.Copier(reading, writing, assignment.log_path, console, owns_name=True)
     return None
 
 

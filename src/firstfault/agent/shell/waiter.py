@@ -28,6 +28,7 @@ DISK_SHARE = 16  # a part takes so much less than is to spare, since each rank h
 DISK_RESERVE_BYTES = 1 << 30  # or a tenth of a smaller disk
 RETRY_S = 0.05
 LAST_RETRY_S = 600.0  # after the last writer has gone
+_TURN = ".turn"
 _MFD_CLOEXEC = 1  # from linux/memfd.h
 
 
@@ -130,8 +131,19 @@ def _in_memory() -> int:
 class Copier:
     """From a pipe that does not block, to a log. What the disk refuses is held, or else counted."""
 
-    def __init__(self, pipe: int, log: int, path: str = "", console: int | None = None) -> None:
-        """`path` is the log's. Its folder is kept open, since another may come to have its name."""
+    def __init__(
+        self,
+        pipe: int,
+        log: int,
+        path: str = "",
+        console: int | None = None,
+        owns_name: bool = False,
+    ) -> None:
+        """`path` is the log's. Its folder is kept open, since another may come to have its name.
+
+        With `owns_name` it ends before any later rank starts, so a file of that name is its rank's.
+        """
+        self._owns_name = owns_name
         self.pipe, self.log, self.name = pipe, log, os.path.basename(path)
         self._folder: int | None = None
         with suppress(OSError):
@@ -190,19 +202,50 @@ class Copier:
 
     def _log(self, data: bytearray) -> int:
         """At the limit that `ulimit -f` sets, the log is rotated, or last words would be lost."""
-        name, folder = self.name, self._folder
         try:
             return os.write(self.log, data)
         except OSError as error:
-            if error.errno != errno.EFBIG or not name or folder is None:
+            if error.errno != errno.EFBIG or not self.name or self._folder is None:
                 raise
-            if not os.path.samestat(os.stat(name, dir_fd=folder), os.fstat(self.log)):
-                raise  # somebody else has rotated it
-        os.replace(name, f"{name}.1", src_dir_fd=folder, dst_dir_fd=folder)
-        fresh = os.open(name, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600, dir_fd=folder)
+        self._rotate(self.name, self._folder)
+        return os.write(self.log, data)
+
+    def _rotate(self, name: str, folder: int) -> None:
+        """It may be paused once it has seen that the name is its own. So it then uses the name only
+        by way of an empty folder, which whoever takes the name over removes.
+        """
+        own = os.fstat(self.log)
+        turn = f"{name}.{own.st_ino}{_TURN}"
+        with suppress(FileExistsError):
+            os.mkdir(turn, 0o700, dir_fd=folder)
+        try:
+            by_turn, is_own = f"{turn}/../{name}", False
+            with suppress(FileNotFoundError):
+                is_own = os.path.samestat(os.stat(name, dir_fd=folder), own)
+            if is_own:
+                os.replace(by_turn, f"{name}.1", src_dir_fd=folder, dst_dir_fd=folder)
+            elif not self._owns_name:
+                raise OSError(errno.EFBIG, "somebody else has rotated it")
+            fresh = os.open(by_turn, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600, dir_fd=folder)
+        finally:
+            with suppress(OSError):
+                os.rmdir(turn, dir_fd=folder)
         os.dup2(fresh, self.log, inheritable=False)
         os.close(fresh)
-        return os.write(self.log, data)
+
+
+def retire_log(path: str) -> None:
+    """Frees a log's name for a new rank. Others may yet read or write the file."""
+    folder, name = os.path.split(path)
+    while True:
+        with suppress(FileNotFoundError):
+            os.unlink(path)
+        for each in os.listdir(folder):
+            if each.startswith(f"{name}.") and each.endswith(_TURN):
+                with suppress(FileNotFoundError):
+                    os.rmdir(os.path.join(folder, each))
+        if not os.path.lexists(path):  # or else a rotation has just made another
+            return
 
 
 def wait(pid: int, path: str, log_path: str, fenced_whole: bool, has_console: bool) -> None:
