@@ -126,3 +126,16 @@ def test_a_job_that_waits_for_a_health_check_is_not_given_up_on(elastic):
     site.wait(60)
     assert not site.state.incidents and not site.state.plans
     assert site.waiting_for == "the health check is still running on h1"
+
+
+def test_an_evicted_host_of_a_parked_replica_can_be_removed():
+    site = Racks.training(spares=0)
+    site.break_gpu("h0")
+    site.ask(records.Evict(("h1",)))
+    site.ask(records.RemoveSpares(("h1",)))
+    assert "h1" not in {*site.state.known, *site.state.places}
+    site.ask(records.Release(("h1",)))
+    site._hosts += ["a", "b"]
+    site.ask(records.AddSpares(("a", "b")))
+    site.wait(3)
+    assert (site.state.view.parked, site.state.view.moved) == ((), {0: "a", 1: "b"})

@@ -45,7 +45,8 @@ def resolve(
                 raise Refused(f"that would pass the limit of {MAX_HOSTS:,} spares")
         case records.RemoveSpares():
             _refuse("the job does not know", (h for h in request.hosts if h not in state.known))
-            _refuse("first evict", (h for h in request.hosts if h in state.places))
+            holders = (host for host in request.hosts if host in state.places)
+            _refuse("first evict", (host for host in holders if not _holds_in_name(host, state)))
         case records.Release():
             named = {host for incident in state.held() for host in incident.verdict.hosts}
             broken = {host for host, beat in roster.beats.items() if beat.broken}
@@ -72,6 +73,12 @@ def resolve(
             plan = _acting(state, planner, True).for_operator(request.reason)
             return records.Replan(_unless_held(plan))
     return request
+
+
+def _holds_in_name(host: str, state: JobState) -> bool:
+    """An eviction makes no plan for a parked replica, so its host keeps a place with no ranks."""
+    is_parked = state.running and state.replicas_on([host]) <= set(state.view.parked)
+    return is_parked and state.standings.has(host, "eviction")
 
 
 def _keep_room_for(

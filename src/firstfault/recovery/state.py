@@ -278,6 +278,9 @@ class JobState:
                     self.known.pop(host, None)
                     self.added.pop(host, None)
                 self.removed |= frozenset(record.hosts)
+                if vacated := {self.places.pop(h): "" for h in record.hosts if h in self.places}:
+                    moved, rescuer = self.view.moved | vacated, self.view.rescuer
+                    self._next_view(False, moved=moved, rescuer=rescuer)
             case records.Release(incident=int(number)):
                 self.standings.withdraw(record.hosts, number)
                 self.incidents[number - 1].work_ratio = record.work_ratio
