@@ -45,8 +45,8 @@ def resolve(
                 raise Refused(f"that would pass the limit of {MAX_HOSTS:,} spares")
         case records.RemoveSpares():
             _refuse("the job does not know", (h for h in request.hosts if h not in state.known))
-            holders = (host for host in request.hosts if host in state.places)
-            _refuse("first evict", (host for host in holders if not _holds_in_name(host, state)))
+            placed = (host for host in request.hosts if host in state.places)
+            _refuse("first evict", (host for host in placed if not _holds_in_name(host, state)))
         case records.Release():
             named = {host for incident in state.held() for host in incident.verdict.hosts}
             broken = {host for host, beat in roster.beats.items() if beat.broken}
