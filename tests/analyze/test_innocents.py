@@ -366,6 +366,12 @@ def test_an_error_that_a_vanished_peer_may_have_caused_convicts_nobody(tmp_path,
     assert judged(tmp_path, files)[0] == outcome
 
 
+def test_nor_does_it_if_that_peer_had_logged_nothing_that_is_known(tmp_path):
+    own = steps() + dies("RuntimeError: training failed at step 6", 0)
+    files = {f"{HOSTS[0]}/train.log": own, f"{HOSTS[1]}/train.log": ["warming up"]}
+    assert judged(tmp_path, files)[0] == "ambiguous"
+
+
 def test_closed_connections_show_no_order_of_operations(tmp_path):
     """Only each host's first rank is shown, and it is the second one of a host that has raised."""
     files = logs({}, lambda place: reset(2 * place) + torchrun(place, int(place == 1), 1))

@@ -52,3 +52,13 @@ def test_a_host_that_a_standby_replaced_has_no_rank(tmp_path, standby, lost_said
     files["gpu-14/train.log"] = steps(600) + lost_said
     files[f"{standby}/train.log"] = last_start(standby, place, own)
     assert judged(tmp_path, files) == ("attributed", (standby,))
+
+
+@pytest.mark.parametrize("lost_said", [["warming up"], steps(600)])
+def test_a_host_that_the_job_went_on_without_is_not_blamed_again(tmp_path, lost_said):
+    files = {
+        f"{host}/train.log": first_start(host, at, False)
+        + last_start(host, at, [] if at == 2 else None)
+        for at, host in enumerate(["gpu-11", "gpu-12", "gpu-13"])
+    }
+    assert judged(tmp_path, files | {"gpu-14/train.log": lost_said}) == ("attributed", ("gpu-13",))

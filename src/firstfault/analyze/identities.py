@@ -58,7 +58,7 @@ class Identities:
         ties.ranks = max([ties.ranks, *(rank + 1 for rank in ranked_files if rank is not None)])
         self._read_group_ranks()
         self._read_tasks(ties)
-        self._former, lost = renumbering.former(self.lines)
+        self._former, lost = renumbering.former(self.lines, self.names.hosts)
         self._tie(collected, ties)
         ties.ran -= lost
         self.layout, self.contradiction = layout.place(ties, self.names.hosts, described)

@@ -8,7 +8,7 @@ another has its rank. No clock is compared.
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import TYPE_CHECKING
 
 from firstfault.analyze import layout, lives
@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 Seat = tuple[str, int]  # a host, and a rank that a line puts on it
 
 
-def former(lines: Sequence[Line]) -> tuple[set[Seat], set[str]]:
+def former(lines: Sequence[Line], hosts: Iterable[str]) -> tuple[set[Seat], set[str]]:
     """The seats that are not of the last start, and the hosts that may have had no part in it.
 
     Of two hosts that claim a rank, it is the one's that saw the job fail. If both did, neither's.
@@ -34,12 +34,12 @@ def former(lines: Sequence[Line]) -> tuple[set[Seat], set[str]]:
         claims: dict[int, set[str]] = defaultdict(set)
         for host, rank in (seat for line, seat in seated.items() if line not in earlier):
             claims[rank].add(host)
-        holders = ((hosts & ended or hosts, rank) for rank, hosts in claims.items())
-        current = {(min(hosts), rank) for hosts, rank in holders if len(hosts) == 1}
+        holders = ((by & ended or by, rank) for rank, by in claims.items())
+        current = {(min(by), rank) for by, rank in holders if len(by) == 1}
     seats = set(seated.values()) - current
     stayed = {host for host, _ in current}.union(line.who.host for line in earlier)
     stayed |= ended - {host for host, _ in seats}
-    return seats, {line.who.host for line in lines} - stayed
+    return seats, set(hosts) - stayed
 
 
 def _fit(seated: dict[Line, Seat]) -> bool:

@@ -56,7 +56,10 @@ def may_follow_a_quiet_host(stories: Stories, faults: Sequence[Record]) -> bool:
         return False
     if any(story.first(TIMED_OUT) for story in stories.all.values()):
         return False
-    return all(_may_be_a_loss(record.line) for record in faults) and bool(quiet_hosts(stories))
+    if not all(_may_be_a_loss(record.line) for record in faults):
+        return False
+    quiet = stories.wordless.union(quiet_hosts(stories))
+    return 0 < 2 * len(quiet) <= len(stories.wordless.union(stories.job_logs))
 
 
 def _may_be_a_loss(error: Line) -> bool:

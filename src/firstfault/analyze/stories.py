@@ -149,6 +149,10 @@ class Stories:
         self._restore_last_words()
         self._adopt_unsigned()
         self._note_logs(logs, identities.lines)
+        blank = (log.path for log in logs if not (log.notes or paths.is_a_kernel_log(log.path)))
+        # Hosts of the job that have a log, with no line in any that is recognized.
+        self.wordless = {self._names.of_file(path) for path in blank} - self.job_logs.keys()
+        self.wordless &= self.layout.by_host.keys()
         self.of_rank = {who.rank: story for who, story in self.all.items() if who.rank is not None}
         self.on_host: dict[str, list[Story]] = defaultdict(list)
         for who, story in self.all.items():
