@@ -5,6 +5,7 @@ from contextlib import nullcontext
 from dataclasses import dataclass
 from enum import Enum
 from types import SimpleNamespace
+from typing import NamedTuple
 
 import pytest
 
@@ -464,7 +465,6 @@ def test_it_goes_on_after_a_return_from_an_inner_for():
     assert missed(from_an_inner_for, departure_of(from_an_inner_for)[1]) == ("stopped", [])
 
 
-@pytest.mark.xfail(strict=True, reason="a list that it has filled itself may be its own")
 def test_it_takes_the_last_score_of_a_list_that_it_had_begun_to_fill():
     def script(steps, ran):
         scores = []
@@ -475,3 +475,47 @@ def test_it_takes_the_last_score_of_a_list_that_it_had_begun_to_fill():
         return scores[-1]
 
     assert missed(script, departure_of(script)[1], attempts=1)[0] == 1.0
+
+
+@pytest.mark.parametrize("earlier", [3, 200])
+def test_so_it_does_if_it_had_missed_some_before(earlier):
+    def script(steps, ran):
+        scores = []
+        for step in steps():
+            scores.extend(histories.pop() if step == 0 else [1.0])
+            if scores[-1] < 1.5:
+                break
+        return scores[-1], len(scores)
+
+    histories = [whole := [2.0 + n for n in range(earlier)], whole[::2]][::-1]
+    assert missed(script, departure_of(script)[1], attempts=1)[0] == (1.0, earlier + 1)
+
+
+def test_a_list_with_items_of_its_own_stays_its_own():
+    def script(steps, ran):
+        losses, offset = [], offsets.pop()
+        for step in steps():
+            losses.append(offset + step)
+            if len(losses) == 2:
+                break
+        return losses
+
+    offsets = [0.5, 0.0]
+    assert missed(script, departure_of(script)[1], attempts=1)[0] == [0.5]
+
+
+class Result(NamedTuple):
+    score: float
+    outputs: object
+
+
+def test_it_takes_the_score_in_a_named_tuple_of_the_step_before():
+    def script(steps, ran):
+        for step in steps():
+            result = Result(2.0 - step, object())
+            if result.score < 1.5:
+                break
+        if result.score < 1.5:
+            return "stopped"
+
+    assert missed(script, departure_of(script)[1], attempts=1)[0] == "stopped"

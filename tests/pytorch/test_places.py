@@ -151,3 +151,18 @@ def test_a_rerun_passes_the_epochs_of_a_script_that_stopped_by_its_step(job):
                 break
     """
     assert [job(text, hosts=1).status for _ in range(2)] == [0, 0]
+
+
+def test_a_rerun_finds_its_epoch_however_a_total_is_counted_from_the_step(job):
+    text = """
+        job.track(model, optimizer)
+        for epoch in range(4):
+            first, began_s = job.step, time.monotonic()
+            for step in job.steps(first + 10):
+                with step:
+                    if step.number == 14 and sys.argv[1] == "first":
+                        sys.exit(0)
+                    train(step, epoch=epoch)
+    """
+    notes = [note for run in ("first", "again") for note in job(text, run, hosts=1).notes]
+    assert [note["epoch"] for note in notes] == [step // 10 for step in range(40)]

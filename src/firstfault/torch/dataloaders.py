@@ -178,9 +178,23 @@ def load_with_its_iterator(loader: Any, state: Any) -> None:
     """A load drops the iterator that the script still reads from. So that is made the new one."""
     held = None if vars(loader).get("_initial_iter_for_state_dict") else loader._iterator
     loader.load_state_dict(state)
-    if held is not None and loader._iterator is None:
-        _swap(held, iter(loader))
-        loader._iterator = held
+    renew(loader, held)
+
+
+def renew(loader: Any, held: Any) -> bool:
+    """Returns whether a load had dropped that iterator."""
+    if held is None or loader._iterator is not None:
+        return False
+    _swap(held, iter(loader))
+    loader._iterator = held
+    return True
+
+
+def has_read_on(loader: Any) -> bool:
+    """Whether its iterator was made from a state, and has given an item since."""
+    made = loader._iterator
+    state, progress = getattr(made, "firstfault_load", (None, None))
+    return bool(state) and progress != _progress_of(made)
 
 
 def _swap(one: Any, other: Any) -> None:

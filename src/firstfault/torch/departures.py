@@ -17,7 +17,6 @@ from msgspec import Struct
 from firstfault.torch import snapshot, variables
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.rounds import MISSING, statements_around, statements_at, stored_in
-from firstfault.torch.tallies import is_small
 from firstfault.torch.variables import Entry, Prints, Tracked
 from firstfault.torch.ways import text_of, ways_out
 
@@ -69,7 +68,7 @@ def departure(
         if value is not MISSING and (name in assigned or prints[name] != entry.prints.get(name))
         if name.partition(".")[0] not in targets or name in way.returned & targets
     }
-    values = {name: value for name, value in changed.items() if is_small(value)}
+    values = {name: value for name, value in changed.items() if variables.can_be_sent(value)}
     members, is_ignored = variables.members_in(changed), _is_ignored(frame)
     needed = way.tested_later | (set() if is_ignored else way.returned)
     large = (changed.keys() - values.keys() - targets) & assigned & needed

@@ -24,10 +24,47 @@ _WRAPPERS = GeneratorType, map, zip, filter, enumerate, islice
 _END = object()
 
 
-class Source:
+class Shown:
+    """An object's state. Many a stream takes up a loaded place only at its next item."""
+
+    def __init__(self, each: Any) -> None:
+        self._each = each
+        self._unshown: tuple[bytes, Any] | None = None  # its digest after a load, and that state
+
+    def note_load(self, state: Any) -> None:
+        self._unshown = _digest_of_state(self._each), state
+
+    def note_item(self) -> None:
+        self._unshown = None
+
+    def state(self) -> Any:
+        if self._unshown and self._unshown[0] != _digest_of_state(self._each):
+            self._unshown = None
+        return self._unshown[1] if self._unshown else self._each.state_dict()
+
+
+class Reader(Shown):
+    """For an object that is its own iterator."""
+
+    def __init__(self, each: Any) -> None:
+        super().__init__(each)
+        kind = type(each)
+        plain = kind.__next__
+
+        @wraps(plain)
+        def read(one: Any) -> Any:
+            if one is each:
+                self.note_item()
+            return plain(one)
+
+        kind.__next__ = read
+
+
+class Source(Shown):
     """Stands between an iterable and the iterators that the script takes from it from now on."""
 
     def __init__(self, iterable: Any) -> None:
+        super().__init__(iterable)
         self._iterable, kind = iterable, type(iterable)
         self._before_first = b""  # its state, before the first item since `counted`
         self._after_first: bytes | None = None  # its digest after that item
@@ -37,8 +74,8 @@ class Source:
         self._is_counted = True  # all that has been read is used
         self._resume: tuple[Callable[[], bool], Callable[[], None]] | None = None
         self._as_left = b""  # while that is set, its digest after the latest load or item
-        self._unshown: tuple[bytes, Any] | None = None  # its digest after a load, and that state
         self.is_in_use = self.is_at_a_start = False
+        self.is_opaque = False  # it has given an iterator that no generator can stand for
         plain = self._plain_iter = kind.__iter__
 
         @wraps(plain)
@@ -46,13 +83,14 @@ class Source:
             made: Iterator[Any] = plain(each)
             is_ours = each is iterable and _is_plain(made)
             self.is_in_use |= is_ours
+            self.is_opaque |= each is iterable and not is_ours
             return self._items(made) if is_ours else made
 
         kind.__iter__ = iterate
 
     def note_load(self, state: Any) -> None:
+        super().note_load(state)
         self._as_left = self._digest()
-        self._unshown = self._as_left, state
 
     def resume(self, is_at_first: Callable[[], bool], load: Callable[[], None]) -> None:
         """For a new process, whose script may open the stream and fetch its first item ahead.
@@ -63,12 +101,6 @@ class Source:
 
     def stop_resuming(self) -> None:
         self._resume = None
-
-    def state(self) -> Any:
-        """Many an iterable takes up a loaded place only at its next item, and hides that."""
-        if self._unshown and self._unshown[0] != self._digest():
-            self._unshown = None
-        return self._unshown[1] if self._unshown else self._iterable.state_dict()
 
     def counted(self) -> None:
         """All that has been read so far is used."""
@@ -100,7 +132,7 @@ class Source:
                 item = self._first_of(made := self._plain_iter(self._iterable))
             self.is_at_a_start = False
             self._as_left = self._digest() if self._resume else b""
-            self._unshown = None
+            self.note_item()
             if item is _END:
                 return
             is_new = False
@@ -137,7 +169,11 @@ class Source:
         self._iterable.load_state_dict(snapshot.unpack(state))
 
     def _digest(self) -> bytes:
-        return digests.of_tree([self._iterable.state_dict()])
+        return _digest_of_state(self._iterable)
+
+
+def _digest_of_state(each: Any) -> bytes:
+    return digests.of_tree([each.state_dict()])
 
 
 def _digest_of(item: object) -> bytes | None:
@@ -155,6 +191,10 @@ def _is_plain(iterator: object) -> bool:
 def source_of(each: object) -> Source | None:
     follows = isinstance(each, Iterator | torch.utils.data.DataLoader)
     return Source(each) if isinstance(each, Iterable) and not follows else None
+
+
+def reader_of(each: object) -> Reader | None:
+    return Reader(each) if hasattr(type(each), "__next__") else None
 
 
 def generators_reading(each: object) -> list[Any]:

@@ -19,6 +19,7 @@ from torch.utils.data import DataLoader
 
 from firstfault.torch import dataloaders, digests, iterators, skeleton, snapshot
 from firstfault.torch.given import Given
+from firstfault.torch.inner_loaders import InnerLoaders
 from firstfault.torch.laps import Lap
 from firstfault.torch.refusal import RefusalError
 
@@ -51,6 +52,10 @@ class Own:
             if isinstance(each, DataLoader):
                 dataloaders.mend_loads(each, objects)
         self._sources = [iterators.source_of(each) for each in objects]
+        self._shown = [
+            s or iterators.reader_of(o) for o, s in zip(objects, self._sources, strict=True)
+        ]
+        self._inner = [InnerLoaders(each, objects) for each in objects]
         self.has_one_loader = sum(isinstance(each, Iterable) for each in objects) == 1
         self._given = [Given([each]) for each in objects]
         self._to_repeat: dict[int, bytes | None] = {}  # digests, by object
@@ -83,8 +88,8 @@ class Own:
         return data
 
     def states(self) -> list[Any]:
-        pairs = zip(self.objects, self._sources, strict=True)
-        states = (source.state() if source else _state_of(each) for each, source in pairs)
+        pairs = zip(self.objects, self._shown, strict=True)
+        states = (shown.state() if shown else _state_of(each) for each, shown in pairs)
         held = (given.present() for given in self._given)
         return [s | {_HELD: paths} if paths else s for s, paths in zip(states, held, strict=True)]
 
@@ -177,11 +182,15 @@ class Own:
         for index, each in enumerate(self.objects):
             if index in which and isinstance(each, DataLoader):
                 dataloaders.take_up(each)
+            elif index in which:
+                self._inner[index].take_up()
 
     def counted(self) -> None:
         self.late, self.lap = {}, None
         for source in filter(None, self._sources):
             source.counted()
+        for inner in self._inner:
+            inner.counted()
 
     def dropped(self) -> None:
         """An attempt will be run again. It must then read the same, wherever it reads from."""
@@ -190,6 +199,8 @@ class Own:
                 # One that counts what it has given leaves the same state after another item.
                 is_lost = any(map(iterators.keeps_a_place, readers))
                 self._to_repeat[index] = None if is_lost else self._digests()[index]
+            elif (source := self._sources[index]) and source.is_opaque and not self._inner[index]:
+                self._to_repeat[index] = self._digests()[index]
 
     def can_go_back(self, data: bytes) -> bool:
         """Whether the script would then read again what it read from there."""
@@ -208,9 +219,9 @@ class Own:
         for index, digest in to_repeat.items():
             if self._digests()[index] != digest:
                 raise RuntimeError(
-                    f"a generator that reads {type(self.objects[index]).__name__} would skip the "
+                    f"an iterator that reads {type(self.objects[index]).__name__} would skip the "
                     "batch that this replica read as it sat out, so the replica starts again; to "
-                    "spare it that, let the generator read its place from that object each time"
+                    "spare it that, let the iterator read its place from that object each time"
                 )
 
     def check_not_cached(self) -> None:
@@ -234,10 +245,11 @@ class Own:
         else:
             held = state.pop(_HELD, ()) if isinstance(state, dict) else ()
             loaded = copy.deepcopy(state)  # the object may keep what it is given
-            each.load_state_dict(state)
+            with self._inner[index].loading():
+                each.load_state_dict(state)
             self._given[index].put_back(held)
-            if source := self._sources[index]:
-                source.note_load(loaded)
+            if shown := self._shown[index]:
+                shown.note_load(loaded)
 
 
 def _state_of(each: Any) -> Any:

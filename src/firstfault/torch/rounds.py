@@ -144,6 +144,18 @@ def is_counted_from(frame: FrameType, attribute: str) -> bool:
     )
 
 
+def is_kept(frame: FrameType, attribute: str) -> bool:
+    """Whether it keeps or passes on that attribute, and does not just test or divide it."""
+    return any(
+        isinstance(part, ast.Attribute) and (part.attr, part.lineno) == (attribute, frame.f_lineno)
+        for statement in statements_around(frame)[:1]
+        for node in ast.walk(statement)
+        if not isinstance(node, ast.Compare | ast.If | ast.While | ast.BoolOp | ast.UnaryOp)
+        if not isinstance(node, ast.BinOp) or type(node.op) is ast.Add
+        for part in ast.iter_child_nodes(node)
+    ) and not is_only_shown(frame, attribute)
+
+
 def is_only_shown(frame: FrameType, attribute: str) -> bool:
     """Whether the frame's line does nothing with that attribute of something but print it."""
 
@@ -251,9 +263,15 @@ def _parts(value: Any) -> Iterable[Any]:
     return (each for name, each in public if not name.startswith("_"))
 
 
-def attributes_of(value: object) -> dict[str, Any]:
+def is_a_named_tuple(value: object) -> bool:
+    return isinstance(value, tuple) and hasattr(value, "_fields") and hasattr(value, "_replace")
+
+
+def attributes_of(value: Any) -> dict[str, Any]:
     if dataclasses.is_dataclass(kind := type(value)):
         return {each.name: getattr(value, each.name, None) for each in dataclasses.fields(kind)}
+    if is_a_named_tuple(value):
+        return dict(zip(kind._fields, value, strict=True))
     return vars(value) if kind.__dictoffset__ and not issubclass(kind, type) else {}
 
 

@@ -14,9 +14,17 @@ from typing import Any, NamedTuple
 import numpy
 import torch
 
-from firstfault.torch.rounds import MISSING, attributes_of, hash_of, look_up, variables_of
+from firstfault.torch.rounds import (
+    MISSING,
+    attributes_of,
+    hash_of,
+    is_a_named_tuple,
+    look_up,
+    variables_of,
+)
 from firstfault.torch.tallies import is_small
 
+MAX_HISTORY = 1024  # small values in a list, such as the scores so far
 _MEASUREMENTS = float, numpy.floating, torch.Tensor
 
 Prints = dict[str, int]  # hashes of values, by a name such as `score` or `self.done`
@@ -66,6 +74,11 @@ def find_members(frame: FrameType, members: Mapping[str, tuple[str, str]]) -> di
     return found
 
 
+def can_be_sent(value: Any) -> bool:
+    is_a_history = type(value) is list and len(value) <= MAX_HISTORY
+    return is_small(value) or (is_a_history and all(map(is_small, value)))
+
+
 def prints_of(values: Mapping[str, Any]) -> Prints:
     return {path: _print_of(value) for path, value in values.items()}
 
@@ -92,7 +105,7 @@ def take(
             continue
         began = began_with.get(path)
         if began is not None and _can_fill(own, value):
-            if _print_of(own) == began:  # or it has filled it with items of its own
+            if _print_of(own) == began or _is_part_of(own, value):  # or its items are its own
                 _fill(own, value)
         elif began is None or path in entry.blank or entry.prints.get(path) == began:
             _assign(frame, path, value)
@@ -104,6 +117,8 @@ def _assign(frame: FrameType, path: str, value: Any) -> None:
         each = read(frame, [holder], Tracked())[holder]
         if type(each) is dict:
             each[name.strip("[]")] = value
+        elif is_a_named_tuple(each) and name in each._fields:
+            _assign(frame, holder, each._replace(**{name: value}))
         elif name[0] != "[" and (name in attributes_of(each) or hasattr(each, "__dict__")):
             object.__setattr__(each, name, value)
     elif _is_local(frame, name):
@@ -118,6 +133,15 @@ def _can_fill(own: Any, value: Any) -> bool:
     return type(own) is type(value) and type(own) in (list, dict, set)
 
 
+def _is_part_of(own: Any, value: Any) -> bool:
+    """Whether it has only the job's items, in their order, and so has just missed the rest."""
+    if type(own) is set:
+        return bool(own <= value)
+    ours, theirs = (each.items() if type(each) is dict else each for each in (own, value))
+    rest = map(_print_of, theirs)
+    return all(_print_of(item) in rest for item in ours)
+
+
 def _fill(own: Any, value: Any) -> None:
     own.clear()
     own.extend(value) if type(own) is list else own.update(value)
@@ -129,7 +153,7 @@ def _is_local(frame: FrameType, name: str) -> bool:
 
 
 def _print_of(value: Any) -> int:
-    if not (is_small(value) or isinstance(value, Enum)):
+    if not (can_be_sent(value) or isinstance(value, Enum)):
         return hash_of(type(value).__name__)
     return hash_of(value.item() if type(value) is torch.Tensor else value)
 
