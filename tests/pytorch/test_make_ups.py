@@ -236,3 +236,23 @@ def test_own_state_moves_on_beside_a_stream_that_is_read_ahead(job, kind, fault)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next pass has begun")
 def test_so_it_does_after_the_last_batch_of_a_zips_pass(job):
     assert_each_is_used_once(job(counting(BESIDE_A_STREAM), "zip", "kill", 5), past=6)
+
+
+def test_a_step_that_makes_up_has_the_number_of_the_batch_that_counted(job):
+    done = job("""
+        used = firstfault.torch.Counts(batches=[])
+        job.track(model, optimizer, counts, own=[used])
+        for step in job.steps(math.inf):
+            with step:
+                model(torch.ones(2)).sum().backward()
+            if step.committed:
+                note(counted=step.batches.get(1)) if job.replica == 0 else None
+                if (step.number, job.replica) == (4, 1):
+                    die_once()
+                used.batches.append(step.batch)
+            if until_whole(step, after=4):
+                break
+        note(used=used.batches) if job.replica == 1 else None
+    """)
+    counted = [note["counted"] for note in done.notes if note.get("counted")]
+    assert done.status == 0 and [n["used"] for n in done.notes if "used" in n] == [counted]

@@ -100,3 +100,43 @@ def test_what_a_warm_up_gives_to_own_state_is_dropped(job, dies):
         dies,
     )
     assert done.status == 0 and {note["found"] for note in done.notes} == {True}
+
+
+@pytest.mark.parametrize(
+    "count",
+    [
+        "1 + 2 * (step.number > 4)",
+        pytest.param(
+            "1 + 2 * (model.bias.item() < -1)",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no weights"),
+        ),
+    ],
+)
+def test_a_warm_up_leaves_the_scripts_generator_where_the_last_batch_did(job, count):
+    done = job(
+        """
+        def items(place):
+            for item in range(place.at, 10**6):
+                place.at = item + 1
+                yield item
+
+        job.track(model, optimizer, counts, own=[place := firstfault.torch.Counts(at=0)])
+        reader = items(place)
+        for step in job.steps(math.inf):
+            with step:
+                read = [next(reader) for _ in range(eval(sys.argv[1]))]
+                if (step.number, job.replica) == (5, 1):
+                    die_once()
+                model(torch.ones(2)).sum().backward()
+                step.reduce()
+                model.bias.data.fill_(-2)
+            if step.committed and job.replica == 1:
+                note(read=read)
+            if until_whole(step, after=5):
+                break
+        """,
+        count,
+        flags=["--no-sit-out"],
+    )
+    read = [item for note in done.notes for item in note["read"]]
+    assert done.status == 0 and len(read) > 10 and read == list(range(len(read)))

@@ -51,6 +51,7 @@ class Place(Struct, frozen=True, array_like=True):
     waited: tuple[str, ...] = ()  # the metrics that were shared between steps
     lap: Lap | None = None  # with its first batch
     late_movers: frozenset[int] = frozenset()  # own objects that moved between steps of one `for`
+    is_read: bool = False  # as `Course.own_is_read`
     makes_up: bool = False  # as `MakeUp` says
 
 

@@ -27,6 +27,7 @@ class Course(Struct):
     batches: int = 0  # used by those steps
     skipped: list[int] = []  # unused, though a later batch has been used
     dealt: tuple[int, ...] = ()  # the replicas of the last step, in order
+    last_batch: dict[int, tuple[int, int]] = {}  # each replica's that counted: its step, and number
     lead: int = 0  # the replica that does what is to be done once
     # The states of each replica's own objects, before and after its latest batch.
     own: dict[int, tuple[bytes, bytes]] = {}
@@ -46,6 +47,7 @@ class Course(Struct):
     own_moved: int = 0  # the latest loop whose leading lines changed own state
     own_movers: frozenset[int] = frozenset()  # the objects that such lines have changed
     own_moved_early: bool = False  # they did so in the phase before that loop's
+    own_is_read: bool = False  # by a generator of the script's, which no load takes back
     replicas: int = 0  # of the job; 0 if that was not recorded
     shared: dict[str, float] = {}  # in a checkpoint, what its writer had yet to share
     shared_in: dict[str, int] = {}  # the latest step that had each metric
@@ -125,6 +127,7 @@ class Course(Struct):
         """A step is decided. Returns the batches that went into it; the rest are dealt again."""
         dealt = self.deal(members)
         used = {replica: batch for replica, batch in dealt.items() if replica not in left_out}
+        self.last_batch = self.last_batch | {r: (self.step, batch) for r, batch in used.items()}
         self.made_up = self.made_up | dict.fromkeys(left_out, self.step)
         spent = set(used.values())
         passed = range(self.batches + len(self.skipped), max(spent))

@@ -77,7 +77,7 @@ class Loop:
         self._step: Step | None = None  # the latest attempt
         self._metrics: dict[str, float] = {}  # shared within it
         self._has_failed = False  # its block raised
-        self._has_offered = False
+        self._has_offered = self._own_is_read = False
         self._is_torn = False  # from an offer until its answer has been acted on in full
         self._is_warm = self._is_first_attempt = self._was_alone = False
         self._began_s = 0.0  # the latest attempt
@@ -136,15 +136,14 @@ class Loop:
         self._is_first_attempt = last is None
         with self._looking_at_weights():
             state.mark(by_content=self._is_first_attempt)
-        course, replica = point.course, self._runtime.replica
         if point.holds_state:
             point.prepare_to_serve()
             point.averager.expect(parameters)
-        batches = course.deal({*course.dealt, replica} if point.holds_state else {replica})
+        number, batches = self._deal()
         self._runtime.position.begin_passes()
         self._began_s = time.monotonic()
         self._step = Step(
-            course.step, batches, replica, self._exits.look_away, self._reduce, self._end
+            number, batches, self._runtime.replica, self._exits.look_away, self._reduce, self._end
         )
         self._metrics = {}
         return self._step
@@ -220,6 +219,23 @@ class Loop:
     def _is_in_passes(self) -> bool:
         return self._step is not None and not (self._step.reduced or self._step.dropped)
 
+    def _deal(self) -> tuple[int, dict[int, int]]:
+        """An attempt's number and batches.
+
+        A warm-up must leave a generator just where the replica's last batch did, and how much the
+        script reads may depend on both.
+        """
+        point, course, replica = self._point, self._point.course, self._runtime.replica
+        batches = course.deal({*course.dealt, replica} if point.holds_state else {replica})
+        number, batch = course.last_batch.get(replica, (course.step, batches[replica]))
+        if point.holds_state:
+            return course.step, batches | {
+                replica: batch
+            } if point.make_up.is_under_way else batches
+        if course.own_is_read and course.calls and number >= course.calls[-1].step:
+            return number, {replica: batch}
+        return course.step, batches
+
     def _how_it_ends(self) -> Ending:
         course = self._point.course
         if self.ending:
@@ -264,7 +280,7 @@ class Loop:
             return
         state.own.check_repeated()
         if not self._has_offered:
-            self._has_offered = True
+            self._has_offered, self._own_is_read = True, state.own.is_read_by_a_generator()
             state.own.check_not_cached()
         change = self._probes.change()
         if point.make_up.is_under_way:
@@ -315,7 +331,8 @@ class Loop:
             top, _ = point.course.own.get(replica, (b"", b""))
             ahead = point.course.own_ahead.get(replica, ())
         place = replace(self.place, own=top, first=first, ahead=ahead, waited=tuple(point.metrics))
-        return replace(place, lap=own.lap, late_movers=late_movers, makes_up=makes_up)
+        place = replace(place, lap=own.lap, late_movers=late_movers, makes_up=makes_up)
+        return replace(place, is_read=self._own_is_read)
 
     def _shared_in_a_warm_up(self, own: dict[str, float]) -> dict[str, float]:
         """Its own are of untrained weights, and it repeats its replica's last step."""
@@ -345,6 +362,7 @@ class Loop:
         course.own_line = course.own_line | {r: each.place.line for r, each in own.items()}
         for each in places.values():
             course.note_late_movers(each.line, each.late_movers)
+            course.own_is_read |= each.is_read
         self._noted_since = self._since
         course.shared_in = course.shared_in | dict.fromkeys(step.shared, step.number)
         course.shared_last = course.shared_last | step.shared

@@ -202,6 +202,9 @@ class Own:
             elif (source := self._sources[index]) and source.is_opaque and not self._inner[index]:
                 self._to_repeat[index] = self._digests()[index]
 
+    def is_read_by_a_generator(self) -> bool:
+        return any(map(self._unfollowed_readers, range(len(self.objects))))
+
     def can_go_back(self, data: bytes) -> bool:
         """Whether the script would then read again what it read from there."""
         readers = (self._unfollowed_readers(index) for index in self.differing(data))

@@ -353,6 +353,7 @@ class Start:
         course = self._point.course = replace(agreed, own=own, own_loop=told.own_loop)
         course.own_step, course.own_first = told.own_step, told.own_first
         course.own_ahead, course.shared_last = told.own_ahead, told.shared_last
+        course.own_is_read = not self._world.all_say(f"unread in {name}", not told.own_is_read)
         course.own_line, course.late_movers = told.own_line, told.late_movers
         course.first_passes_s = max(course.first_passes_s, told.first_passes_s)
         course.own_lap, course.laps, course.own_shared = told.own_lap, told.laps, told.own_shared
