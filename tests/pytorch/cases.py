@@ -272,7 +272,7 @@ def saves_slowly():
     """The write lasts five steps, and its writer dies as it ends. Then the last twin dies too."""
 
     def link_late_and_die(existing, path):
-        is_shard = "step-20" in str(path)
+        is_shard = "step-20/shard" in str(path)
         while is_shard and job.step < 25:
             time.sleep(0.01)
         link(existing, path)
