@@ -22,5 +22,5 @@ the pause in `tests/agent/test_reports.py` test the new parts.
 
 **Cost.** One more process of about 10 MB on each host.
 
-**What remains.** The stand-in is stalled too, or there is none, as under `firstfault run`. Then nothing of ours
+**What remains.** The stand-in is stalled too, or has been killed. Then nothing of ours
 runs on that host, which is exactly what a frozen host shows, and that must be named.

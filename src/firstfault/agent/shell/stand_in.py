@@ -3,7 +3,8 @@
 See `agent.core.stand_in`. While the agent runs, there is only a shell, which waits for a `sentry`.
 That runs this module during a stall, on the agent's own socket. When the agent ends, for whatever
 reason, the shell becomes this module. The next agent ends it, since both need the probe port. An
-agent that leaves no rank removes the run folder, and so has no stand-in.
+agent that leaves no rank removes the run folder, and so has no stand-in. Under
+`firstfault run` there is one only during stalls.
 """
 
 import asyncio
@@ -15,8 +16,9 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Callable
-from contextlib import ExitStack, closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
+from dataclasses import replace
 from functools import partial
 from math import inf
 from pathlib import Path
@@ -46,9 +48,11 @@ LOG_TAIL_BYTES = 64 << 10  # of each rank's log from before it began, for a rank
 LOOK_S = 0.05
 END_WAIT_S = 5.0
 
-_WATCH_THEN_RUN = """
+_WATCH = """
 sentry=$1; shift; echo $$ >"$0"
 "$1" -I -S "$sentry" "${0%/*}" "$@" "$0"
+"""
+_THEN_RUN = """
 cat >/dev/null
 [ -d "${0%/*}" ] && echo $$ >"$0" && exec "$@" "$0"
 """
@@ -56,25 +60,47 @@ cat >/dev/null
 
 def post(config_path: Path, host: str, paths: Paths, probes: int) -> subprocess.Popen[bytes]:
     """The stand-in takes over whenever the running event loop stops, and answers on `probes`."""
+    return _post(_WATCH + _THEN_RUN, config_path, host, paths, probes)[0]
+
+
+@contextmanager
+def during_stalls(config_path: Path, host: str, paths: Paths, probes: int) -> Iterator[None]:
+    """The same for an agent that leaves nothing behind, so no stand-in follows its end."""
+    shell, to_sentry = _post(_WATCH, config_path, host, paths, probes)
+    try:
+        yield
+    finally:
+        relieve(paths)
+        to_sentry.close()
+        Pid.of(shell.pid).signal_group(signal.SIGKILL)  # it may have yet to write itself down
+        shell.wait()
+
+
+def _post(
+    script: str, config_path: Path, host: str, paths: Paths, probes: int
+) -> tuple[subprocess.Popen[bytes], socket.socket]:
     command = [sys.executable, "-P", "-m", __name__, str(config_path.absolute()), host]
-    ours, theirs = socket.socketpair()
-    socket.send_fds(ours, [b"."], [probes])
-    with theirs, open_private(paths.logs / "stand-in.log", "wb") as log:
-        shell = subprocess.Popen(
-            ["/bin/sh", "-c", _WATCH_THEN_RUN, paths.run / PID_FILE, sentry.__file__, *command],
-            stdin=theirs.fileno(),
-            stdout=log,
-            stderr=log,
-            start_new_session=True,
-        )
+    command.append(str(paths.kernel_log or ""))
+    with open_private(paths.logs / "stand-in.log", "wb") as log:
+        ours, theirs = socket.socketpair()
+        socket.send_fds(ours, [b"."], [probes])
+        with theirs:
+            shell = subprocess.Popen(
+                ["/bin/sh", "-c", script, paths.run / PID_FILE, sentry.__file__, *command],
+                stdin=theirs.fileno(),
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
     _beat(ours)
-    return shell
+    return shell, ours
 
 
 def _beat(to_sentry: socket.socket) -> None:
     with suppress(OSError):  # it has been killed or paused
         to_sentry.send(b".", socket.MSG_DONTWAIT)
-    asyncio.get_running_loop().call_later(sentry.BEAT_S, _beat, to_sentry)
+    if to_sentry.fileno() >= 0:
+        asyncio.get_running_loop().call_later(sentry.BEAT_S, _beat, to_sentry)
 
 
 def relieve(paths: Paths) -> None:
@@ -181,9 +207,12 @@ def _now() -> Now:
     return Now(time.monotonic(), time.time_ns())
 
 
-async def _serve(config_path: str, host: str, _pid_file: str, lent: str = "") -> None:
+async def _serve(
+    config_path: str, host: str, kernel_log: str, _pid_file: str, lent: str = ""
+) -> None:
     config = load_config(Path(config_path))
-    await StandIn(config, host, Paths.of(config, host), int(lent) if lent else None).run()
+    paths = replace(Paths.of(config, host), kernel_log=Path(kernel_log) if kernel_log else None)
+    await StandIn(config, host, paths, int(lent) if lent else None).run()
 
 
 if __name__ == "__main__":

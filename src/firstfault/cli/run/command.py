@@ -149,8 +149,10 @@ def _launch(
         Subprocesses, config, command, environment, terms.shutdown_s,
         stdin=None, expand=substitute, first_port=port, console=console.copy_for,
     )  # fmt: skip
+    is_alone = not options.config and (flags.nnodes or 1) == 1
+    stand_in = None if is_alone else path
     played = [
-        LocalHost(config, host, _paths(config, host, options), launcher(), console)
+        LocalHost(config, host, _paths(config, host, options), launcher(), console, stand_in)
         for host in hosts
     ]
     return uvloop.run(Session(played, connect(path, (), None), console, terms).run())

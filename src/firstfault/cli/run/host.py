@@ -1,8 +1,11 @@
 """One of the hosts that `firstfault run` plays: an agent, and the ranks that it starts."""
 
 import asyncio
+from contextlib import ExitStack, suppress
 from functools import partial
+from pathlib import Path
 
+from firstfault.agent.shell import stand_in
 from firstfault.agent.shell.host import HostAgent
 from firstfault.agent.shell.launch import Subprocesses
 from firstfault.agent.shell.rank_processes import Screen
@@ -18,7 +21,10 @@ class LocalHost:
         paths: Paths,
         launcher: Subprocesses,
         screen: Screen,
+        stand_in_config: Path | None = None,
     ) -> None:
+        """With the file of `config`, a stand-in answers other nodes while this process stalls."""
+        self._stand_in_config, self._stand_in = stand_in_config, ExitStack()
         self.name, self.paths = host, paths
         self.launcher = launcher
         self._screen = screen
@@ -44,6 +50,10 @@ class LocalHost:
         agent = self._new_agent(seams=Seams(screen=self._screen, one_job_from=first_slot))
         await agent.start()
         self._agent = agent
+        if path := self._stand_in_config:
+            posted = stand_in.during_stalls(path, self.name, self.paths, agent.probe_descriptor)
+            with suppress(OSError):  # as on a full disk. The ranks need none
+                self._stand_in.enter_context(posted)
 
     def shut_down(self, number: int | None) -> None:
         if self._agent:
@@ -55,6 +65,7 @@ class LocalHost:
             await self._agent.finish(timeout_s)
 
     def close(self, for_good: bool = False) -> None:
+        self._stand_in.close()
         if self._agent:
             agent, self._agent = self._agent, None
             agent.close(for_good)
