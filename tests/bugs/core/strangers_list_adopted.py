@@ -24,7 +24,7 @@ def scenario(rig):
         time.sleep(1)
     rig.kill(*list(rig.running))
     shutil.copytree(rig.dir / "c2", rig.dir / "backup")
-    for name in three:
+    for name in (*three, "data/agents"):  # or the agents would ask for a `recover`
         rig.wipe(name)
     rig.configure(three)
     rig.busy_cluster()
