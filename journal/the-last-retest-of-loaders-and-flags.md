@@ -15,7 +15,4 @@ and failed before.
   drawn from now goes back with the loader, which costs two copies of its state for each sample
   (`test_a_generator_that_only_the_sampler_draws_from_goes_back_with_the_loader`).
 - **g3.** An early stop by `state["val/score"]` was trained past, since only names counted as keys.
-  One by the last item of a list that a paused process had begun to fill, or by a field of a
-  `NamedTuple`, still is. Taking the twin's list could overwrite a replica's own, and there was no
-  time to tell the two apart. `test_it_takes_the_last_score_of_a_list_that_it_had_begun_to_fill` is
-  an expected failure.
+  So was one by [a list or a `NamedTuple`](a-missed-break-on-a-list.md).

@@ -1,9 +1,11 @@
 """A process that has missed a loop's last step goes on from it as the job did."""
 
 import sys
+from collections import deque
 from contextlib import nullcontext
 from dataclasses import dataclass
 from enum import Enum
+from functools import partial
 from types import SimpleNamespace
 from typing import NamedTuple
 
@@ -516,6 +518,41 @@ def test_it_takes_the_score_in_a_named_tuple_of_the_step_before():
             if result.score < 1.5:
                 break
         if result.score < 1.5:
+            return "stopped"
+
+    assert missed(script, departure_of(script)[1], attempts=1)[0] == "stopped"
+
+
+@pytest.mark.parametrize("make", [list, partial(deque, maxlen=2)])
+def test_it_takes_a_window_of_scores_that_a_later_line_tests_again(make):
+    def script(steps, ran):
+        recent = make([9.0, 8.0])
+        for step in steps():
+            recent.remove(recent[0]), recent.append(2.0 - step)
+            if max(recent) < 3:
+                break
+        if max(recent) < 3:
+            return "stopped", recent
+
+    result, way = departure_of(script)
+    assert result and missed(script, way, attempts=1)[0] == result
+
+
+@pytest.mark.xfail(strict=True, reason="nothing shows what a method has changed")
+def test_it_takes_what_a_method_of_an_untracked_object_has_counted():
+    class Stopper:
+        calls = 0
+
+        def is_done(self, counts=True):
+            self.calls += counts
+            return self.calls >= 2
+
+    def script(steps, ran):
+        stopper = Stopper()
+        for _ in steps():
+            if stopper.is_done():
+                break
+        if stopper.is_done(counts=False):
             return "stopped"
 
     assert missed(script, departure_of(script)[1], attempts=1)[0] == "stopped"

@@ -75,8 +75,9 @@ def departure(
     needs_a_jump = isinstance(way.statement, ast.Return) or bool(loop.orelse or way.flags)
     if not (needs_a_jump or values or members or large):
         return None
-    filled = {name for name in values.keys() - assigned if type(now[name]) in (list, dict, set)}
+    filled = {name for name in values.keys() - assigned if type(now[name]) in variables.FILLED}
     alike = (way.tested - filled) | targets
+    began = entry.prints | dict.fromkeys(filled & way.tested & way.tested_later, variables.ALIKE)
     reads = (name for name in way.returned - targets if now.get(name, MISSING) is not MISSING)
     to_run = (*(each.lineno for each in way.flags), line)
     return Departure(
@@ -86,7 +87,7 @@ def departure(
         reads=tuple(sorted(name for name in reads if "." not in name)),
         must_be_taken=not way.is_like_running_out(is_ignored),
         values=snapshot.pack(values) if values else b"",
-        began_with={name: entry.prints.get(name, 0) for name in {*values, *members} - alike},
+        began_with={name: began.get(name, 0) for name in {*values, *members} - alike},
         large={name: type(now[name]).__name__ for name in large},
         targets=tuple(sorted(values.keys() & targets)),
         members=members,

@@ -5,6 +5,7 @@ each held as the loop began and as it was left. One that the loop has not change
 own, and so is one that began with another name or number there than in the job, as a shard does.
 """
 
+from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
 from enum import Enum, EnumType
 from operator import itemgetter
@@ -24,6 +25,8 @@ from firstfault.torch.rounds import (
 )
 from firstfault.torch.tallies import is_small
 
+FILLED = list, dict, set, deque  # which a loop may change without assigning them
+ALIKE = -1  # in place of the print of one that steers the script both out of the loop and after it
 MAX_HISTORY = 1024  # small values in a list, such as the scores so far
 _MEASUREMENTS = float, numpy.floating, torch.Tensor
 
@@ -75,7 +78,7 @@ def find_members(frame: FrameType, members: Mapping[str, tuple[str, str]]) -> di
 
 
 def can_be_sent(value: Any) -> bool:
-    is_a_history = type(value) is list and len(value) <= MAX_HISTORY
+    is_a_history = type(value) in (list, deque) and len(value) <= MAX_HISTORY
     return is_small(value) or (is_a_history and all(map(is_small, value)))
 
 
@@ -105,7 +108,7 @@ def take(
             continue
         began = began_with.get(path)
         if began is not None and _can_fill(own, value):
-            if _print_of(own) == began or _is_part_of(own, value):  # or its items are its own
+            if began in (ALIKE, _print_of(own)) or _is_part_of(own, value):  # or they are its own
                 _fill(own, value)
         elif began is None or path in entry.blank or entry.prints.get(path) == began:
             _assign(frame, path, value)
@@ -130,7 +133,7 @@ def _assign(frame: FrameType, path: str, value: Any) -> None:
 
 
 def _can_fill(own: Any, value: Any) -> bool:
-    return type(own) is type(value) and type(own) in (list, dict, set)
+    return type(own) is type(value) and type(own) in FILLED
 
 
 def _is_part_of(own: Any, value: Any) -> bool:
@@ -144,7 +147,7 @@ def _is_part_of(own: Any, value: Any) -> bool:
 
 def _fill(own: Any, value: Any) -> None:
     own.clear()
-    own.extend(value) if type(own) is list else own.update(value)
+    own.extend(value) if type(own) in (list, deque) else own.update(value)
 
 
 def _is_local(frame: FrameType, name: str) -> bool:
