@@ -6,3 +6,13 @@
 host was then named: as flaky after four sit-outs in a row, or for a pause that it had shared.
 
 **Cause.** A host that says that a port is down counts as cut off, and is dropped once the rest wait.
+
+**What failed.** Such a host was probed, and counted as cut off only if the probes failed. That mended four of the five runs that were tried.
+But where probes take another port than training does, a port that has really died leaves the same heartbeats. Its replica would no
+longer sit out as cut off, and the whole job could wait for the verdict. That is the likelier fault, so the change was not kept. It also failed
+`test_a_port_that_is_down_drops_its_replica_at_once_only_if_knocks_fail_too`.
+
+**Left to try.** Count one unbroken outage of a port only once toward a flaky host's verdict. The simulator has no host with two used ports, so it
+cannot show whether a dead one would then still be named in time.
+
+**Test.** `tests/virtual/test_ports.py`, as an expected failure.

@@ -5,6 +5,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from firstfault.agent.core import releases
 from firstfault.coordinator.decider.core import Decider
 from firstfault.effects import Now
 from firstfault.recovery import records
@@ -174,3 +175,25 @@ def test_a_release_is_dated_alike_whatever_its_proposers_clock_says(behind_s):
     site._decider.tick(now())
     (sent,) = other.on_chosen(site._decider.proposal(now(), 0), others_now(7))
     assert sent.message.released_at_s == {"spare0": pytest.approx(now().mono_s, abs=0.01)}
+
+
+@pytest.mark.parametrize("zone", ["JST-9", "PST8", "UTC0"])
+@pytest.mark.parametrize("age_h", [0.5, 6.0, 9.5, 30.0])
+@pytest.mark.parametrize(
+    ("form", "clock"),
+    [
+        ("%b %d %H:%M:%S", time.localtime),
+        ("%Y-%m-%dT%H:%M:%S%z", time.localtime),
+        ("%Y-%m-%dT%H:%M:%SZ", time.gmtime),
+        ("%Y-%m-%dT%H:%M:%S.000+00:00", time.gmtime),
+    ],
+)
+def test_a_date_is_read_in_its_own_zone_or_else_the_hosts(monkeypatch, zone, age_h, form, clock):
+    now_s = 1_780_000_000
+    with monkeypatch.context() as patch:
+        patch.setenv("TZ", zone)
+        time.tzset()
+        line = time.strftime(f"{form} s0 kernel: NVRM: Xid 79", clock(now_s - age_h * 3600))
+        written_s = releases._written_at_s(line, Now(0.0, now_s * 10**9))
+    time.tzset()
+    assert written_s == -age_h * 3600

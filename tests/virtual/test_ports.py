@@ -24,3 +24,11 @@ def test_only_the_host_that_is_off_the_network_is_named(kind, elastic):
 def test_a_host_that_shares_an_operation_with_a_gpu_that_died_unseen_is_not_named():
     dead = fault("gpu_fatal", "h1", at_s=0.3, step_phase="allreduce", report_delay_s=9)
     assert named(dead, tp=2, dp=2) == {"h1"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_replica_does_not_sit_out_for_a_port_that_falls_while_the_job_waits_for_another():
+    unused = fault("benign_error", "h2", code="unused_port_down", on="injected", of="host_freeze")
+    job = {"tp": 1, "pp": 1, "dp": 4, "ranks_per_host": 1}
+    outcome = outcome_of(scene(fault("host_freeze", "h1"), unused, job=job))
+    assert not [text for text in outcome.violations if text.startswith("dropped: replica 2")]

@@ -9,7 +9,7 @@ The lines outlast the agent. Only the host's own wall clock can date one from an
 it is never dated in this boot, so whatever that clock does, a release made since covers the line.
 """
 
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from math import inf
 
 from msgspec.structs import replace
@@ -70,9 +70,12 @@ def _written_at_s(line: str, now: Now) -> float | None:
     """On the steady clock. A date that names no zone is in the host's own."""
     if (uptime_s := stamps.uptime_s(line)) is not None:
         return uptime_s
-    local = datetime.fromtimestamp(now.wall_ns / 1e9, UTC).astimezone()
-    dated, today = stamps.wall(line), stamps.wall(local.isoformat())
-    return now.mono_s - today.since(dated) if dated and today else None
+    if (dated := stamps.wall(line)) is None:
+        return None
+    at = datetime.fromtimestamp(now.wall_ns / 1e9, UTC)
+    there = at + timedelta(seconds=dated.zone_s) if stamps.names_a_zone(line) else at.astimezone()
+    today = stamps.wall(there.replace(tzinfo=None).isoformat())
+    return now.mono_s - today.since(stamps.Stamp(dated.second)) if today else None
 
 
 def _before_this_boot(lines: tuple[Line, ...], now: Now) -> tuple[Line, ...]:

@@ -24,7 +24,7 @@ _WALL = re.compile(
            | \b(?P<name>{"|".join(_MONTHS)})\ +(?P<named_day>\d\d?)\ 
            | \b[IWEF](?P<glog_month>\d\d?)(?P<glog_day>\d\d)\  )
          (?P<hour>\d\d):(?P<minute>\d\d):(?P<second>\d\d)(?:[.,](?P<fraction>\d{{1,9}}))?
-         (?:(?P<sign>[+-])(?P<zone_hour>\d\d):?(?P<zone_minute>\d\d))?""",
+         (?:(?P<sign>[+-])(?P<zone_hour>\d\d):?(?P<zone_minute>\d\d)|(?P<utc>Z))?""",
     re.VERBOSE | re.ASCII,
 )
 # A search is much faster if it begins with a fixed character, so this one finds the place first.
@@ -50,14 +50,22 @@ class Stamp(Struct, frozen=True, array_like=True, gc=False):
         return min(((gap + YEAR_S / 2) % YEAR_S - YEAR_S / 2 for gap in gaps), key=abs)
 
 
-def wall(line: str) -> Stamp | None:
+def _find(line: str) -> re.Match[str] | None:
     if (clock := _CLOCK.search(line, 0, MAX_PREFIX_CHARS)) is None:
         return None
     found = _WALL.search(line, max(0, clock.start() - _BEFORE_THE_MINUTE), MAX_PREFIX_CHARS)
-    if found is None:
+    if found and (relayed := _DMESG.search(line, found.end(), MAX_PREFIX_CHARS)):
+        return _WALL.search(line, relayed.start()) or found
+    return found
+
+
+def names_a_zone(line: str) -> bool:
+    return bool((found := _find(line)) and (found["sign"] or found["utc"]))
+
+
+def wall(line: str) -> Stamp | None:
+    if (found := _find(line)) is None:
         return None
-    if relayed := _DMESG.search(line, found.end(), MAX_PREFIX_CHARS):
-        found = _WALL.search(line, relayed.start()) or found
     name = found["name"]
     month = _MONTHS.index(name) + 1 if name else int(found["month"] or found["glog_month"])
     if not 1 <= month <= 12:
