@@ -16,5 +16,8 @@ time, let the faulty one train alone with nobody to disagree with it.
 **Its like.** In `everything` seed 412000027, one rank crashed on each of two hosts that served all four replicas between them. A plan
 restarts every replica on a root, and the checker allowed for that only in a partial plan (`a-crash-on-each-of-two-shared-hosts.toml`).
 
+In `everything` seed 411002244 it counted a third replica that had just been replaced as one that could outvote
+(`mismatch-of-two-after-the-third-was-replaced.toml`).
+
 **Test.** `mismatch-of-the-only-two-beside-a-dead-agent.toml` in `tests/virtual/regressions/`, which failed before.
 `test_restarting_both_sides_of_a_mismatch_is_needless_if_a_third_replica_can_be_seen` still holds the check.

@@ -101,7 +101,8 @@ def _last_to_disagree(run: Run, made: Decision, plan: records.Plan, stopped: set
     last = next((step for step in reversed(run.steps) if step.at_s <= made.at_s), None)
     sides = served(run, made.before, suspects)  # these were seen, or they would not be named
     blind = served(run, made.before, sum(hidden, ())) - sides
-    seen = set(last.members if last else ()) - stopped - blind
+    members = set(last.members if last else ()).intersection(made.before.members(run.job))
+    seen = members - stopped - blind
     is_alone = len(seen) == 1 and seen <= sides
     return run.topology.closure(seen) if is_alone else set()
 
