@@ -458,16 +458,32 @@ def test_a_second_restore_of_one_backup_skips_the_epochs_that_the_first_skipped(
 
 
 @pytest.mark.parametrize("hold_job", [True, False])
-def test_empty_disks_begin_no_job_for_agents_that_remember_a_ledger(hold_job):
+@pytest.mark.parametrize("late_s", [0, 15])
+def test_empty_disks_begin_no_job_for_agents_that_remember_a_ledger(hold_job, late_s):
     site = Site()
-    site.logs, site.hold_job = {name: [] for name in NAMES}, hold_job
+    site.logs, site.hold_job, site.hosts = {name: [] for name in NAMES}, hold_job, ()
     site.start(*NAMES)
+    site.run(late_s)
+    site.hosts = JOB.hosts
     site.run(15)
     assert site.records("c0") == [] and site.cores["c0"].quorum(site.now).needs_recover
     site.call("c0", "recover", "ana", "r")
     site.run(3)
     assert site.records("c0")[0] == "End" and "Begin" not in site.records("c0")
     assert not site.cores["c0"].quorum(site.now).needs_recover
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new cluster looks the same")
+def test_nor_do_they_once_a_record_came_before_any_such_agent():
+    site = Site()
+    site.logs, site.hosts = {name: [] for name in NAMES}, ()
+    site.start(*NAMES)
+    site.run(2)
+    site.call("c0", "request", records.AddSpares(("s0",)), "add", "ana")
+    site.run(2)
+    site.hosts = JOB.hosts
+    site.run(15)
+    assert "Begin" not in site.records("c0")
 
 
 def test_a_restarted_agent_of_a_later_cluster_does_not_stop_a_ledger_that_has_records():

@@ -6,8 +6,8 @@ from, with a mark of the last, which tells even once the ledger has outgrown it.
 be ahead because this coordinator lags. So records count as *lost* only if they are still lacking
 once a majority has confirmed a read that began after the agent spoke.
 
-For a short while after a start, one agent's word stops all deciding. Later it takes two, unless the
-job has a single host, so that no one host can stop a running ledger.
+For a short while after a start, and while the ledger is empty, one agent's word stops all deciding.
+Later it takes two, unless the job has a single host, so that no one host can stop a running ledger.
 """
 
 import math
@@ -121,7 +121,7 @@ class RollbackCheck:
         )
         if self.ahead or now_s < grace_ends_s:
             return False
-        if self._slot > first_slot or now_s >= began_s + LISTEN_S:
+        if self._slot > first_slot or (first_slot and now_s >= began_s + LISTEN_S):
             self.listening, self.wake_at = False, math.inf
         return True
 
