@@ -1,8 +1,10 @@
 """Each start of a job may number its hosts anew. The logs are model-labelled."""
 
+from itertools import permutations
+
 import pytest
 
-from tests.analyze.collected import raised, reset, steps, timed_out, torchrun
+from tests.analyze.collected import raised, reset, steps, timed_out, torchrun, under
 from tests.analyze.test_innocents import judged
 
 BAD = "ValueError: a record of the wrong length"
@@ -62,3 +64,39 @@ def test_a_host_that_the_job_went_on_without_is_not_blamed_again(tmp_path, lost_
         for at, host in enumerate(["gpu-11", "gpu-12", "gpu-13"])
     }
     assert judged(tmp_path, files | {"gpu-14/train.log": lost_said}) == ("attributed", ("gpu-13",))
+
+
+@pytest.mark.parametrize("has_resumed", [True, False])
+def test_a_replaced_hosts_failure_is_not_the_last_runs(tmp_path, has_resumed):
+    """Only its last step shows which of the two came later."""
+    killed = torchrun(1, 0, -9, "09:00:41", "gpu-12", 6000)
+    own = ends("gpu-20", 1, raised(BAD, 2), "09:00:50", 8000)
+    files = {
+        "gpu-11/train.log": first_start("gpu-11", 0, True) + last_start("gpu-11", 0),
+        "gpu-12/train.log": steps(500 if has_resumed else 600) + killed,
+        "gpu-20/train.log": last_start("gpu-20", 1, own),
+    }
+    outcome, hosts = judged(tmp_path, files)
+    assert "gpu-12" not in hosts
+    assert (outcome == "attributed") == has_resumed
+
+
+@pytest.mark.parametrize("order", list(permutations(["gpu-11", "gpu-12", "gpu-13"]))[1:])
+def test_a_task_is_on_the_host_that_had_it_last(tmp_path, order):
+    lines, now = [], ["gpu-11", "gpu-12", "gpu-13"]
+    for task, host in enumerate(order):
+        lines += under(f"{task}: ", first_start(host, task, True))
+    for task, host in enumerate(now):
+        own = ends(host, 1, raised("KeyError: 'ids'", 2), "09:00:50", 8000) if task == 1 else None
+        lines += under(f"{task}: ", last_start(host, task, own))
+    assert judged(tmp_path, {"slurm-61.out": lines}) == ("attributed", ("gpu-12",))
+
+
+@pytest.mark.xfail(strict=True, reason="no line names the host that the last run had")
+def test_a_task_whose_new_host_said_nothing_is_not_put_on_its_old_one(tmp_path):
+    lines = []
+    for task, host in enumerate(["gpu-11", "gpu-12", "gpu-13"]):
+        lines += under(f"{task}: ", first_start(host, task, True))
+    for task, host in enumerate(["gpu-11", "gpu-20", "gpu-13"]):
+        lines += under(f"{task}: ", last_start(host, task, [] if task == 1 else None))
+    assert judged(tmp_path, {"slurm-61.out": lines}) != ("attributed", ("gpu-12",))

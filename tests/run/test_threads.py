@@ -203,6 +203,22 @@ dist.barrier()
     assert path.with_suffix(".py.seen").read_text() == "new_group"
 
 
+def test_a_group_that_is_refused_at_once_is_no_wait_given_up(run, tmp_path):
+    text = """
+dist.init_process_group("gloo")
+for state in ("loading", "running"):
+    try:
+        dist.new_group(backend="mpi")
+    except RuntimeError:
+        at = published()
+        assert (at.state, at.pending, at.allowed_s > 0) == (state, (), state == "loading")
+    else:
+        raise AssertionError("this build has MPI")
+    dist.barrier()
+"""
+    assert run("--nproc-per-node=2", script(tmp_path, PRELUDE + text)).wait() == 0
+
+
 def test_our_own_timer_ends_the_wait_for_a_second_world(run, tmp_path):
     text = """
 dist.init_process_group("gloo")

@@ -5,12 +5,12 @@ two of them ties them together, as NCCL's "Init" lines and torchrun's summary do
 """
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
-from firstfault.analyze import layout, names, paths, renumbering
+from firstfault.analyze import layout, lives, names, paths, renumbering
 from firstfault.analyze.collect import Collected
 from firstfault.analyze.dumps import MAX_RANKS
 from firstfault.analyze.jobfile import JobFile
@@ -58,10 +58,15 @@ class Identities:
         ties.ranks = max([ties.ranks, *(rank + 1 for rank in ranked_files if rank is not None)])
         self._read_group_ranks()
         self._read_tasks(ties)
-        self._former, lost = renumbering.former(self.lines, self.names.hosts)
+        listed = described.hosts if described else ()
+        self._former, lost = renumbering.former(self.lines, self.names.hosts, listed)
         self._tie(collected, ties)
         ties.ran -= lost
-        self.layout, self.contradiction = layout.place(ties, self.names.hosts, described)
+        # These had a rank that another host has had since, or may have.
+        left = lost & {host for host, _ in self._former}
+        named = [host for host in self.names.hosts if host not in left]
+        self.layout, self.contradiction = layout.place(ties, named, described)
+        self.left_behind = left - self.layout.by_host.keys()
         resolved: dict[Who, Who] = {}
         for line in self.lines:
             if (who := resolved.get(line.who)) is None:
@@ -161,7 +166,7 @@ class Identities:
         tasked = {line.who for line in self.lines if line.who.task is not None}
         if not tasked:
             return
-        hosts = {who.task: who.host for who in tasked if who.host and who.task is not None}
+        hosts = _hosts_of_tasks(self.lines)
         highest = max((line.who.rank or 0 for line in self.lines), default=0)
         launchers = any(who.rank not in (None, who.task) for who in tasked) or any(
             line.who.local_rank is not None or line.kind == "launched" for line in self.lines
@@ -169,9 +174,9 @@ class Identities:
         one_each = len(set(hosts.values())) == len(hosts)
         if one_each and len(hosts) > 1:
             launchers |= max(highest, ties.ranks - 1) >= 2 * len(hosts) > max(hosts) + 1
-        for who in tasked if launchers and one_each else ():
-            if who.task is not None:
-                ties.order[hosts.setdefault(who.task, f"{UNNAMED}task {who.task}")] = who.task
+        tasks = sorted({who.task for who in tasked if who.task is not None})
+        for each in tasks if launchers and one_each else ():
+            ties.order[hosts.setdefault(each, f"{UNNAMED}task {each}")] = each
         for line in self.lines:
             if (task := line.who.task) is not None:
                 line.who = line.who.over(Who(hosts.get(task, ""), None if launchers else task))
@@ -207,6 +212,18 @@ class Identities:
         ties.ran.discard("")
         ties.size_is_stated = bool(collected.dumps) or stated >= ties.ranks
         ties.ranks = max(ties.ranks, stated)
+
+
+def _hosts_of_tasks(lines: Sequence[Line]) -> dict[int, str]:
+    """A requeue may give a task another host. Then only the latest word counts, if it is recent."""
+    named = [
+        (task, line) for line in lines if line.who.host and (task := line.who.task) is not None
+    ]
+    hosts = {task: line.who.host for task, line in named}
+    if all(hosts[task] == line.who.host for task, line in named):
+        return hosts
+    named.sort(key=lambda each: each[1].note.last)
+    return {task: line.who.host for task, line in named if not lives.is_stepped_past(line)}
 
 
 def _tasks(listed: str) -> list[int]:

@@ -53,13 +53,16 @@ def before_the_last(lines: Sequence[Line]) -> set[Line]:
                 if x.log is end.log
                 if x.note.last <= end.note.last or (x.note.is_exit and x.note.last < summary_until)
             )
-    return found
+    return found.union(filter(is_stepped_past, lines)) if found else found
+
+
+def is_stepped_past(line: Line) -> bool:
+    return line.note.is_exit and line.note.steps_after >= RIDDEN_OUT_STEPS
 
 
 def _shows_a_restart(ends: Sequence[Line]) -> bool:
     """A stop and then a failure may be of one life."""
-    stepped_on = any(end.note.steps_after >= RIDDEN_OUT_STEPS for end in ends)
-    return stepped_on or any(map(_is_a_failure, ends[:-1]))
+    return any(map(is_stepped_past, ends)) or any(map(_is_a_failure, ends[:-1]))
 
 
 def _by_host(lines: Sequence[Line]) -> dict[str, list[Line]]:

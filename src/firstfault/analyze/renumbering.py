@@ -2,16 +2,17 @@
 
 Each start numbers the hosts anew, so with a standby or after a requeue a rank may move. A host's
 last life says which ranks it has. A host that was lost has no later life, and shows only in that
-another has its rank. No clock is compared.
+another has its rank. If nothing shows which of the two came later, it is neither's.
 """
 
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING
 
 from firstfault.analyze import layout, lives
+from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 
 if TYPE_CHECKING:
     from firstfault.analyze.identities import Line
@@ -19,27 +20,50 @@ if TYPE_CHECKING:
 Seat = tuple[str, int]  # a host, and a rank that a line puts on it
 
 
-def former(lines: Sequence[Line], hosts: Iterable[str]) -> tuple[set[Seat], set[str]]:
+def former(
+    lines: Sequence[Line], hosts: Iterable[str], listed: Collection[str]
+) -> tuple[set[Seat], set[str]]:
     """The seats that are not of the last start, and the hosts that may have had no part in it.
 
-    Of two hosts that claim a rank, it is the one's that saw the job fail. If both did, neither's.
+    `listed` are those of the job file, which may be of any start.
     """
     if not (earlier := lives.before_the_last(lines)):
         return set(), set()
     ranked = ((line, line.who.rank) for line in lines if line.who.host)
     seated = {line: (line.who.host, rank) for line, rank in ranked if rank is not None}
-    ended = {x.who.host for x in lines if x.role != "benign" and x not in earlier}
-    current = set(seated.values())
+    last = [line for line in lines if line not in earlier]
+    ended = {line.who.host for line in last if line.role != "benign"}
+    ran_again = {line.who.host for line in earlier} & {line.who.host for line in last}
+    current, ousted = set(seated.values()), set[str]()
     if not _fit(seated):
         claims: dict[int, set[str]] = defaultdict(set)
         for host, rank in (seat for line, seat in seated.items() if line not in earlier):
             claims[rank].add(host)
-        holders = ((by & ended or by, rank) for rank, by in claims.items())
-        current = {(min(by), rank) for by, rank in holders if len(by) == 1}
+        signs = ran_again, _at_the_last_step(last, ran_again), set(listed), ended
+        stamps = {x.who.host: x.stamp for x in sorted(last, key=lambda x: x.note.last) if x.stamp}
+        ousted = ousted.union(*(by - {_holder(by, signs, stamps)} for by in claims.values()))
+        current = {(host, rank) for rank, by in claims.items() for host in by - ousted}
     seats = set(seated.values()) - current
-    stayed = {host for host, _ in current}.union(line.who.host for line in earlier)
-    stayed |= ended - {host for host, _ in seats}
-    return seats, set(hosts) - stayed
+    stayed = {host for host, _ in current} | ran_again | (ended - {host for host, _ in seats})
+    return seats, ousted | (set(hosts) - stayed)
+
+
+def _at_the_last_step(last: Sequence[Line], ran_again: set[str]) -> set[str]:
+    steps = {(x.who.host, x.number("step")) for x in last if x.kind == "progress"}
+    reached = {step for host, step in steps if host in ran_again}
+    return {host for host, step in steps if step in reached}
+
+
+def _holder(claimants: set[str], signs: Iterable[set[str]], stamps: Mapping[str, Stamp]) -> str:
+    """The one that these signs single out, the best first. Clocks can only put that in doubt."""
+    left = claimants
+    for sign in signs:
+        left = left & sign or left
+    if len(left) > 1:
+        return ""
+    own = stamps.get(host := min(left))
+    others = filter(None, map(stamps.get, claimants - left))
+    return "" if own and any(each.since(own) > CLOCK_SLACK_S for each in others) else host
 
 
 def _fit(seated: dict[Line, Seat]) -> bool:

@@ -137,6 +137,7 @@ class Stories:
         self._outlived = self.clocks.outlived(
             [x for x in errors if not (_is_record(x) and x.stamp)]
         ) | lives.outlived([x for x in identities.lines if not _is_record(x)], self.layout)
+        self._outlived.update(x for x in errors if x.who.host in identities.left_behind)
         failed = {x.log.path for x in errors if x.note.is_exit and not self._follows_a_stop(x)}
         # No process had failed when these orders came, so the job was stopped from outside.
         self._from_outside = {

@@ -21,10 +21,9 @@ from firstfault.evidence.positions import RankState
 from firstfault.job.channels import group_channel
 from firstfault.rank.run_folder import STORE_VARIABLE, VARIABLE
 from firstfault.rank.watch import groups, shortcut
-from firstfault.rank.watch.cpu import blocked
 from firstfault.rank.watch.observer import has_communicated, hide_from_compiler, observer
 from firstfault.rank.watch.publisher import publisher
-from firstfault.rank.watch.tracker import Part
+from firstfault.rank.watch.tracker import Call, Part
 
 # In a rendezvous, a rank's own error, such as a port in use, comes at once. A time-out does not.
 OWN_ERROR_S = 2.0
@@ -177,18 +176,18 @@ def _meet(state: RankState, given: Mapping[str, Any], init: Callable[[], Any]) -
     rank.claim()
     part = Part(group_channel("join", range(rank.ranks)), "init_process_group")
     call = rank.tracker.begin((part,), groups.passed_s(given.get("timeout")), state=state)
+    return _await_members(call, init, dist.DistError)
+
+
+def _await_members(call: Call, meet: Callable[[], Any], gives_up_by: type[Exception]) -> Any:
+    (tracker := publisher().tracker).block(call)
     try:
-        result = init()
+        result = meet()
     except BaseException as error:
         waited = time.monotonic() - call.began_s > OWN_ERROR_S
-        give_up = (
-            rank.tracker.fail
-            if waited and isinstance(error, dist.DistError)
-            else rank.tracker.withdraw
-        )
-        give_up(call)
+        tracker.give_up(call, by_a_peer=waited and isinstance(error, gives_up_by))
         raise
-    rank.tracker.complete(call)
+    tracker.complete(call)
     return result
 
 
@@ -217,7 +216,9 @@ def _join(ranks: list[int], timeout: Any, join: Callable[[], Any]) -> Any:
     tracker = publisher().tracker
     state = "running" if has_communicated() else tracker.state  # it does not end the start-up
     part = Part(group_channel("join", sorted(ranks)), "new_group")
-    return blocked(tracker, tracker.begin((part,), groups.passed_s(timeout), state=state), join)
+    return _await_members(
+        tracker.begin((part,), groups.passed_s(timeout), state=state), join, RuntimeError
+    )
 
 
 def _set_timeout(plain: Any, timeout: Any, group: Any = None) -> None:
