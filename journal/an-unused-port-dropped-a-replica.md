@@ -12,7 +12,4 @@ But where probes take another port than training does, a port that has really di
 longer sit out as cut off, and the whole job could wait for the verdict. That is the likelier fault, so the change was not kept. It also failed
 `test_a_port_that_is_down_drops_its_replica_at_once_only_if_knocks_fail_too`.
 
-**Left to try.** Count one unbroken outage of a port only once toward a flaky host's verdict. The simulator has no host with two used ports, so it
-cannot show whether a dead one would then still be named in time.
-
-**Test.** `tests/virtual/test_ports.py`, as an expected failure.
+**Test.** `tests/virtual/test_ports.py`, as an expected failure. The flaky verdict [is fixed](one-port-made-its-host-flaky.md).

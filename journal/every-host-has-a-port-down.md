@@ -19,4 +19,5 @@ simulator has a new line for it, `unused_port_down`.
 
 **What remains.** In one of those, a GPU dies with no record in an operation with a host whose unused port has just fallen.
 A [used port that probes bypass](a-used-port-that-was-excused.md) leaves the same reports, and must be named. Likewise, if such
-a host is one end of a dead path, it is named alone. The other two [began with a sit-out](an-unused-port-dropped-a-replica.md).
+a host is one end of a dead path, it is named alone. In another, a host was [named as flaky](one-port-made-its-host-flaky.md), which is fixed.
+In the last, a port fell in a shared pause, and its host was named for that pause after [it sat out](an-unused-port-dropped-a-replica.md).

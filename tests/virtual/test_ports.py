@@ -20,6 +20,17 @@ def test_only_the_host_that_is_off_the_network_is_named(kind, elastic):
     assert named(fault(kind, "h1", at_s=0.1), elastic=elastic) == {"h1"}
 
 
+def test_one_port_that_stays_down_does_not_make_its_host_flaky():
+    scenario = scene(
+        fault("benign_error", "h0", code="unused_port_down", at_s=1.2),
+        fault("path_blackhole", "h1", "h3", one_way=True, at_s=3.8),
+        job={"tp": 1, "pp": 1, "dp": 4, "ranks_per_host": 1},
+        timing={"step_s": 10.0, "pass_s": 10.0, "collective_timeout_s": 300.0, "resync_s": 1.0},
+        duration_s=30,
+    )
+    assert outcome_of(scenario).verdicts == []
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_host_that_shares_an_operation_with_a_gpu_that_died_unseen_is_not_named():
     dead = fault("gpu_fatal", "h1", at_s=0.3, step_phase="allreduce", report_delay_s=9)

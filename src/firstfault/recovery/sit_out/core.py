@@ -108,6 +108,7 @@ class SitOuts:
         reason = "; ".join(f"{host}: {why}" for host, why in named[:REASONS_GIVEN])
         hosts = tuple(dict.fromkeys(cause.host for cause in named))
         is_lone_outage = len(hosts) == 1 and hosts == tuple(self._reach.away)
+        is_lone_outage = is_lone_outage and not self._reach.has_been_out_for_its_port(hosts[0])
         upset = hosts[0] if is_lone_outage or [cause.why for cause in named] == [UNFORMED] else ""
         weak = [
             host for host in self._reach.weak if not replicas.isdisjoint(state.replicas_on([host]))

@@ -116,7 +116,7 @@ class Reach:
         self._unheard: dict[str, int] = {}  # host -> the job's step when it last gave any sign
         self._back_at_s: dict[str, float] = {}  # of hosts that have just been heard again
         self._slack = _Slack()
-        self._unplugged: dict[str, None] = {}
+        self._unplugged: dict[str, bool] = {}  # whether it has been out of the view since
         self._probes: dict[str, tuple[Probe, ...]] = {}  # by prober
         self._unanswered: dict[str, tuple[str, ...]] = {}  # by the host that knocks
         self._asked_at_s: dict[str, float] = {}  # by target
@@ -154,7 +154,7 @@ class Reach:
             self._back_at_s[host] = now_s
             self._slack.on_false_alarm(self._roster.timing.heartbeat_s, now_s)
         if beat.unplugged:
-            self._unplugged[host] = None
+            self._unplugged.setdefault(host, False)
         elif self._unplugged:
             self._unplugged.pop(host, None)
         if beat.unanswered:
@@ -175,6 +175,10 @@ class Reach:
         self._heard_at_s[host] = now_s
         self._heard_at_s.move_to_end(host)
         return True
+
+    def has_been_out_for_its_port(self, host: str) -> bool:
+        """Whether one that is down now has been so ever since its replica last sat out."""
+        return self._unplugged.get(host, False)
 
     def is_heard(self, host: str) -> bool:
         return host in self._heard_at_s
@@ -199,6 +203,7 @@ class Reach:
             self.reached, self.weak = set(), self._weak_links.look((), now_s)
             self.in_doubt = False
             return []
+        self._unplugged = {h: out or not self._trains(h) for h, out in self._unplugged.items()}
         failed, passed = self._results()
         reached = set(passed)
         failing = ((host, by) for host in filter(self.is_heard, failed) for by in failed[host])
