@@ -1,10 +1,13 @@
 """No twin loads the state, so nothing shows how long a joiner's `load_state_dict` should take."""
 
-from tests.pytorch.test_places import job, pytestmark  # noqa: F401
-from tests.run.conftest import run  # noqa: F401
+import pytest
+
+from tests.run.conftest import needs_torch
+
+pytestmark = [pytest.mark.job, needs_torch]
 
 
-def test_a_joiner_whose_load_outlasts_the_stall_limit_is_not_named(job):  # noqa: F811
+def test_a_joiner_whose_load_outlasts_the_stall_limit_is_not_named(job):
     done = job(
         """
         if job.generation:
