@@ -14,7 +14,7 @@ two, or a clock says otherwise, it goes to neither. A host that lost its rank is
 **What went wrong on the way.** A first version convicted the lost host, at first in two runs of the tester's script, and then if it had logged no known line.
 Another independent model tester found two bugs in the second. A replaced host's old failure now stood on its own host and convicted it (tools-i3). And a task's
 host in a shared file was taken from a set, so it varied with Python's hash seed, which had before only varied an ambiguous verdict (tools-i4). The latest line
-now gives it.
+now gives it. Runs that had the same pids, as in a container, at first read as one.
 
 **What is open.** That tester's generator wrote 500 folders, of one to three runs each. `analyze` convicted a sound host in 31 before these fixes, and does in
 13 of those still. Six that were exact no longer are, and 19 more are. Most of the 13 have a file for each rank, whose lives no launcher's line divides. In the

@@ -4,7 +4,9 @@ from itertools import permutations
 
 import pytest
 
+from firstfault.analyze.report import analyze
 from tests.analyze.collected import raised, reset, steps, timed_out, torchrun, under
+from tests.analyze.test_collected import saved
 from tests.analyze.test_innocents import judged
 
 BAD = "ValueError: a record of the wrong length"
@@ -79,6 +81,17 @@ def test_a_replaced_hosts_failure_is_not_the_last_runs(tmp_path, has_resumed):
     outcome, hosts = judged(tmp_path, files)
     assert "gpu-12" not in hosts
     assert (outcome == "attributed") == has_resumed
+
+
+def test_nor_is_it_where_both_runs_had_the_same_pids(tmp_path):
+    again = ends("gpu-11", 0, reset(0) + reset(1), "09:00:51", 6000)
+    files = {
+        "gpu-11/train.log": first_start("gpu-11", 0, True) + steps(600) + again,
+        "gpu-12/train.log": steps() + torchrun(1, 0, -9, "09:00:41", "gpu-12", 6000),
+        "gpu-20/train.log": steps(600) + ends("gpu-20", 1, raised(BAD, 2), "09:00:50", 6000),
+    }
+    (finding,) = analyze(saved(tmp_path, files)).verdict.findings
+    assert (finding.rule, finding.hosts) == ("own_exception", ("gpu-20",))
 
 
 @pytest.mark.parametrize("order", list(permutations(["gpu-11", "gpu-12", "gpu-13"]))[1:])

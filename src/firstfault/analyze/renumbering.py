@@ -27,13 +27,14 @@ def former(
 
     `listed` are those of the job file, which may be of any start.
     """
-    if not (earlier := lives.before_the_last(lines)):
+    earlier, ran_again = lives.before_the_last(lines), lives.failed_alike_again(lines)
+    if not (earlier or ran_again):
         return set(), set()
     ranked = ((line, line.who.rank) for line in lines if line.who.host)
     seated = {line: (line.who.host, rank) for line, rank in ranked if rank is not None}
     last = [line for line in lines if line not in earlier]
     ended = {line.who.host for line in last if line.role != "benign"}
-    ran_again = {line.who.host for line in earlier} & {line.who.host for line in last}
+    ran_again |= {line.who.host for line in earlier} & {line.who.host for line in last}
     current, ousted = set(seated.values()), set[str]()
     if not _fit(seated):
         claims: dict[int, set[str]] = defaultdict(set)
