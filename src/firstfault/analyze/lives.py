@@ -58,12 +58,11 @@ def before_the_last(lines: Sequence[Line]) -> set[Line]:
 
 def failed_alike_again(lines: Sequence[Line]) -> set[str]:
     """The hosts with steps between two failures that read as one, since a container reuses pids."""
-    steps = {(x.who.host, x.log.path): x.note.last for x in lines if x.kind == "progress"}
     return {
         x.who.host
         for x in lines
         if x.who.host and _is_torchruns(x) and _is_a_failure(x)
-        if x.note.first < steps.get((x.who.host, x.log.path), 0) < x.note.last
+        if x.note.repeats > 1 and x.note.first == x.note.last  # as steps leave a note
     }
 
 
