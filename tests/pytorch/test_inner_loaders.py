@@ -7,6 +7,7 @@ import pytest
 
 pytest.importorskip("torchdata")
 
+from torch.utils.data import DistributedSampler
 from torchdata import nodes
 from torchdata.stateful_dataloader import StatefulDataLoader
 
@@ -134,8 +135,9 @@ def test_an_iterator_that_shows_a_load_only_at_its_next_item_is_noted_as_loaded(
         own.restore(own.top)
 
 
+@pytest.mark.parametrize("count", [1, 3])
 @pytest.mark.parametrize("follows", [True, False])
-def test_a_replica_starts_again_if_an_iterator_of_another_kind_does_not_go_back(follows):
+def test_a_replica_starts_again_if_an_iterator_of_another_kind_does_not_go_back(follows, count):
     class Cursor:
         def __init__(self, data):
             self.data, self.at = data, data.at
@@ -150,6 +152,19 @@ def test_a_replica_starts_again_if_an_iterator_of_another_kind_does_not_go_back(
 
     own = Own([data := Data(at=0)])
     items, state = iter(data), own.dump()
-    next(items), own.dropped(), own.rewind(state), next(items)
+    next(items), own.dropped(), own.rewind(state), [next(items) for _ in range(count)]
     with nullcontext() if follows else pytest.raises(RuntimeError, match="starts again"):
         own.check_repeated()
+
+
+def test_a_pass_that_is_resumed_keeps_the_order_of_its_epoch():
+    def begin(state=b""):
+        sampler = DistributedSampler(range(9), 1, 0)
+        module = Module(StatefulDataLoader(range(9), sampler=sampler))
+        (own := Own([module])).restore(state)
+        sampler.set_epoch(3)
+        return map(int, module.open()), own
+
+    batches, own = begin()
+    next(batches)
+    assert list(begin(own.dump())[0]) == list(batches)

@@ -249,6 +249,7 @@ def test_a_step_that_makes_up_has_the_number_of_the_batch_that_counted(job):
                 note(counted=step.batches.get(1)) if job.replica == 0 else None
                 if (step.number, job.replica) == (4, 1):
                     die_once()
+                assert step.batches[job.replica] == step.batch
                 used.batches.append(step.batch)
             if until_whole(step, after=4):
                 break
@@ -256,3 +257,29 @@ def test_a_step_that_makes_up_has_the_number_of_the_batch_that_counted(job):
     """)
     counted = [note["counted"] for note in done.notes if note.get("counted")]
     assert done.status == 0 and [n["used"] for n in done.notes if "used" in n] == [counted]
+
+
+@pytest.mark.parametrize("place", ["at", "self.at"])
+def test_a_batch_that_was_fetched_ahead_is_used_once_in_a_later_loop(job, place):
+    text = f"""
+        class Stream(firstfault.torch.Counts):
+            def __iter__(self):
+                for at in range(self.at, 1000):
+                    self.at = {place} + 1
+                    yield self.at - 1
+
+        job.track(model, optimizer, counts, own=[stream := Stream(at=0)])
+        item = next(items := iter(stream))
+        for epoch in range(2):
+            for step in job.steps(math.inf if epoch else 5, manual=True):
+                with step:
+                    use(step, item)
+                if step.committed:
+                    if (step.number, job.replica) == (3, 1):
+                        die_once()
+                    item = next(items)
+                if epoch and until_whole(step, after=4):
+                    break
+        end()
+    """
+    assert_each_is_used_once(job(counting(text)), past=5)

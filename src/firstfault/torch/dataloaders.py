@@ -163,8 +163,16 @@ def draws_a_pass(generator: Any) -> bool:
 def state_of(loader: Any) -> Any:
     made = loader._iterator
     waiting = vars(loader).get("next_iter_state") if made is None else _unread_state(made)
-    state = waiting or loader.state_dict()
-    draw = None if waiting else vars(loader).get("firstfault_draw")
+    return waiting or _with_order(loader, loader.state_dict())
+
+
+def show_order(loader: Any) -> None:
+    """For a loader whose state another object passes on."""
+    loader.state_dict = lambda: _with_order(loader, type(loader).state_dict(loader))
+
+
+def _with_order(loader: Any, state: Any) -> Any:
+    draw = vars(loader).get("firstfault_draw")
     return state | {_ORDER: draw.source} if draw and draw.source is not None else state
 
 

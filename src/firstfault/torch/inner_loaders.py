@@ -28,15 +28,20 @@ class InnerLoaders:
     def __init__(self, holder: object, tracked: Collection[object]) -> None:
         self._holder, self._tracked = holder, tracked
         self._loaders: list[Any] = []
+        self.mend()
 
     def __bool__(self) -> bool:
         return bool(self._find())
 
-    @contextmanager
-    def loading(self) -> Iterator[None]:
+    def mend(self) -> None:
         self._loaders = self._find()
         for each in filter(_is_stateful, self._loaders):
             dataloaders.mend_loads(each, self._tracked)
+            dataloaders.show_order(each)
+
+    @contextmanager
+    def loading(self) -> Iterator[None]:
+        self.mend()
         held = [(each, vars(each).get("_iterator")) for each in self._loaders]
         yield
         for loader, iterator in held:

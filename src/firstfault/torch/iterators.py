@@ -17,6 +17,7 @@ from typing import Any
 import torch
 
 from firstfault.torch import digests, skeleton, snapshot
+from firstfault.torch.cursors import Cursor
 from firstfault.torch.rounds import enclosing_fors
 
 MAX_WRAPPERS = 6
@@ -75,7 +76,7 @@ class Source(Shown):
         self._resume: tuple[Callable[[], bool], Callable[[], None]] | None = None
         self._as_left = b""  # while that is set, its digest after the latest load or item
         self.is_in_use = self.is_at_a_start = False
-        self.is_opaque = False  # it has given an iterator that no generator can stand for
+        self.cursor: Cursor | None = None  # its latest iterator, if no generator can stand for that
         plain = self._plain_iter = kind.__iter__
 
         @wraps(plain)
@@ -83,7 +84,9 @@ class Source(Shown):
             made: Iterator[Any] = plain(each)
             is_ours = each is iterable and _is_plain(made)
             self.is_in_use |= is_ours
-            self.is_opaque |= each is iterable and not is_ours
+            if each is iterable:
+                is_mended = is_ours or type(made).__module__.startswith(("torch.", "torchdata."))
+                self.cursor = None if is_mended else Cursor(made, self._digest)
             return self._items(made) if is_ours else made
 
         kind.__iter__ = iterate
@@ -105,6 +108,8 @@ class Source(Shown):
     def counted(self) -> None:
         """All that has been read so far is used."""
         self._is_counted = True
+        if self.cursor:
+            self.cursor.counted()
 
     def loaded_back(self, load: Callable[[], None] | None) -> None:
         """`load` does that again."""

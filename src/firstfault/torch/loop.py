@@ -17,6 +17,7 @@ from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
+from typing import TypeVar
 
 import torch
 from msgspec.structs import replace
@@ -40,18 +41,21 @@ from firstfault.torch.refusal import RefusalError, refusal_behind
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.step import Step
 
+K = TypeVar("K")
+V = TypeVar("V")
 
-class _OrEarlier(dict[str, float]):
-    """A metric that is not among them can still be read, by a line that counts on it."""
 
-    def __init__(self, means: dict[str, float], earlier: dict[str, float]) -> None:
-        super().__init__(means)
+class _OrEarlier(dict[K, V]):
+    """A metric or a batch that is not among them can still be read, by a line that counts on it."""
+
+    def __init__(self, present: dict[K, V], earlier: dict[K, V]) -> None:
+        super().__init__(present)
         self._earlier = earlier
 
-    def __missing__(self, name: str) -> float:
-        return self._earlier[name]
+    def __missing__(self, key: K) -> V:
+        return self._earlier[key]
 
-    def __reduce__(self) -> tuple[type, tuple[()], None, None, Iterator[tuple[str, float]]]:
+    def __reduce__(self) -> tuple[type, tuple[()], None, None, Iterator[tuple[K, V]]]:
         """The script may keep it in its state, which must be plain."""
         return OrderedDict, (), None, None, iter(self.items())
 
@@ -314,6 +318,9 @@ class Loop:
         reports = zip(answer.members, average.reports, strict=True)
         left_out = [replica for replica, report in reports if report.place.makes_up]
         step.batches = course.use(answer.members, answer.joined, left_out)
+        if left_out:
+            earlier = {r: course.last_batch[r][1] for r in left_out if r in course.last_batch}
+            step.batches = _OrEarlier(step.batches, earlier)
         self._record(average, answer.members, step)
         state.unapplied = set() if self._automatic else set(offer.parameters)
         point.is_stopped = self.is_over = answer.stop

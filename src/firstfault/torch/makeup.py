@@ -56,8 +56,9 @@ class MakeUp:
 
     def go_back(self, course: Course, own: Own) -> None:
         """Before the script's lines."""
-        before, _ = self._batch(course)
+        before, after = self._batch(course)
         own.restore(before)
+        own.take_iterators_back(course.moves_late(self._replica) - own.differing(before, after))
         if self._runtime.shard == 0:
             self._runtime.say(
                 f"replica {self._replica} reads its last batch again, to run the lines after it; "

@@ -18,6 +18,7 @@ from msgspec import Struct
 from torch.utils.data import DataLoader
 
 from firstfault.torch import dataloaders, digests, iterators, skeleton, snapshot
+from firstfault.torch.cursors import Cursor
 from firstfault.torch.given import Given
 from firstfault.torch.inner_loaders import InnerLoaders
 from firstfault.torch.laps import Lap
@@ -71,6 +72,8 @@ class Own:
         """At a loop's start. Not at `track`, since asking a loader for its state may start it."""
         for source in filter(None, self._sources):
             source.stop_resuming()
+        for inner in self._inner:
+            inner.mend()
         try:
             self.first = self.top = self.dump()
             if self.first:
@@ -199,16 +202,28 @@ class Own:
                 # One that counts what it has given leaves the same state after another item.
                 is_lost = any(map(iterators.keeps_a_place, readers))
                 self._to_repeat[index] = None if is_lost else self._digests()[index]
-            elif (source := self._sources[index]) and source.is_opaque and not self._inner[index]:
-                self._to_repeat[index] = self._digests()[index]
+            elif cursor := self._cursor(index):
+                cursor.expect_a_repeat()
 
     def is_read_by_a_generator(self) -> bool:
         return any(map(self._unfollowed_readers, range(len(self.objects))))
 
     def can_go_back(self, data: bytes) -> bool:
         """Whether the script would then read again what it read from there."""
-        readers = (self._unfollowed_readers(index) for index in self.differing(data))
-        return not any(each.gi_suspended for some in readers for each in some)
+        moved = self.differing(data)
+        readers = (each for index in moved for each in self._unfollowed_readers(index))
+        return not (any(each.gi_suspended for each in readers) or any(map(self._cursor, moved)))
+
+    def take_iterators_back(self, which: Collection[int]) -> None:
+        """To where their objects are. One that has fetched ahead may have been left past that."""
+        data = self.dump()
+        for index, source in enumerate(self._sources):
+            if source and index in which:
+                source.loaded_back(partial(self._load, index, data))
+
+    def _cursor(self, index: int) -> Cursor | None:
+        source = self._sources[index]
+        return source.cursor if source and source.cursor and not self._inner[index] else None
 
     def _unfollowed_readers(self, index: int) -> list[Any]:
         each, source = self.objects[index], self._sources[index]
@@ -219,6 +234,9 @@ class Own:
     def check_repeated(self) -> None:
         """Before a gradient is offered. Only a new process can take such a generator back."""
         to_repeat, self._to_repeat = self._to_repeat, {}
+        for index, source in enumerate(self._sources):
+            if source and source.cursor and source.cursor.has_skipped:
+                to_repeat[index] = None
         for index, digest in to_repeat.items():
             if self._digests()[index] != digest:
                 raise RuntimeError(
