@@ -166,3 +166,18 @@ def test_a_rerun_finds_its_epoch_however_a_total_is_counted_from_the_step(job):
     """
     notes = [note for run in ("first", "again") for note in job(text, run, hosts=1).notes]
     assert [note["epoch"] for note in notes] == [step // 10 for step in range(40)]
+
+
+def test_a_raised_total_stands_though_the_script_keeps_the_step_for_a_report(job):
+    text = """
+        job.track(model, optimizer)
+        def train_until(total):
+            first, began_s = job.step, time.monotonic()
+            for step in job.steps(total):
+                with step:
+                    train(step)
+        train_until(5)
+        train_until(int(sys.argv[1]))
+        note()
+    """
+    assert [job(text, total, hosts=1).notes[-1]["step"] for total in (10, 15)] == [10, 15]

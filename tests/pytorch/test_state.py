@@ -760,3 +760,23 @@ def test_a_scripted_module_can_be_tracked_and_copied():
     source.mark(by_content=True)
     target.load(source.snapshot(Course()))
     assert target.digest() == source.digest() and len(target.buffers()) == 3
+
+
+def test_an_iterator_goes_on_to_a_batch_that_a_stale_twin_had_not_told_of():
+    own = Own([stream := Stream(at=0)])
+    states = []
+    for stream.at in range(3):
+        states.append(own.dump())
+    own.restore(states[1]), own.begin(), own.restore(states[0])
+    next(items := iter(stream)), own.rewind(states[1])  # the warm-up
+    own.top = b""
+    own.rewind(states[2]), own.come_to_top()
+    assert next(items) == 2
+
+
+def test_an_iterator_that_was_left_ahead_of_its_object_is_taken_back_to_make_up():
+    own = Own([stream := Stream(at=1)])
+    after = own.dump()
+    next(items := iter(stream)), own.restore(after), own.begin(), own.rewind(after)
+    own.come_to_top(), own.take_iterators_back({0}), own.counted()
+    assert next(items) == 1

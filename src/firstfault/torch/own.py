@@ -148,7 +148,7 @@ class Own:
             redone = _differing(rewound, self._digests())
             self.restore(self.top, but=redone)
             for source in (self._sources[index] for index in self._unread - redone):
-                if source:
+                if source and self.top:  # or it has heard of a later batch, and was loaded to that
                     source.loaded_back(None)  # its iterator is where it was
         self._as_rewound, self._unread, self.top = None, frozenset(), self.dump()
 

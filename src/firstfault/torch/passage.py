@@ -118,6 +118,8 @@ class Passage:
 
     def steps(self, frame: FrameType, total: int, manual: bool) -> Steps:
         call = Call.at(frame, total, self._phases.begun, self._tracked)
+        if self.start:
+            self.start.note_total(frame)
         self._load_for_lap(call)
         return Steps(partial(self._steps, call, manual), partial(self._note_lap, call))
 

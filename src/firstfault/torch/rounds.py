@@ -144,16 +144,29 @@ def is_counted_from(frame: FrameType, attribute: str) -> bool:
     )
 
 
-def is_kept(frame: FrameType, attribute: str) -> bool:
-    """Whether it keeps or passes on that attribute, and does not just test or divide it."""
-    return any(
-        isinstance(part, ast.Attribute) and (part.attr, part.lineno) == (attribute, frame.f_lineno)
-        for statement in statements_around(frame)[:1]
-        for node in ast.walk(statement)
-        if not isinstance(node, ast.Compare | ast.If | ast.While | ast.BoolOp | ast.UnaryOp)
-        if not isinstance(node, ast.BinOp) or type(node.op) is ast.Add
-        for part in ast.iter_child_nodes(node)
-    ) and not is_only_shown(frame, attribute)
+def keepers_of(frame: FrameType, attribute: str) -> set[str | None]:
+    """The names by which the frame's line keeps that attribute of something, or passes it on."""
+    names: set[str | None] = set()
+    for node in _on_its_line(frame):
+        value = getattr(node, "value", None)
+        parts = ast.walk(value) if isinstance(value, ast.AST) else ()
+        if any(isinstance(each, ast.Attribute) and each.attr == attribute for each in parts):
+            names |= {node.arg} if isinstance(node, ast.keyword) else stored_in(node)
+        if isinstance(node, ast.Attribute) and node.attr == attribute:
+            names.add(path_of(node))
+    return names - {None}
+
+
+def added_to(frame: FrameType) -> set[str | None]:
+    """The names to which the frame's line adds something."""
+    sums = (each for each in _on_its_line(frame) if isinstance(each, ast.BinOp))
+    sides = ((each.left, each.right) for each in sums if type(each.op) is ast.Add)
+    return {path_of(side) for pair in sides for side in pair}
+
+
+def _on_its_line(frame: FrameType) -> Iterator[ast.AST]:
+    nodes = (node for each in statements_around(frame)[:1] for node in ast.walk(each))
+    return (node for node in nodes if getattr(node, "lineno", 0) == frame.f_lineno)
 
 
 def is_only_shown(frame: FrameType, attribute: str) -> bool:

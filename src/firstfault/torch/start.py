@@ -30,7 +30,15 @@ from firstfault.torch.laps import Lap
 from firstfault.torch.own import Late
 from firstfault.torch.phases import Choice, Phases
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.rounds import Kind, hash_of, is_counted_from, is_kept, is_only_shown, text_at
+from firstfault.torch.rounds import (
+    Kind,
+    added_to,
+    hash_of,
+    is_counted_from,
+    is_only_shown,
+    keepers_of,
+    text_at,
+)
 from firstfault.torch.runtime import Runtime
 from firstfault.torch.state import read_course
 from firstfault.torch.world import World
@@ -48,7 +56,7 @@ class Start:
         self._loaded_weights: list[bytes] | None = None
         self._has_checkpoint = self._was_asked = self._is_rerun = False
         self._is_counted_from = False  # since the last call, as in `steps(job.step + 20)`
-        self._kept_step: int | None = None  # what it was told since then, if it may count from that
+        self._keepers: set[str | None] = set()  # the variables that have got `job.step` since then
         self._search: Search | None = None
         self._is_at_latest = self._has_met_latest = self._has_passed_untrained = False
         self._has_passed = self._has_passed_a_call = False
@@ -78,12 +86,15 @@ class Start:
         course = self._point.course
         self._was_asked |= not is_only_shown(asker, "step")
         self._is_counted_from |= is_counted_from(asker, "step")
-        step = course.step
-        if not (self._driver.restores or course.ended):
-            step = max(step - 1, course.calls[-1].step if course.calls else 0)
-        if is_kept(asker, "step"):
-            self._kept_step = step
-        return step
+        self._keepers |= keepers_of(asker, "step")
+        if self._driver.restores or course.ended:
+            return course.step
+        return max(course.step - 1, course.calls[-1].step if course.calls else 0)
+
+    def note_total(self, caller: FrameType) -> None:
+        """At a call of `steps`, such as `steps(first + 10)`."""
+        keepers, self._keepers = self._keepers, set()
+        self._is_counted_from |= bool(keepers) and not keepers.isdisjoint(added_to(caller))
 
     @property
     def may_be_past_latest(self) -> bool:
@@ -207,7 +218,7 @@ class Start:
             return call
         if self._search is None:
             self._search = Search(course.calls, self._runtime.replica, not self._is_rerun)
-        search, is_relative = self._search, self._is_relative(call)
+        search, is_relative, self._is_counted_from = self._search, self._is_counted_from, False
         search.note(call, self._telling_marks(), is_relative, course.step)
         self._is_at_latest = search.is_at_latest()
         self._has_met_latest |= self._is_at_latest
@@ -224,13 +235,6 @@ class Start:
             return None
         self._has_passed_untrained |= is_earlier
         return None if is_earlier else call
-
-    def _is_relative(self, call: Call) -> bool:
-        """Whether its total comes from `job.step`, by the script's text or by its length."""
-        is_counted_from, kept = self._is_counted_from, self._kept_step
-        self._is_counted_from, self._kept_step = False, None
-        lengths = (each.total - each.step for each in self._point.course.calls)
-        return is_counted_from or (kept is not None and call.total - kept in lengths)
 
     def _telling_marks(self) -> tuple[Kind, ...]:
         """The kinds of mark that show, if they are new, that the script is past the job's loop."""
