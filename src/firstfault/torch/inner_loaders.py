@@ -11,6 +11,7 @@ from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from functools import cache, wraps
 from typing import Any
+from weakref import ref
 
 from torch.utils.data import DataLoader
 
@@ -28,6 +29,7 @@ class InnerLoaders:
     def __init__(self, holder: object, tracked: Collection[object]) -> None:
         self._holder, self._tracked = holder, tracked
         self._loaders: list[Any] = []
+        self._renewed: list[Any] = []  # at the latest load
         self.mend()
 
     def __bool__(self) -> bool:
@@ -42,13 +44,21 @@ class InnerLoaders:
     @contextmanager
     def loading(self) -> Iterator[None]:
         self.mend()
-        held = [(each, vars(each).get("_iterator")) for each in self._loaders]
+        self._renewed = []
+        stateful = filter(_is_stateful, self._loaders)
+        made = [(each, ref(each._iterator)) for each in stateful if each._iterator is not None]
         yield
-        for loader, iterator in held:
-            if _is_of_nodes(loader):
-                _load_nodes(loader)
-            elif dataloaders.renew(loader, iterator):
+        for loader in filter(_is_of_nodes, self._loaders):
+            _load_nodes(loader)
+        for loader, held in made:  # it is gone unless the script holds it
+            if dataloaders.renew(loader, held()):
                 dataloaders.hand_out_again(loader, True)
+                self._renewed.append(loader)
+
+    def leave(self) -> None:
+        """The script's next `iter` is for its next loop, even if it has not read on in this one."""
+        while self._renewed:
+            dataloaders.hand_out_again(self._renewed.pop(), False)
 
     def counted(self) -> None:
         for each in filter(_is_stateful, self._loaders):

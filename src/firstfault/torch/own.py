@@ -62,6 +62,8 @@ class Own:
         self._to_repeat: dict[int, bytes | None] = {}  # digests, by object
 
     def leave(self) -> None:
+        for inner in self._inner:
+            inner.leave()
         self._as_left = self._digests()
 
     def moved(self) -> frozenset[int]:
