@@ -173,7 +173,7 @@ def test_a_pass_that_is_resumed_keeps_the_order_of_its_epoch():
 @pytest.mark.parametrize("kind", ["module", "iterable", "batches"])
 def test_the_next_loop_reads_on_or_begins_a_pass_as_if_no_attempt_had_been_dropped(kind):
     script = Script(kind)
-    script.step(), script.own.come_to_top(), script.read()
+    script.step(), script.own.come_to_top(), script.read(), script.read()
     script.own.dropped(), script.own.rewind(script.own.top), script.own.leave()
     script.open()
     assert script.step() == ([2, 3] if kind == "batches" else [0, 1])
