@@ -9,9 +9,10 @@ sit-out lost a batch, with exit 0.
 iterator. Only a loader that was itself in `own=` had that iterator renewed.
 
 **Fix.** Loaders among an object's parts are found at each load, and renewed too
-(`torch/inner_loaders.py`). The holder may ask for a new iterator instead, as `examples/titan.py`
-does, so the next `iter` gives the renewed one until the script has read on. An iterator of any
-other kind that firstfault cannot stand in for is checked as a generator is: if the repeated attempt
-leaves another state, the replica is restarted.
+(`torch/inner_loaders.py`). The holder may ask for a new iterator instead, so the next `iter` gives
+the renewed one until the script has read on. An iterator of another kind is watched
+(`torch/cursors.py`): if its first item after a load moves its object otherwise than before, the
+replica is restarted. The first version compared whole attempts, and so restarted a sound replica
+that read another amount or came to its next epoch (training-i4).
 
 **Tests.** `tests/pytorch/test_inner_loaders.py`, of which 52 cases fail without the fix.

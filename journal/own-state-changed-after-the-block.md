@@ -39,4 +39,4 @@ In these cases the replacement still starts from before the lines.
 - A `zip` has begun its next pass, or the job is in a later loop with other lines or other own state. Going back would undo what the
   lines between did, and they do not run again. `test_so_it_does_after_the_last_batch_of_a_zips_pass` is an expected failure.
 - They move one stream both by fetching ahead and otherwise, so that it looks moved.
-- A generator of the script's own holds the place, so the batch cannot be read again.
+- A generator or an iterator class of the script's own may hold the place, so the batch cannot be read again.

@@ -12,3 +12,7 @@ watched while they were ended.
 **Fix.** The entries are swapped too.
 
 **Test.** `test_a_pass_that_has_ended_its_workers_can_be_loaded_back`, which fails without the fix.
+
+That lost worker was not seen again, so this is a likely cause and no more. One more lead: a tracked
+loader is in a reference cycle, and when the collector frees one, its shutdown takes the whole 5 s
+that it allows a worker.

@@ -181,3 +181,23 @@ def test_a_raised_total_stands_though_the_script_keeps_the_step_for_a_report(job
         note()
     """
     assert [job(text, total, hosts=1).notes[-1]["step"] for total in (10, 15)] == [10, 15]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only two replicas make a draft")
+def test_an_export_outlasts_the_deaths_of_its_lead_and_its_deputy(job, tmp_path):
+    done = job(
+        """
+        job.track(model, optimizer)
+        for epoch in job.phases([1, 2]):
+            for step in job.steps(3 * epoch):
+                with step:
+                    train(step)
+            die_once() if epoch == 1 and job.replica < 2 else None
+            job.write(f"epoch-{epoch}", lambda file: file.write(b"weights"))
+        """,
+        hosts=3,
+        flags=["--no-sit-out"],
+    )
+    if done.status or not (tmp_path / "epoch-2").exists():
+        raise RuntimeError(done.output)
+    assert (tmp_path / "epoch-1").exists()
