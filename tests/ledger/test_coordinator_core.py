@@ -479,7 +479,7 @@ def test_nor_do_they_once_a_record_came_before_any_such_agent():
     site.logs, site.hosts = {name: [] for name in NAMES}, ()
     site.start(*NAMES)
     site.run(2)
-    site.call("c0", "request", records.AddSpares(("s0",)), "add", "ana")
+    site.call("c0", "request", records.Pause(), "pause", "ana")
     site.run(2)
     site.hosts = JOB.hosts
     site.run(15)
