@@ -3,14 +3,16 @@
 import pytest
 from msgspec.structs import replace
 
+from firstfault.recovery import records
+from firstfault.wire.messages import Duty
 from tests.decider.site import Site
 
 
 class Outage(Site):
     """Six replicas of one host each, which are all needed. h0 writes the checkpoints."""
 
-    def __init__(self):
-        super().__init__(pp=1, max_full_restarts=3)
+    def __init__(self, pp=1):
+        super().__init__(pp=pp, max_full_restarts=3)
         self.job = replace(self.job, min_replicas=6)
 
     def _beat(self, host):
@@ -49,3 +51,24 @@ def test_it_loads_nothing_later_of_a_writer_that_may_run_on(writer_is_heard):
     site.wait(0 if writer_is_heard else site.job.policy.join_timeout_s)
     plan = site.state.plans[0]
     assert (plan.scope, plan.or_later, plan.ended) == ("full", False, {})
+
+
+def test_the_wait_goes_on_though_every_replica_has_lost_a_rank():
+    site = Outage(pp=2)
+    site.wait(4)
+    site.load(0, 1, 2)
+    site.lose_agent("h1")
+    site.wait(4)
+    site._duty = lambda *each: replace(Site._duty(site, *each), step=8)
+    for host in ("h0", "h2", "h4"):
+        site.die(host, cause="lost", signature="")
+    site.wait(100)
+    assert not site.state.plans and "h1 may have saved" in site.waiting_for
+
+
+def test_an_entry_has_the_step_of_ranks_that_were_only_heard_to_have_finished():
+    site = Outage()
+    site._duty = lambda r, _: Duty(r, 0, "finished" if r else "loading", 0, 20 if r else 0)
+    site.wait(4)
+    site.ask(records.Evict(("h0",)))
+    assert site.state.departures[0].step == 20

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from firstfault.attribution.verdict import Failure
+from firstfault.effects import Now
 from firstfault.job.spec import Policy
 from firstfault.job.view import Checkpoint
 from firstfault.recovery import records
@@ -100,7 +101,7 @@ def test_a_coordinator_that_starts_after_the_plan_knows_a_failure_from_the_ledge
 def test_a_replica_that_is_replaced_after_the_last_step_with_no_exit(heard_at, last_word, ends):
     job = Pair()
     plan = job.planner({}).for_eviction(["h0"], "firmware")
-    job.apply(records.Evict(("h0",), "firmware", plan), pace=records.Pace(0, heard_at, 0, 1.0))
+    job.apply(records.Evict(("h0",), "firmware", plan), step=heard_at)
     if last_word:
         beat = Heartbeat(1, job.state.slot, 1, 0, (Duty(0, 0, last_word, 0, 20),), True)
         job.ending.hear("h0", beat)
@@ -109,10 +110,33 @@ def test_a_replica_that_is_replaced_after_the_last_step_with_no_exit(heard_at, l
     assert isinstance(job.after(0) or job.after(VERDICT_WAIT_S), ends)
 
 
+def test_a_coordinator_that_starts_after_the_plan_knows_that_its_replica_had_finished():
+    job = Pair()
+    job.say(0, "finished", 20)
+    finished = job.roster.supply(job.state, Now(0.0, 0)).finished
+    plan = job.planner({}, finished=finished).for_eviction(["h0"], "firmware")
+    job.apply(records.Evict(("h0",), "firmware", plan), step=20)
+    job.ending = JobEnd(job.state, job.roster)
+    job.say(1, "finished", 20)
+
+    assert job.after(0) == records.End("finished")
+
+
+@pytest.mark.parametrize(("left_at", "ends"), [(19, True), (20, False)])
+def test_a_silent_replica_that_left_after_the_last_step_is_awaited(left_at, ends):
+    job = Pair()
+    job.apply(records.SitOut((0,), "it is silent", b""), step=left_at)
+    job.say(1, "finished", 20)
+
+    assert (job.after(0) or job.hearing(1, "finished", 60)) == (
+        records.End("finished") if ends else None
+    )
+
+
 def test_or_one_that_a_reboot_takes_then():
     job = Pair()
     job.say(0, "down", 0)
-    job.apply(records.SitOut((0,), "it has ended", b""), pace=records.Pace(0, 20, 0, 1.0))
+    job.apply(records.SitOut((0,), "it has ended", b""), step=20)
     job.say(1, "finished", 20)
 
     assert isinstance(job.after(0) or job.after(VERDICT_WAIT_S), records.Replan)

@@ -63,6 +63,12 @@ def test_a_later_checkpoint_may_be_loaded_only_after_a_reboot_and_of_writers_tha
     assert (plan.scope, plan.or_later, cluster.state.view.ended) == ("full", bool(ended), ended)
 
 
+def test_a_silence_and_the_reboot_that_ends_it_give_one_strike():
+    cluster = Cluster(spares=4)
+    both = {1: verdict("h0", trouble="absent"), 2: verdict("h0", trouble="lost")}
+    assert [each.struck for each in cluster.planner(both).closings()] == [("h0",), ()]
+
+
 def test_so_may_it_if_the_reboot_had_only_a_partial_plan():
     cluster = Cluster(spares=4, dp=2, elastic=True, policy=Policy(max_full_restarts=3))
     assert cluster.fail(verdict("h0", trouble="lost"), dead=(0,)).scope == "partial"

@@ -172,6 +172,12 @@ class JobEnd:
         """The replicas whose scripts must end. One admitted after the last vote never joins."""
         state, roster = self._state, self._roster
         holders = state.holders_of_state()
+        holders.update(  # one that went silent after the last step may be in its last lines
+            replica
+            for replica, is_gone in self._left_last().items()
+            for host in self._duties(replica)
+            if not is_gone and roster.silent_s(host, now_s) > roster.patience_s
+        )
         if not (admitted := set(state.view.members(state.job)) - holders):
             return holders
         acted_in = max((d.view for r in holders for d in self._duties(r).values() if d), default=-1)
@@ -220,19 +226,22 @@ class JobEnd:
         """Whether a replica that is out of the view keeps the job from finishing."""
         return bool(self._failed_last() or self._cut_short() or self._evaluates())
 
-    def _cut_short(self) -> list[int]:
-        """The replicas that were lost, or replaced for any reason, with no step trained since."""
-        state, found = self._state, []
+    def _left_last(self) -> dict[int, bool]:
+        """The unfinished replicas that are out with no step trained since, and if each is gone."""
+        state, found = self._state, {}
         for replica, left in state.departures.items():
             ended = self._ended.get((replica, left.generation), {}).values()
             finished = sum(duty.phase == "finished" for duty in ended)
             # A rank's own word is exact, but one that a reboot took has none.
             step = max((duty.step for duty in ended), default=0) or left.step
-            is_gone = state.view.generation(replica) != left.generation or finished < len(ended)
-            is_unfinished = finished < len(state.topology.places_of(replica))
-            if is_gone and is_unfinished and step >= self._roster.step:
-                found.append(replica)
+            if finished < len(state.topology.places_of(replica)) and step >= self._roster.step:
+                is_replaced = state.view.generation(replica) != left.generation
+                found[replica] = is_replaced or finished < len(ended)
         return found
+
+    def _cut_short(self) -> list[int]:
+        """The replicas that were lost, or replaced for any reason, with no step trained since."""
+        return [replica for replica, is_gone in self._left_last().items() if is_gone]
 
     def _evaluates(self) -> bool:
         """Whether a replica that sits out is in its script's own code, which must not be cut."""

@@ -46,6 +46,7 @@ class Incidents:
         self._shared: set[str] = set()  # signatures
         self.waiting_for = ""
         self.blocked: Hold | None = None  # why a plan that is due cannot be made
+        self.awaits_a_writer = False
 
     def ruled(self) -> tuple[bundles.Ruled, ...]:
         return tuple(
@@ -103,7 +104,7 @@ class Incidents:
         return records.closings_of(records.Dismiss(resumed)) + closings
 
     def next_record(self, case: Case | None, now: Now) -> Record | None:
-        self.waiting_for, self.blocked = "", None
+        self.waiting_for, self.blocked, self.awaits_a_writer = "", None, False
         if self._roster.is_shutting_down(self._state):
             return None
         self._holds.look(case, now.mono_s)
@@ -162,7 +163,7 @@ class Incidents:
         if agenda.plan is None:
             return records.Close(Planner(state, agenda.supply, agenda.due).closings())
         if why := self._awaits_a_writer(agenda, now):
-            self.waiting_for = why
+            self.waiting_for, self.awaits_a_writer = why, True
             return None
         plan = _PAUSED if state.paused else agenda.plan
         if isinstance(plan, Plan):

@@ -331,6 +331,7 @@ class Planner:
             restore=self._supply.checkpoint if escalation else None,
             or_later=bool(ended),
             ended=ended,
+            finished=tuple(sorted(replicas.intersection(self._supply.finished))),
             incidents=tuple(answered),
             closings=self._closings.of(answered, self._spared | ((busy | staying) - self._barred)),
         )

@@ -72,6 +72,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     # loaded if all its writers had ended before this plan.
     or_later: bool = False
     ended: dict[str, int] = {}  # host -> the generation below which all its ranks had
+    finished: tuple[int, ...] = ()  # those of `replicas` whose scripts had all run to their end
 
 
 class _Record(Struct, frozen=True, kw_only=True, tag=True):
@@ -304,6 +305,7 @@ class Entry(Struct, frozen=True, kw_only=True):
     actor: str = ""  # the operator who asked for it, if one did
     request_id: str = ""  # makes an operator's retry count once
     pace: Pace | None = None
+    step: int = -1  # the highest that the proposer had heard of, even from a rank that had finished
     lost: int = 0  # records that agents had seen and no disk held. The ledger starts anew here
     # For a release, or if a disturbance may begin with it: how far a few hosts' clocks are ahead.
     clocks_s: dict[str, float] = {}

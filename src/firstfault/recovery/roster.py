@@ -4,6 +4,7 @@ Silence is counted only while this coordinator is itself running and hearing som
 far as it has read what hosts sent. It becomes evidence when a majority of coordinators agree on it.
 """
 
+from collections import Counter
 from collections.abc import Container, Iterable, Iterator
 from math import inf
 
@@ -327,8 +328,18 @@ class Roster:
             unfit={host for host in resting if self.is_unfit(host, state.job.code, state)},
             unready={host for host in resting if not self.beats[host].healthy},
             dead=self._dead_replicas(state),
+            finished=self._finished_replicas(state),
             ended=self._ended_writers(state, now_s),
         )
+
+    def _finished_replicas(self, state: JobState) -> set[int]:
+        hosts = Counter(
+            duty.replica
+            for host in self.phases
+            for duty in self.beats[host].duties
+            if duty.phase == "finished" and duty.generation == state.view.generation(duty.replica)
+        )
+        return {r for r, count in hosts.items() if count == len(state.topology.places_of(r))}
 
     def _ended_writers(self, state: JobState, now_s: float) -> dict[str, int]:
         heard = (host for host in state.writers if self.silent_s(host, now_s) <= self.patience_s)

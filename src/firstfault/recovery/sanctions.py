@@ -91,6 +91,7 @@ class Sanctions:
 
     def __init__(self, state: JobState, wall_ns: int, unheard: Collection[str] = ()) -> None:
         self._state, self._standings, self._unheard = state, state.standings, unheard
+        self._were_out: set[str] = set()  # a silence and the reboot that ends it are one outage
         self._oldest_ns = wall_ns - int(state.job.policy.strike_age_s * 1e9)
         self._lately_aside = {
             host
@@ -116,7 +117,10 @@ class Sanctions:
                 stays = not why or why.returns or finding.trouble == "crashed"
                 is_its_own = not _went_together(finding, verdict)
                 if confirmed and stays and is_its_own and self._is_news(host, finding.failure):
-                    struck[host] = None
+                    is_an_outage = finding.trouble in ("absent", "lost")
+                    if not (is_an_outage and host in self._were_out):
+                        struck[host] = None
+                    self._were_out.update([host] if is_an_outage else ())
         clears = tuple(n for f in verdict.findings if f.failure for n in f.failure.earlier)
         return Closing(number, how, reason, aside, tuple(struck), clears)
 

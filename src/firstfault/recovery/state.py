@@ -71,7 +71,7 @@ class Departure(Struct, frozen=True):
     """When a replica that held the state left the view."""
 
     generation: int
-    step: int  # the job's, as the record's proposer had heard; -1 if it had not
+    step: int  # the job's, as the record's proposer had heard
 
 
 class JobState:
@@ -221,7 +221,7 @@ class JobState:
         self._marks += zlib.crc32(b"%d" % entry.wall_ns).to_bytes(MARK_BYTES, "big")
         self.ledger = self.ledger or entry.wall_ns
         record, view = upgraded(entry, self), self.view
-        self._note_departures(record, entry.pace)
+        self._note_departures(record, entry.step)
         match record:
             case records.Begin():
                 self.has_old_default = record is not entry.record
@@ -331,11 +331,12 @@ class JobState:
         self.views = [replace(self.view, epoch=epoch)]
         self.checkpoint, self.checkpoint_folder = None, 0
 
-    def _note_departures(self, record: records.Record, pace: records.Pace | None) -> None:
+    def _note_departures(self, record: records.Record, step: int) -> None:
         leaving = record if isinstance(record, records.SitOut) else records.plan_of(record)
-        step = pace.step if pace and pace.lineage == self.view.lineage else -1
         for replica in self.holders_of_state().intersection(leaving.replicas) if leaving else ():
             self.departures[replica] = Departure(self.view.generation(replica), step)
+        for replica in leaving.finished if isinstance(leaving, Plan) else ():
+            self.departures.pop(replica, None)
 
     def _note_writers(self) -> None:
         view = self.view

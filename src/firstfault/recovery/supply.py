@@ -19,4 +19,5 @@ class Supply:
     unfit: Collection[str] = ()  # holders on which no rank may start: `Roster.is_unfit`
     unready: Collection[str] = ()  # holders that would not do as spares, if only for the moment
     dead: Collection[int] = ()  # replicas of which a process has ended
+    finished: Collection[int] = ()  # replicas of which every script has run to its end
     ended: Mapping[str, int] = field(default_factory=dict)  # writers that can tell `ended_below`

@@ -257,7 +257,8 @@ class Decider:
         if now.mono_s < due_s:
             self.wake_at = min(self.wake_at, due_s)
             return None
-        return records.encode(self._drafter.bookkeeper.stamped(self._draft, now))
+        entry = self._drafter.bookkeeper.stamped(self._draft, now)
+        return records.encode(replace(entry, step=self._roster.step))
 
     def request(self, request: Request, request_id: str, actor: str, now: Now) -> None:
         if request_id in self.state.requests:

@@ -117,7 +117,7 @@ class Drafter:
         )
 
     def _end_without_a_verdict(self, now: Now) -> Record | None:
-        if self._incidents.blocked:  # the job is held, for an operator
+        if self._incidents.blocked or self._incidents.awaits_a_writer:  # its plan is held
             return None
         inquiring = self._investigation.may_yet_rule(now.mono_s)
         record = self.ending.last_resort(partial(self._planner, now), inquiring, now.mono_s)
