@@ -133,6 +133,17 @@ def test_a_silent_replica_that_left_after_the_last_step_is_awaited(left_at, ends
     )
 
 
+@pytest.mark.parametrize("left_at", [10, 20])
+def test_one_that_evaluates_and_goes_unheard_is_not_awaited_for_ever(left_at):
+    job = Pair()
+    job.apply(records.SitOut((0,), "it is still", b""), step=left_at)
+    job.say(0, "loading", left_at, between_steps=True)
+    job.say(1, "finished", 20)
+
+    assert job.hearing(1, "finished", EXIT_BARRIER_S) is None
+    assert isinstance(job.hearing(1, "finished", VERDICT_WAIT_S + 1), records.Replan)
+
+
 def test_or_one_that_a_reboot_takes_then():
     job = Pair()
     job.say(0, "down", 0)

@@ -172,11 +172,12 @@ class JobEnd:
         """The replicas whose scripts must end. One admitted after the last vote never joins."""
         state, roster = self._state, self._roster
         holders = state.holders_of_state()
-        holders.update(  # one that went silent after the last step may be in its last lines
+        last = (replica for replica, is_gone in self._left_last().items() if not is_gone)
+        holders.update(  # one that is out and silent may be in its last lines
             replica
-            for replica, is_gone in self._left_last().items()
+            for replica in self._evaluating().union(last)
             for host in self._duties(replica)
-            if not is_gone and roster.silent_s(host, now_s) > roster.patience_s
+            if roster.silent_s(host, now_s) > roster.patience_s
         )
         if not (admitted := set(state.view.members(state.job)) - holders):
             return holders
@@ -224,7 +225,7 @@ class JobEnd:
 
     def _lacks_one(self) -> bool:
         """Whether a replica that is out of the view keeps the job from finishing."""
-        return bool(self._failed_last() or self._cut_short() or self._evaluates())
+        return bool(self._failed_last() or self._cut_short() or self._evaluating())
 
     def _left_last(self) -> dict[int, bool]:
         """The unfinished replicas that are out with no step trained since, and if each is gone."""
@@ -243,17 +244,18 @@ class JobEnd:
         """The replicas that were lost, or replaced for any reason, with no step trained since."""
         return [replica for replica, is_gone in self._left_last().items() if is_gone]
 
-    def _evaluates(self) -> bool:
-        """Whether a replica that sits out is in its script's own code, which must not be cut."""
+    def _evaluating(self) -> set[int]:
+        """The replicas that sit out in their script's own code, which must not be cut."""
         state, beats = self._state, self._roster.beats
-        return any(
-            # Once it hears that it is out, it says that it loads.
-            duty.phase == "training"
-            or (duty.phase == "loading" and duty.replica in state.departures)
+        return {
+            duty.replica
             for host in (state.places if state.sitting else ())
             for duty in (beats[host].duties if host in beats else ())
             if duty.between_steps and duty.replica in state.sitting
-        )
+            # Once it hears that it is out, it says that it loads.
+            if duty.phase == "training"
+            or (duty.phase == "loading" and duty.replica in state.departures)
+        }
 
     def _count_those_out(self, unheard: Container[str]) -> Counter[str]:
         """A scheduler's signal reaches these too. Dead and unheard ones cannot show if it did."""
