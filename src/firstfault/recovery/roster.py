@@ -46,7 +46,6 @@ class Roster:
         # agent ends a replaced one at once, so few heartbeats may show it.
         self.still_holds: dict[str, int] = {}
         self.stranded: set[str] = set()  # spares that the job cannot reach; see `stranded`
-        self.last_stranded: set[str] = set()  # those that the last job could not, as it ended
         self._leaving: set[str] = set()
         self._knocked_at_s: dict[str, float] = {}
         self._idle: set[str] = set()

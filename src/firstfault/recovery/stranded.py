@@ -4,9 +4,6 @@ While part of the training network is in doubt, a few hosts that train knock at 
 reads those knocks, so they change no verdict. A spare is *stranded* while most of them get no
 answer, and they go on for as long as one is. A kernel answers with no agent, so a spare is knocked
 at whether or not it is ready. One that joins the pool meanwhile first waits for its own result.
-
-Nothing casts doubt on a cut that takes only spares, so there is also one round of knocks every
-`ROUND_EVERY_S`. That strands only a spare which has answered before, as a firewall may drop knocks.
 """
 
 from collections import Counter
@@ -20,7 +17,6 @@ from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Ask
 
 WITNESSES = 3
-ROUND_EVERY_S = 15.0
 SPARES_EACH = 64  # a witness has room for as many again of others' knocks
 
 
@@ -29,39 +25,29 @@ class StrandedSpares:
         self._state, self._roster = state, roster
         self._asked_at_s = -inf
         self._known_by_s: dict[str, float] | None = None  # by spare, while the knocks go on
-        self._have_answered: set[str] = set()
 
     def look(self, is_cut: bool, doubted: Collection[str], now_s: float) -> list[Send]:
         """Brings `Roster.stranded` up to date. A host that is `doubted` is no witness."""
-        state, roster, settle_s = self._state, self._roster, self._roster.timing.settle_s
-        is_cut, since_s = is_cut or bool(roster.stranded), now_s - self._asked_at_s
-        has_a_round = state.has_trained and not 2 * settle_s < since_s < ROUND_EVERY_S
-        spares = [h for h in state.pool() if h in roster.beats] if is_cut or has_a_round else []
-        if not (state.running and (is_cut or spares)):
-            roster.last_stranded = (
-                set() if state.running else roster.last_stranded | roster.stranded
-            )
+        state, roster = self._state, self._roster
+        if not (state.running and (is_cut or roster.stranded)):
             roster.stranded, self._known_by_s = set(), None
             return []
         heard, they_train = returns.witnesses(state, roster, now_s)
         sound = [host for host in heard if they_train and host not in doubted]
-        earlier = self._known_by_s if is_cut else None
-        due_s = -inf if earlier is None else now_s + 2 * settle_s
-        known_by_s = {host: (earlier or {}).get(host, due_s) for host in spares}
-        self._known_by_s = known_by_s if is_cut else None
+        spares = [host for host in state.pool() if host in roster.beats]
+        earlier = self._known_by_s
+        due_s = -inf if earlier is None else now_s + 2 * roster.timing.settle_s
+        known_by_s = self._known_by_s = {host: (earlier or {}).get(host, due_s) for host in spares}
         beats = [roster.beats[host] for host in sound]
         missed = Counter(host for beat in beats for host in beat.unanswered)
         answered = Counter(host for beat in beats for host in beat.knocked)
-        self._have_answered.update(answered)
         roster.stranded = {
             host
             for host in spares
             if missed[host] > answered[host] or (now_s < known_by_s[host] and not answered[host])
             if host in roster.stranded or roster.is_ready_spare(host, "", now_s)
-            if is_cut or host in self._have_answered
         }
-        is_due = since_s >= (settle_s / 2 if is_cut else ROUND_EVERY_S)
-        if not (sound and is_due):
+        if not sound or now_s - self._asked_at_s < roster.timing.settle_s / 2:
             return []
         self._asked_at_s = now_s
         return _knocks(sound, spares)

@@ -83,7 +83,6 @@ class Upkeep:
         barred = {host for host in job.hosts if roster.is_unfit(host, job.code, state)}
         barred.update(state.standings.unplaceable, state.removed, missing)
         spares = [host for host in job.spares if roster.is_ready_spare(host, job.code, now_s)]
-        spares.sort(key=(roster.stranded | roster.last_stranded).__contains__)
         record = begin(job, restore, barred, spares)
         if not isinstance(record, Hold):
             return record
