@@ -18,9 +18,9 @@ evidence, and would have changed which side counts as the larger. Knocking all t
 
 **Test.** `tests/decider/test_spares.py`, seen to fail without the fix, and the case core-b15.
 
-**A cut that takes only spares** casts doubt on nothing, so there is now also one round of knocks every 15 s. It strands only a spare that has answered
-before, or a firewall that drops knocks would leave a healthy job with no spares. `start` takes last those that were stranded as the job before ended. Two more tests in
-that file were seen to fail without this.
+**Limit.** A cut that takes only spares is not noticed until one of them gets a place, and `start` knocks at no spare. That is then a fault of its own, with its own verdict.
 
-**Limit.** A spare that is needed before the next round still gets its place. That is then a fault of its own, with its own verdict. Knocking before each plan would close
-this, but would hold every plan for a heartbeat, and the cut could still come a moment later.
+**An attempt that was undone.** One round of knocks every 15 s, which stranded only a spare that had answered before, passed the expected failure in that file. But a round
+that fell just after a path died changed which end of it sat out, and so failed `test_the_end_that_was_kept_goes_if_its_next_path_is_dead_too`. That showed at 4 of 7 times for the
+fault, and at none of 11 without the rounds. We did not find how the knocks reach that choice. The rounds also left a window of 15 s. Knocking before each plan was not tried: it
+would hold every plan for a heartbeat.
