@@ -143,6 +143,29 @@ def test_a_root_that_stopped_nothing_explains_no_other_hosts_errors(tmp_path, fi
     assert logged["because"] == f"It logged 2 errors {because}."
 
 
+@pytest.mark.parametrize(
+    ("roots", "because"),
+    [
+        (("h2",), "in the same epoch that no verdict explains"),
+        (("h2", "h4"), "that came of the fault on h4"),
+    ],
+)
+def test_nor_does_a_host_of_a_parked_replica(tmp_path, roots, because):
+    ledger, scene = Ledger(), Scene()
+    ledger.add(records.Begin(replace(scene.job, elastic=True), parked=(1,)), wall_ns=0)
+    scene.fault(2, "device", wall_ns=10 * S)
+    (finding,) = (verdict := scene.verdict()).findings
+    made = tuple(replace(finding, hosts=(host,)) for host in roots)
+    ruling = records.Ruling(
+        replace(verdict, hosts=roots, findings=made), bundle.encode(scene.bundle()), held="paused"
+    )
+    ledger.add(ruling, wall_ns=10 * S)
+    with serving(tmp_path, ledger) as url:
+        store(tmp_path, {"h0": [(40 * S, 2)]})
+        (logged,) = httpx.get(f"{url}/v1/hosts/h0").json()["logged"]
+    assert logged["because"] == f"It logged 2 errors {because}."
+
+
 def test_a_slow_host_explains_others_errors_from_its_swap_on():
     ledger, scene = begun(), Scene()
     scene.fault(2, "device", wall_ns=10 * S)

@@ -210,9 +210,9 @@ class History:
             self.closed[brief.closed] += 1
 
     def _stops_ranks(self, finding: Finding) -> bool:
-        """A spare's fault does not, nor does a slow host. Their epoch may go on for days."""
-        is_placed = not finding.hosts or bool(self.state.replicas_on(finding.hosts))
-        return is_placed and finding.trouble not in ("slow", "flaky")
+        """An idle host's fault does not, nor does a slow host. Their epoch may go on for days."""
+        running = self.state.replicas_on(finding.hosts).difference(self.state.view.parked)
+        return bool(running or not finding.hosts) and finding.trouble not in ("slow", "flaky")
 
     def _sat_out(self, ruling: records.Ruling) -> tuple[int | None, str]:
         state = self.state

@@ -63,8 +63,9 @@ def _explained(
     verdicts = [history.state.incidents.peek(number - 1).verdict for number in numbers]
     course = history.courses.peek(numbers[-1] - 1)
     roots = tuple(dict.fromkeys(root for verdict in verdicts for root in verdict.hosts))
-    if host not in roots:  # a spare may be named beside the host that stopped it
-        roots = tuple(root for root in roots if course.replicas_on([root]))
+    if host not in roots:  # an idle one may be named beside the host that stopped it
+        parked = set(course.view.parked)
+        roots = tuple(root for root in roots if course.replicas_on([root]) - parked)
     own = sum(n for kind, n in kinds.items() if kind.partition("/")[0] not in SYMPTOM_ROLES)
     path = _path(host, verdicts[-1], course)
     troubles = {finding.trouble for verdict in verdicts for finding in verdict.findings}
