@@ -18,6 +18,7 @@ now gives it. Runs that had the same pids, as in a container, at first read as o
 
 **What is open.** That tester's generator wrote 500 folders, of one to three runs each. `analyze` convicted a sound host in 31 before these fixes, and does in
 13 of those still. Six that were exact no longer are, and 19 more are. Most of the 13 have a file for each rank, whose lives no launcher's line divides. In the
-rest no line shows that a host was replaced. Dividing a rank's file by its host's clock is left to try.
+rest no line shows that a host was replaced, which that tester then showed on real logs (tools-i6). Two things are left to try: dividing a rank's file by its
+host's clock, and never lending a task the host that only an earlier run names, at the cost of naming no host after a requeue onto the same ones.
 
 **Test.** `tests/analyze/test_renumbering.py`, most of which was seen to fail without these fixes. It has an expected failure for a replacement that said nothing.
