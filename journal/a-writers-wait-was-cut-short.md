@@ -8,4 +8,4 @@
 
 **Fix.** That restart stands back while a plan waits for a writer.
 
-**Test.** The case, which failed before.
+**Test.** `test_the_wait_goes_on_though_every_replica_has_lost_a_rank`, seen to fail without the fix, and the case.

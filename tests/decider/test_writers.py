@@ -59,7 +59,7 @@ def test_the_wait_goes_on_though_every_replica_has_lost_a_rank():
     site.load(0, 1, 2)
     site.lose_agent("h1")
     site.wait(4)
-    site._duty = lambda *each: replace(Site._duty(site, *each), step=8)
+    site._duty = lambda *each: replace(Site._duty(site, *each), step=1000)
     for host in ("h0", "h2", "h4"):
         site.die(host, cause="lost", signature="")
     site.wait(100)
