@@ -47,6 +47,10 @@ that it trained from, and that must be one that the replay has reached.
 | 200, with `--at-ends` | `8a77e7a` | 199 | Seed 15144: the lead took an epoch's last step alone and died before its export. Only a member of the last step could be deputy, so the file was lost. One that joined as the loop ended now can |
 | 300 | `0b7ba3f` | 299 | Seed 16083: a lone replica with no spare was killed three times, further on each time. The third strike quarantined its only host, which ended the job. `run` now keeps such a host, as it already did for an unchanged script |
 | 300 | `faa0963` | 300 | None, of seeds 17000 to 17299. They took 12,794 steps through 487 faults and 169 rejoins |
+| 86 | `905bcab` | 86 | None, of seeds from 35000 |
+| 56 | Just before `109854d` | 56 | None, of seeds from 36000 |
+| 42, with `--rounds` | `de51cd1` | 38 | Seed 37013 met [a hole in a fresh fix](holes-in-the-steps-that-make-up.md), and 37016 [a stale twin](a-stale-twin-and-an-iterator.md). Both are fixed. Seed 37038 [lost an export](lead-and-deputy-both-died.md), which is open. Seed 37023 was in its last restart at the limit of 150 s, on two overloaded cores. Run again, it agreed after 145 s |
+| 41, with `--rounds` | `13f9f1a` | 41 | None, of seeds from 38000 |
 
 Since the batch of 240, nearly every real error has come at a loop's end, where only a quarter of the faults
 are drawn. So `--at-ends` draws six short epochs, and puts two to four faults about the end of one.
