@@ -64,6 +64,10 @@ class Own:
     def leave(self) -> None:
         for inner in self._inner:
             inner.leave()
+        self.note_as_left()
+
+    def note_as_left(self) -> None:
+        """Also after a load, when no loop has ended and a loader must go on from there."""
         self._as_left = self._digests()
 
     def moved(self) -> frozenset[int]:

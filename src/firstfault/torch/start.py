@@ -419,7 +419,7 @@ class Start:
         if lags:
             own.take_up(course.own_movers)
         if after:
-            own.leave()
+            own.note_as_left()
 
     def _resume_streams(self) -> None:
         course, replica = self._point.course, self._runtime.replica

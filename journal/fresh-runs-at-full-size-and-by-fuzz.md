@@ -1,0 +1,35 @@
+# The main job, the audit and the fuzzer on the fixed code
+
+## The main job
+
+`scenarios/tessellate.toml` ran three times, packed on one 32-core machine, without TLS.
+
+| Commit | Cores | Verdicts, s | Result |
+|---|---|---|---|
+| `905bcab` | All | 0.11, 50.5, 50.3 | Passed. None of 7.4 million events was lost |
+| `63cdf59` | 26, shared with other tests | 1.9, 64, 128 | **Failed.** Each root was right and no event was lost. But there were four plans, only the roots were swapped, and 191 replicas trained at the end |
+| `2a4fd9a`, with the same source | All | 0.15, 50.4, 50.3 | Passed. None of 7.4 million events was lost |
+
+Steps took up to 29 s in the second run, so a lack of CPU is the likely cause. That was not traced, and `905bcab` was not run so.
+
+## The audit
+
+Six clusters ran at `905bcab` with seed 410108, through 1,003 failures, and gave four violations. One was [the check's own mistake](the-audit-missed-a-quick-restart.md).
+Three came in 20 s for which two separate clusters stood still together, probably on the machine's disk. Two of those were stale answers of `training`, which a view over 5 s old no longer gives.
+
+## The fuzzer
+
+| Commit | Mode | Runs | Failed |
+|---|---|---|---|
+| `905bcab` | `attribution`, from 410000000 | 3,395 | 5: two late, one with a second verdict, one with a third plan, one needless sit-out |
+| `905bcab` | `everything`, from 411000000 | 1,501 | 8: six late, and two mistakes of the checker |
+| `dbfd807` | `attribution`, from 413000000 | 577 | None |
+| `dbfd807` | `everything`, from 414000000 | 288 | 4, all late |
+
+No run named an innocent host. Each batch was stopped early, and the runs then in hand are not counted. The failures are in `tests/virtual/known-wrong/`, where each file
+says whether its cause is known. 411001000 is left out, as another hang behind a storage stall. `everything` 62000053 is late too, after 109 s, and is in no test.
+
+## Seen once
+
+Case run-r9 did not train again within 150 s, once, at `0a243dc` on an overloaded machine. Its output was not kept. 29 further runs, most of them of a copy that shows
+the output, all trained again. The stand-in that `run` has since 461feed is a suspect, and nothing shows it.
