@@ -194,6 +194,14 @@ def shrinks_through_data():
     say(off_by=gap(model.parameters(), alone.parameters()), last_members=len(log.batches[-1]))
 
 
+OWN_SCORES = []  # that this process worked out. One that misses a `break` takes the job's list
+
+
+def own_score(model):
+    OWN_SCORES.append(small_loss(model.eval(), 10**6).item())
+    return OWN_SCORES[-1]
+
+
 def stops_early():
     """The count is not tracked, so the replica that restarts loses it. The score depends on batch
     statistics, so it must be the same on all twins."""
@@ -206,11 +214,11 @@ def stops_early():
         note(step)
         die_at(4)
         if step.committed:
-            scores.append(small_loss(model.eval(), 10**6).item())
+            scores.append(own_score(model))
             model.train()
             if len(scores) >= 60:
                 break
-    say(score=scores[-1] if scores else None, scores=len(scores))
+    say(score=OWN_SCORES[-1] if OWN_SCORES else None, scores=len(OWN_SCORES))
 
 
 def exports_each_epoch():
