@@ -4,6 +4,8 @@ from math import exp
 
 from msgspec import Struct
 
+from firstfault.evidence.links import SlowLink
+
 LUCKY_SPREADS = 2.0
 
 
@@ -64,4 +66,5 @@ class Losses(Struct, frozen=True, tag="losses"):
     spells: tuple[Spell, ...]  # oldest first
 
 
-Laggard = Slowness | Upsets | Losses
+LaggingHost = Slowness | Upsets | Losses
+Laggard = LaggingHost | SlowLink

@@ -38,6 +38,7 @@ def activity(state: JobState, live: Live | None) -> dict[str, str]:
     if live is None:
         return {}
     doing = dict.fromkeys(live.ready_spares, "standby") | live.phases
+    doing.update(dict.fromkeys(state.successors.reserved, "preparing"))
     doing.update(dict.fromkeys(live.stalled, "stalled"))
     doing.update(dict.fromkeys(live.unheard_s, "unheard"))
     doing.update({host: "suspected" for suspect in live.suspects for host in suspect.hosts})
@@ -66,7 +67,7 @@ def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[
             host=host,
             standing=standing,
             place=place,
-            replicas=() if place is None else tuple(sorted(state.topology.replicas_at(place))),
+            replicas=tuple(sorted(state.replicas_on([host]) - state.replicas.retired)),
             doing=doing.get(host, usual) if live else "",
             strikes=strikes.get(host, 0),
             reason=aside.reason if aside else noted.text if noted else "",
@@ -183,7 +184,7 @@ def layout(state: JobState) -> Layout:
     if not state.begun:
         return Layout(0, (), (), (), str(state.ledger))
     topology = state.topology
-    places = tuple(tuple(topology.places_of(replica)) for replica in range(state.job.dp))
+    places = tuple(tuple(topology.places_of(replica)) for replica in range(state.size))
     stages = tuple(
         words.numbers(
             topology.stage(r) for r in topology.ranks_at(place) if topology.replica(r) == 0

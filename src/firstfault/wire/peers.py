@@ -2,6 +2,7 @@
 
 import ipaddress
 import re
+from functools import lru_cache
 from typing import Literal, NamedTuple
 
 PeerRole = Literal["coordinator", "host"]
@@ -33,6 +34,7 @@ def parse_address(text: str, default_port: int) -> Address:
     return Address(match[1] or match[2], port)
 
 
+@lru_cache(maxsize=4096)
 def is_ip_address(host: str) -> bool:
     try:
         ipaddress.ip_address(host)
@@ -41,6 +43,7 @@ def is_ip_address(host: str) -> bool:
     return True
 
 
+@lru_cache(maxsize=4096)
 def is_loopback(host: str) -> bool:
     """Names are not looked up: what one resolves to can change after the check."""
     return host == "localhost" or (is_ip_address(host) and ipaddress.ip_address(host).is_loopback)

@@ -21,7 +21,7 @@ import torch.distributed as dist
 from firstfault.evidence.positions import RankState
 from firstfault.job.channels import group_channel
 from firstfault.rank.run_folder import STORE_VARIABLE, VARIABLE
-from firstfault.rank.watch import groups, shortcut
+from firstfault.rank.watch import groups, shortcut, tap
 from firstfault.rank.watch.observer import has_communicated, hide_from_compiler, observer
 from firstfault.rank.watch.publisher import publisher
 from firstfault.rank.watch.tracker import Call, Part
@@ -104,8 +104,10 @@ def _kernel(operator: Any, name: str, names: list[str]) -> Callable[..., Any]:
         run = partial(operator.redispatch, keys.remove(_BACKEND_SELECT), *arguments, **options)
         if keys.has(_META):  # tracing calls the operator without communicating
             return run()
-        return observer().operate(
-            _unbox_group(arguments[group_at]),
+        group = _unbox_group(arguments[group_at])
+        operate = partial(
+            observer().operate,
+            group,
             name,
             arguments[group_at + 1] if has_peer else -1,
             arguments[timeout_at] if timeout_at < len(arguments) else -1,
@@ -113,6 +115,9 @@ def _kernel(operator: Any, name: str, names: list[str]) -> Callable[..., Any]:
             run,
             arguments[0],
         )
+        if listener := tap.current:
+            return listener.operate(name, group, dict(zip(names, arguments, strict=False)), operate)
+        return operate()
 
     return kernel
 
@@ -148,7 +153,10 @@ def _await_key(plain: Any, store: Any, *arguments: Any, **options: Any) -> Any:
 
 def _wait(plain: Any, work: Any, *arguments: Any, **options: Any) -> Any:
     wait = observer().works.wait if has_communicated() else plain
-    return wait(work, *arguments, **options)
+    result = wait(work, *arguments, **options)
+    if listener := tap.current:
+        listener.waited(work)
+    return result
 
 
 def _get_future(plain: Any, work: Any) -> Any:

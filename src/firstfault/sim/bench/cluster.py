@@ -81,7 +81,8 @@ class LocalCluster:
     def processes(self, name: str) -> list[psutil.Process]:
         """The deciding process, then its fronts, its gateways and its API."""
         parent = psutil.Process(self._processes[name].pid)
-        return [parent, *parent.children()]
+        # Process ids rise until they wrap around.
+        return [parent, *sorted(parent.children(), key=lambda p: (p.pid < parent.pid, p.pid))]
 
     def complaints(self) -> list[str]:
         """The last of what each coordinator logged that was not routine."""

@@ -118,7 +118,9 @@ class Kernel:
                 for rank in host.ranks.values():
                     if rank.assignment and act.gpu in (rank.assignment.local_rank, EVERY_GPU):
                         rank.pipe.send(
-                            control.Afflict(rank.number, act.fault.id, act.do, act.what, next_step)
+                            control.Afflict(
+                                rank.number, act.fault.id, act.do, act.what, next_step, act.batch
+                            )
                         )
             case "rejoin":
                 self._haunt(host, act, directive)
@@ -143,7 +145,7 @@ class Kernel:
         """Only ranks that a plan has replaced can be stale."""
         view, replica = directive.view, Topology(self._setting.job).replica
         assignments = [
-            s for s in host.first_assignments if s.generation < view.generation(replica(s.rank))
+            s for s in host.first_assignments if view.has_ended(replica(s.rank), s.generation)
         ]
         if assignments:
             life = Life(
